@@ -1,5 +1,9 @@
 package dev.mover.storage.replica;
 
+import dev.mover.protocol.CopyState;
+import dev.mover.runtime.Fatal;
+import dev.mover.storage.spi.CorruptCopyException;
+import java.nio.file.NoSuchFileException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +23,41 @@ final class FaultTracker {
 
   @Nullable ReplicaFault getFault() {
     return fault;
+  }
+
+  /** Throws unless the store may apply and flush changes. */
+  void checkUsable() throws ReplicaUnavailableException {
+    checkNotDeleted();
+    ReplicaFault current = fault;
+    if (current != null && current.kind() != ReplicaFault.Kind.DAMAGED) {
+      throw new ReplicaUnavailableException(replica.getId(), current.detail());
+    }
+  }
+
+  void checkNotDeleted() throws ReplicaUnavailableException {
+    if (replica.getRecord().getState() == CopyState.DELETED) {
+      throw new ReplicaUnavailableException(replica.getId(), "it is deleted");
+    }
+  }
+
+  /**
+   * Halts unless the failure is confined to this replica. After a failed write or fsync the page
+   * cache no longer says what is on disk, so only a redo from the log is safe.
+   */
+  ReplicaUnavailableException handleStoreFailure(Exception failure) {
+    if (failure instanceof ReplicaUnavailableException unavailable) {
+      return unavailable;
+    }
+    if (failure instanceof CorruptCopyException || failure instanceof NoSuchFileException) {
+      return markUnavailable(ReplicaFault.Kind.UNREADABLE, String.valueOf(failure.getMessage()));
+    }
+    throw Fatal.halt("cannot update the replica at " + replica.getPath(), failure);
+  }
+
+  /** Records the fault and returns the exception for the caller to throw. */
+  ReplicaUnavailableException markUnavailable(ReplicaFault.Kind kind, String detail) {
+    recordFault(kind, detail);
+    return new ReplicaUnavailableException(replica.getId(), detail);
   }
 
   void recordFault(ReplicaFault.Kind kind, String detail) {

@@ -1,0 +1,194 @@
+package dev.mover.storage.replica;
+
+import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.Failpoints;
+import dev.mover.storage.spi.CopyStore;
+import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.DivergedReplica;
+import dev.mover.storage.spi.ResourceStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Optional;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The directory of one replica, and its store while that is open.
+ *
+ * <p>The {@link Replica} serializes access: a caller holds one of its permits to open, create or
+ * flush the store, and all of them to close, verify, restore or relocate it.
+ */
+final class ReplicaFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaFiles.class);
+
+  private final ReentrantLock flushLock = new ReentrantLock();
+  private final ReplicaContext context;
+  private final Replica replica;
+  private final FaultTracker faults;
+
+  private volatile @Nullable CopyStore store;
+  private volatile long flushedVersion = -1;
+  private volatile long flushedVersionBeforeRestore = -1;
+  private volatile long closedSizeBytes = -1;
+
+  ReplicaFiles(ReplicaContext context, Replica replica, FaultTracker faults) {
+    this.context = context;
+    this.replica = replica;
+    this.faults = faults;
+  }
+
+  Path getPath() {
+    return context.layout().locateReplica(replica.getId());
+  }
+
+  boolean isAtExpectedPath() {
+    return getPath().equals(getExpectedPath());
+  }
+
+  boolean isOpen() {
+    return store != null;
+  }
+
+  long getFlushedVersion() {
+    return flushedVersion;
+  }
+
+  boolean wasFlushed(long version) {
+    return Math.max(flushedVersion, flushedVersionBeforeRestore) >= version;
+  }
+
+  /** Returns the size when the store was last closed, or -1. */
+  long getClosedSizeBytes() {
+    return closedSizeBytes;
+  }
+
+  DivergedReplica openDiverged() {
+    return getFormat().openDiverged(getPath(), replica.getRecord().getSpec());
+  }
+
+  /** Returns the store, which it opens if necessary, or null if there is no complete replica. */
+  @Nullable CopyStore openStore() throws IOException {
+    if (store == null) {
+      openDirectory().ifPresent(existing -> setStore(existing, true));
+    }
+    return store;
+  }
+
+  /** Replaces whatever the directory holds with an empty replica. */
+  CopyStore createStore() throws IOException {
+    Path path = getPath();
+    DurableFiles.deleteRecursively(path);
+    CopyStore created = getFormat().create(path, replica.getRecord().getSpec());
+    setStore(created, false);
+    return created;
+  }
+
+  void flushStore(CopyStore openStore) throws ReplicaUnavailableException {
+    long requiredVersion = openStore.getVersionedDigest().version();
+    flushLock.lock();
+    try {
+      faults.checkUsable();
+      if (requiredVersion > flushedVersion) {
+        long version = openStore.getVersionedDigest().version();
+        Failpoints.reach("storage.flush");
+        openStore.flush();
+        flushedVersion = version;
+      }
+    } catch (IOException | RuntimeException e) {
+      throw faults.handleStoreFailure(e);
+    } finally {
+      flushLock.unlock();
+    }
+  }
+
+  /** Closes the store, after a flush if the replica is usable. */
+  void closeStore() {
+    CopyStore openStore = store;
+    if (openStore == null) {
+      return;
+    }
+    try {
+      flushStore(openStore);
+      closedSizeBytes = openStore.getSizeBytes();
+    } catch (ReplicaUnavailableException e) {
+      LOG.debug("Closing a replica without a flush", e);
+    }
+    store = null;
+    context.openReplicas().remove(replica);
+    openStore.close();
+  }
+
+  /** See {@link Replica#verifyFlushedVersion}. */
+  void verifyFlushedVersion() throws IOException {
+    closeStore();
+    try (CopyStore stored = openDirectory().orElse(null)) {
+      if (stored != null && !stored.needsRedo()) {
+        stored.verify(false);
+      }
+    } catch (CorruptCopyException e) {
+      faults.recordDivergence(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** See {@link Replica#restore}. */
+  void restore(long minimumVersion, long sourceVersion, Replica.Restore restore)
+      throws IOException {
+    closeStore();
+    faults.checkNotDeleted();
+    long heldVersion = flushedVersion >= 0 ? flushedVersion : readStoredVersion();
+    ReplicaFault fault = faults.getFault();
+    if (fault == null && heldVersion >= minimumVersion) {
+      return;
+    }
+    if (sourceVersion < heldVersion) {
+      throw new ReplicaUnavailableException(
+          replica.getId(),
+          "it has version " + heldVersion + ", but the source has " + sourceVersion);
+    }
+    flushedVersionBeforeRestore = Math.max(flushedVersionBeforeRestore, flushedVersion);
+    flushedVersion = -1;
+    boolean recheckExisting = fault != null && fault.isCorruption();
+    setStore(restore.run(getFormat(), getPath(), recheckExisting), true);
+    faults.clearFault();
+  }
+
+  /** Closes the store and renames the directory to where the record's state requires it. */
+  void relocate() throws IOException {
+    Path path = getPath();
+    Path expectedPath = getExpectedPath();
+    closeStore();
+    if (!path.equals(expectedPath) && Files.exists(path)) {
+      Files.move(path, expectedPath, StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+
+  private long readStoredVersion() throws IOException {
+    try (CopyStore stored = openDirectory().orElse(null)) {
+      return stored == null ? -1 : stored.getVersionedDigest().version();
+    } catch (CorruptCopyException e) {
+      return -1;
+    }
+  }
+
+  private Optional<CopyStore> openDirectory() throws IOException {
+    return getFormat().open(getPath(), replica.getRecord().getSpec());
+  }
+
+  private void setStore(CopyStore openStore, boolean isDurable) {
+    flushedVersion = isDurable ? openStore.getVersionedDigest().version() : -1;
+    store = openStore;
+    context.openReplicas().add(replica);
+  }
+
+  private Path getExpectedPath() {
+    return context.layout().getExpectedPath(replica.getRecord());
+  }
+
+  private ResourceStore getFormat() {
+    return context.getStore(replica.getRecord().getSpec());
+  }
+}

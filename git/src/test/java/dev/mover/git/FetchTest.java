@@ -46,6 +46,32 @@ class FetchTest extends RepositoryFixture {
     compareClones("--depth 2 --branch v1", "origin main:fetched");
   }
 
+  /** The merge becomes shallow, which hides its recent parent from the clone. */
+  @Test
+  void boundaryAtMergeNamesOnlyCommitsThatAreSent() throws IOException {
+    long since = GitClient.START_SECONDS + 550;
+    for (int version : List.of(0, 2)) {
+      GitClient clone =
+          cloneRepository(
+              repository.url, "-c protocol.version=" + version + " --shallow-since " + since);
+      assertThat(clone.runScript("git cat-file --batch-check < .git/shallow"))
+          .contains(" commit ")
+          .doesNotContain("missing");
+      assertThat(
+              clone.runScript(
+                  "git fetch -q --unshallow; git fsck --no-dangling; git rev-list HEAD"))
+          .isEqualTo(client.runScript("git rev-list main"));
+    }
+  }
+
+  @Test
+  void shallowExcludeResolvesHead() throws IOException {
+    client.runScript("git checkout -qb topic");
+    client.commitChange("top");
+    client.runScript("git checkout -q main; git push -q origin topic");
+    compareClones("--branch topic --shallow-exclude HEAD");
+  }
+
   @Test
   void partialClonesMatchGit() throws IOException {
     for (String filter :

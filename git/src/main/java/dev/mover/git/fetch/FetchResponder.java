@@ -3,7 +3,7 @@ package dev.mover.git.fetch;
 import dev.mover.git.fetch.CommitGraph.Node;
 import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.PackWriter;
-import dev.mover.git.refs.RefTable;
+import dev.mover.git.refs.RefState;
 import dev.mover.storage.spi.InvalidRequestException;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -27,7 +27,7 @@ final class FetchResponder {
   private static final int MAX_SHALLOW_BASE_COUNT = 16;
 
   private final FetchRequest request;
-  private final RefTable refs;
+  private final RefState state;
   private final ObjectReader reader;
   private final PacketOutput output;
   private final CommitGraph graph;
@@ -35,10 +35,10 @@ final class FetchResponder {
   private final List<Node> requestedCommits;
   private final List<Node> commonCommits;
 
-  FetchResponder(FetchRequest request, RefTable refs, ObjectReader reader, PacketOutput output)
+  FetchResponder(FetchRequest request, RefState state, ObjectReader reader, PacketOutput output)
       throws IOException {
     this.request = request;
-    this.refs = refs;
+    this.state = state;
     this.reader = reader;
     this.output = output;
     this.graph = new CommitGraph(reader);
@@ -135,7 +135,7 @@ final class FetchResponder {
   }
 
   private ShallowUpdate computeShallowUpdate() throws IOException {
-    return ShallowUpdate.compute(request, requestedCommits, graph, refs, reader);
+    return ShallowUpdate.compute(request, requestedCommits, graph, state, reader);
   }
 
   private void sendPack(ShallowUpdate shallowUpdate) throws IOException {
@@ -197,7 +197,7 @@ final class FetchResponder {
       selection.addCommit(commit, peeledWants.contains(commit));
     }
     if (request.hasOption("include-tag")) {
-      selection.addFollowingTags(refs);
+      selection.addFollowingTags(state.refs());
     }
     return selection.getWriter();
   }

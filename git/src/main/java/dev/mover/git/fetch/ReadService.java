@@ -54,7 +54,7 @@ public final class ReadService {
     RequestLines lines = new RequestLines(input, reader.getMemory());
     try {
       if (!version2) {
-        new FetchResponder(FetchRequest.parseVersion0(lines), state.refs(), reader, output)
+        new FetchResponder(FetchRequest.parseVersion0(lines), state, reader, output)
             .respondVersion0();
         return;
       }
@@ -63,7 +63,7 @@ public final class ReadService {
         case "" -> {}
         case "ls-refs" -> advertiser.listRefs(lines);
         case "fetch" ->
-            new FetchResponder(FetchRequest.parseVersion2(lines), state.refs(), reader, output)
+            new FetchResponder(FetchRequest.parseVersion2(lines), state, reader, output)
                 .respondVersion2();
         default -> throw RequestLines.createUnexpectedLineError("command=" + command);
       }

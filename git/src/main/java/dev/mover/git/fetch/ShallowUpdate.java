@@ -4,7 +4,7 @@ import com.google.common.collect.ImmutableList;
 import dev.mover.git.fetch.CommitGraph.Node;
 import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.refs.Ref;
-import dev.mover.git.refs.RefTable;
+import dev.mover.git.refs.RefState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 
 /**
@@ -27,7 +28,11 @@ record ShallowUpdate(List<Node> shallow, List<Node> unshallow) {
       ImmutableList.of("", "refs/", "refs/tags/", "refs/heads/", "refs/remotes/");
 
   static ShallowUpdate compute(
-      FetchRequest request, List<Node> wants, CommitGraph graph, RefTable refs, ObjectReader reader)
+      FetchRequest request,
+      List<Node> wants,
+      CommitGraph graph,
+      RefState state,
+      ObjectReader reader)
       throws IOException {
     if (!request.changesDepth()) {
       return new ShallowUpdate(List.of(), List.of());
@@ -35,7 +40,7 @@ record ShallowUpdate(List<Node> shallow, List<Node> unshallow) {
     if (request.depth == 0) {
       List<ObjectId> excluded = new ArrayList<>();
       for (String name : request.excludedRefs) {
-        excluded.add(reader.peelTags(resolveRef(name, refs)));
+        excluded.add(reader.peelTags(resolveRef(name, state)));
       }
       return limitByRevisions(request, wants, graph.findCommits(excluded), graph);
     }
@@ -94,7 +99,11 @@ record ShallowUpdate(List<Node> shallow, List<Node> unshallow) {
     }
     Set<Node> boundary = new LinkedHashSet<>(included);
     boundary.removeIf(commit -> included.containsAll(commit.parents));
-    return compareWithClient(request, included, boundary);
+    // A shallow merge hides all of its parents. A client that recorded a hidden commit as shallow
+    // would lack it, and fail the fetch that deepens it.
+    Set<Node> visible = graph.collectReachable(wants, included::contains, Set.copyOf(boundary));
+    boundary.retainAll(visible);
+    return compareWithClient(request, visible, boundary);
   }
 
   private static ShallowUpdate compareWithClient(
@@ -105,10 +114,12 @@ record ShallowUpdate(List<Node> shallow, List<Node> unshallow) {
         included.stream().filter(shallowInClient.and(node -> !boundary.contains(node))).toList());
   }
 
-  private static ObjectId resolveRef(String name, RefTable refs) throws FetchRefusedException {
+  private static ObjectId resolveRef(String name, RefState state) throws FetchRefusedException {
     List<Ref> matches =
         REF_PREFIXES.stream()
-            .map(prefix -> refs.findRef(prefix + name))
+            .map(prefix -> prefix + name)
+            .map(fullName -> fullName.equals(Constants.HEAD) ? state.headTarget() : fullName)
+            .map(state.refs()::findRef)
             .filter(Objects::nonNull)
             .toList();
     if (matches.size() != 1) {

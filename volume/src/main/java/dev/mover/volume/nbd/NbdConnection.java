@@ -55,6 +55,7 @@ final class NbdConnection {
       VolumeReader reader = new VolumeReader(access, negotiation.export());
       new NbdTransmission(transport, negotiation, replies, barrier, reader, batcher)
           .serveRequests();
+      transport.shutdownTls();
     } finally {
       finished.countDown();
       closeExport();

@@ -40,7 +40,7 @@ final class NbdTransport implements Closeable {
   // Replaced only during the handshake, before another thread uses them.
   private DataInputStream input;
   private DataOutputStream output;
-  private boolean encrypted;
+  private @Nullable SSLSocket tlsSocket;
 
   NbdTransport(Socket socket, @Nullable SSLContext tlsContext) throws IOException {
     socket.setTcpNoDelay(true);
@@ -64,18 +64,18 @@ final class NbdTransport implements Closeable {
   }
 
   boolean isEncrypted() {
-    return encrypted;
+    return tlsSocket != null;
   }
 
   /** Returns whether the server requires TLS and the client has not started it. */
   boolean isTlsPending() {
-    return tlsContext != null && !encrypted;
+    return tlsContext != null && !isEncrypted();
   }
 
   /** Runs the TLS handshake and replaces both streams. */
   void startTls() throws IOException {
     // The TLS layer reads all records through consumedInput, which throws instead of ending.
-    SSLSocket tlsSocket =
+    tlsSocket =
         (SSLSocket)
             Objects.requireNonNull(tlsContext)
                 .getSocketFactory()
@@ -84,13 +84,19 @@ final class NbdTransport implements Closeable {
     input = new DataInputStream(tlsSocket.getInputStream());
     output =
         new DataOutputStream(new BufferedOutputStream(tlsSocket.getOutputStream(), BUFFER_BYTES));
-    encrypted = true;
+  }
+
+  /** Sends close_notify, which the specification requires after NBD_CMD_DISC. */
+  void shutdownTls() throws IOException {
+    if (tlsSocket != null && !isClosed()) {
+      tlsSocket.shutdownOutput();
+    }
   }
 
   /** Returns the position of the next byte of {@link #getInput}. Only its reader may call this. */
   long getConsumedPosition() throws IOException {
     // The TLS layer buffers one record's plaintext, which is shorter than the record.
-    return consumedInput.getCount() - (encrypted ? input.available() : 0);
+    return consumedInput.getCount() - (isEncrypted() ? input.available() : 0);
   }
 
   /** Returns the number of bytes that have reached this host, or the maximum after a close. */

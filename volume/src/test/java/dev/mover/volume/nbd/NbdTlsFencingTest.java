@@ -27,6 +27,8 @@ class NbdTlsFencingTest extends NbdFencingTest {
   private static TlsDirectory certificates;
   private static TlsTrust trust;
 
+  private Socket lastTcpSocket;
+
   @BeforeAll
   static void createCertificates(@TempDir Path caDirectory) throws IOException {
     certificates = new TlsDirectory(caDirectory);
@@ -47,12 +49,21 @@ class NbdTlsFencingTest extends NbdFencingTest {
 
   @Override
   Socket negotiateTransport(Socket socket) throws IOException {
+    lastTcpSocket = socket;
     writeOption(
         new DataOutputStream(socket.getOutputStream()), NbdProtocol.OPT_STARTTLS, new byte[0]);
     assertThat(ByteBuffer.wrap(socket.getInputStream().readNBytes(20)).getInt(12))
         .isEqualTo(NbdProtocol.REP_ACK);
     return TlsContexts.createClientSocket(
         trust.getContext(), socket, HostAndPort.fromParts("localhost", socket.getPort()));
+  }
+
+  @Test
+  void disconnectRequestShutsDownTlsBeforeTcp() throws IOException {
+    sendRequest(connectLegacyClient().getOutputStream(), NbdProtocol.CMD_DISC, 0, 0, new byte[0]);
+    assertThat(lastTcpSocket.getInputStream().readAllBytes())
+        .as("the close_notify record")
+        .isNotEmpty();
   }
 
   @Test

@@ -60,11 +60,18 @@ public final class DurableFiles {
     }
   }
 
-  /** Lets concurrent flushes on the file system of {@code directory} share one {@code syncfs}. */
+  /**
+   * Lets concurrent flushes on the file system of {@code directory} share one {@code syncfs}. It
+   * first flushes what a killed process wrote there, which its successor would read as durable.
+   */
   public static void enableGroupSync(Path directory) throws IOException {
-    if (FileSystemSync.isSupported()) {
-      GROUP_SYNCS_BY_DEVICE.computeIfAbsent(
-          getDevice(directory), device -> new FileSystemSync(directory));
+    FileSystemSync groupSync =
+        GROUP_SYNCS_BY_DEVICE.computeIfAbsent(
+            getDevice(directory), _ -> new FileSystemSync(directory));
+    if (!groupSync.awaitSync()
+        || !FileSystemSync.isSupported(
+            System.getProperty("os.version"), Files.getFileStore(directory).type())) {
+      groupSync.disable();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.mover.runtime;
 
+import com.google.common.collect.ImmutableSet;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -23,6 +24,8 @@ import org.slf4j.LoggerFactory;
  */
 final class FileSystemSync {
   private static final Logger LOG = LoggerFactory.getLogger(FileSystemSync.class);
+  private static final ImmutableSet<String> SUPPORTED_TYPES =
+      ImmutableSet.of("ext4", "xfs", "btrfs", "tmpfs");
   private static final int O_RDONLY_CLOEXEC = 0x80000;
   private static final MethodHandle OPEN =
       linkFunction("open", ValueLayout.ADDRESS, ValueLayout.JAVA_INT);
@@ -33,7 +36,7 @@ final class FileSystemSync {
   private final int descriptor;
   private @Nullable CompletableFuture<Boolean> nextRound;
   private boolean isRunning;
-  private volatile boolean hasFailed;
+  private volatile boolean isDisabled;
 
   /** Errors are reported from now on, so construct it before writing below {@code directory}. */
   FileSystemSync(Path directory) {
@@ -41,13 +44,16 @@ final class FileSystemSync {
     try (Arena arena = Arena.ofConfined()) {
       descriptor = invokeFunction(OPEN, arena.allocateFrom(directory.toString()), O_RDONLY_CLOEXEC);
     }
-    hasFailed = descriptor < 0;
+    isDisabled = descriptor < 0;
   }
 
-  /** Returns whether {@code syncfs} reports failed writebacks, as it does since Linux 5.17. */
-  static boolean isSupported() {
-    Matcher version = Pattern.compile("(\\d+)\\.(\\d+)").matcher(System.getProperty("os.version"));
-    return "Linux".equals(System.getProperty("os.name"))
+  /**
+   * Returns whether {@code syncfs} can replace fsync. It reports failed writebacks since Linux
+   * 5.17, and some file systems, such as those on FUSE, return from it without flushing anything.
+   */
+  static boolean isSupported(String kernelVersion, String fileSystemType) {
+    Matcher version = Pattern.compile("(\\d+)\\.(\\d+)").matcher(kernelVersion);
+    return SUPPORTED_TYPES.contains(fileSystemType)
         && version.lookingAt()
         && Integer.parseInt(version.group(1)) * 1000 + Integer.parseInt(version.group(2)) >= 5017;
   }
@@ -56,7 +62,12 @@ final class FileSystemSync {
    * Returns true once everything written before the call is durable, or false if that is unknown.
    */
   boolean awaitSync() {
-    return joinNextRound().join();
+    return !isDisabled && joinNextRound().join();
+  }
+
+  /** Sends every later caller back to fsync. */
+  void disable() {
+    isDisabled = true;
   }
 
   private synchronized CompletableFuture<Boolean> joinNextRound() {
@@ -81,12 +92,12 @@ final class FileSystemSync {
     for (CompletableFuture<Boolean> round = takeRound(); round != null; round = takeRound()) {
       // Without a journal, ext4 writes the last metadata after syncfs has flushed the device's
       // cache. The fsync flushes the cache again.
-      if (!hasFailed
+      if (!isDisabled
           && (invokeFunction(SYNCFS, descriptor) != 0 || invokeFunction(FSYNC, descriptor) != 0)) {
         LOG.warn("syncfs failed for {}; files are now synced one at a time", directory);
-        hasFailed = true;
+        isDisabled = true;
       }
-      round.complete(!hasFailed);
+      round.complete(!isDisabled);
     }
   }
 

@@ -140,6 +140,8 @@ public final class RefFiles {
     Set<Path> modifiedPaths = new HashSet<>();
     for (RefUpdate update : updates) {
       if (!tryWriteLooseRef(update, modifiedPaths)) {
+        // The rewrite does not know of a loose ref that was deleted above.
+        DurableFiles.sync(modifiedPaths);
         rewritePackedRefs(updates, false);
         return;
       }

@@ -3,6 +3,8 @@ package dev.mover.bench.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -22,12 +24,18 @@ import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.HttpException;
 import org.apache.hc.core5.http.HttpHost;
 import org.apache.hc.core5.http.HttpStatus;
+import org.apache.hc.core5.http.config.Http1Config;
 import org.apache.hc.core5.http.impl.bootstrap.HttpRequester;
 import org.apache.hc.core5.http.impl.bootstrap.RequesterBootstrap;
+import org.apache.hc.core5.http.impl.io.DefaultBHttpClientConnectionFactory;
 import org.apache.hc.core5.http.io.SocketConfig;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.http.io.entity.EntityTemplate;
 import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
+import org.apache.hc.core5.http.protocol.DefaultHttpProcessor;
 import org.apache.hc.core5.http.protocol.HttpCoreContext;
+import org.apache.hc.core5.http.protocol.RequestContent;
+import org.apache.hc.core5.http.protocol.RequestTargetHost;
 import org.apache.hc.core5.io.IOCallback;
 import org.apache.hc.core5.io.IOFunction;
 import org.apache.hc.core5.pool.PoolConcurrencyPolicy;
@@ -46,6 +54,7 @@ import org.jspecify.annotations.Nullable;
 public final class SmartHttpClient implements Closeable {
   private static final int PACKET_LENGTH_BYTES = 4;
   private static final int MAX_CONNECTIONS = 4096;
+  private static final int BUFFER_BYTES = 16 << 10;
   private static final Timeout CONNECTION_LIFETIME = Timeout.ofSeconds(20);
 
   /** The two git services. */
@@ -68,6 +77,14 @@ public final class SmartHttpClient implements Closeable {
     void writeTo(OutputStream output) throws IOException;
   }
 
+  /** A pack that is sent with a Content-Length, as git sends a request below http.postBuffer. */
+  public record BufferedPack(ByteString content) implements PackSource {
+    @Override
+    public void writeTo(OutputStream output) throws IOException {
+      content.writeTo(output);
+    }
+  }
+
   private final HttpHost host;
   private final String authorization;
   private final Timeout timeout;
@@ -87,6 +104,17 @@ public final class SmartHttpClient implements Closeable {
     requester =
         RequesterBootstrap.bootstrap()
             .setSslContext(tlsContext)
+            // As with git, a small request is one write, without "Expect: 100-continue".
+            .setHttpProcessor(
+                new DefaultHttpProcessor(RequestContent.INSTANCE, RequestTargetHost.INSTANCE))
+            .setConnectionFactory(
+                DefaultBHttpClientConnectionFactory.builder()
+                    .http1Config(
+                        Http1Config.custom()
+                            .setBufferSize(BUFFER_BYTES)
+                            .setChunkSizeHint(BUFFER_BYTES)
+                            .build())
+                    .build())
             .setPoolConcurrencyPolicy(PoolConcurrencyPolicy.LAX)
             .setDefaultMaxPerRoute(MAX_CONNECTIONS)
             .setTimeToLive(CONNECTION_LIFETIME)
@@ -114,6 +142,7 @@ public final class SmartHttpClient implements Closeable {
         createPost(
             repository,
             Service.RECEIVE_PACK,
+            /* chunked= */ !(pack instanceof BufferedPack),
             body -> {
               PacketLineOut lines = new PacketLineOut(body);
               lines.setFlushOnEnd(false);
@@ -141,6 +170,7 @@ public final class SmartHttpClient implements Closeable {
         createPost(
             repository,
             Service.UPLOAD_PACK,
+            /* chunked= */ false,
             body -> {
               PacketLineOut lines = new PacketLineOut(body);
               lines.setFlushOnEnd(false);
@@ -165,16 +195,19 @@ public final class SmartHttpClient implements Closeable {
   }
 
   private ClassicHttpRequest createPost(
-      String repository, Service service, IOCallback<OutputStream> body) {
+      String repository, Service service, boolean chunked, IOCallback<OutputStream> body)
+      throws IOException {
     ClassicHttpRequest request =
         new BasicClassicHttpRequest(
             "POST", host, "/" + repository + ".git/" + service.protocolName);
-    request.setEntity(
-        new EntityTemplate(
-            -1,
-            ContentType.create("application/x-" + service.protocolName + "-request"),
-            null,
-            body));
+    ContentType type = ContentType.create("application/x-" + service.protocolName + "-request");
+    if (chunked) {
+      request.setEntity(new EntityTemplate(-1, type, null, body));
+    } else {
+      ByteArrayOutputStream content = new ByteArrayOutputStream(256);
+      body.execute(content);
+      request.setEntity(new ByteArrayEntity(content.toByteArray(), type));
+    }
     return request;
   }
 

@@ -237,7 +237,7 @@ public final class TrackedRepository implements TrackedResource {
               }
               sendPack(
                   List.of(new RefCommand(branch.getRefName(), tip, commit.commitId())),
-                  commit.pack()::writeTo);
+                  new SmartHttpClient.BufferedPack(commit.pack()));
             });
     branch.acknowledgeAttempt();
     latestPush = new CommitRange(parent, commit.commitId());

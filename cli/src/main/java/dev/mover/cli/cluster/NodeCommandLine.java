@@ -30,8 +30,14 @@ final class NodeCommandLine {
           "-XX:MaxInlineLevel=4",
           "-XX:FreqInlineSize=70",
           "-XX:InlineSmallCode=500",
-          "-XX:+PerfDisableSharedMem",
-          "-Xms64m");
+          "-XX:+PerfDisableSharedMem");
+
+  /**
+   * For the roles on the request path. The first access to a page costs a virtual machine more than
+   * a request does, and a young generation that G1 resizes touches new pages whenever load rises.
+   */
+  private static final List<String> SERVING_HEAP_OPTIONS =
+      List.of("-Xms256m", "-Xmn128m", "-XX:+UseTransparentHugePages");
 
   private NodeCommandLine() {}
 
@@ -42,16 +48,21 @@ final class NodeCommandLine {
         new ArrayList<>(
             List.of("setsid", Path.of(System.getProperty("java.home"), "bin", "java").toString()));
     command.addAll(DEFAULT_OPTIONS);
+    List<String> userOptions =
+        new ArrayList<>(
+            Splitter.on(' ')
+                .omitEmptyStrings()
+                .splitToList(System.getenv().getOrDefault(OPTIONS_VARIABLE, "")));
+    userOptions.addAll(options.jvmOptions());
+    boolean servesRequests = role == NodeRole.STORAGE || role == NodeRole.GATEWAY;
+    boolean hasHeapOption = userOptions.stream().anyMatch(option -> option.startsWith("-Xm"));
+    command.addAll(servesRequests && !hasHeapOption ? SERVING_HEAP_OPTIONS : List.of("-Xms64m"));
     command.add("-Xmx" + getMaxHeapSize(role));
     command.add("-Djava.io.tmpdir=" + temporaryDirectory);
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(option -> INHERITED_OPTION_PREFIXES.stream().anyMatch(option::startsWith))
         .forEach(command::add);
-    Splitter.on(' ')
-        .omitEmptyStrings()
-        .split(System.getenv().getOrDefault(OPTIONS_VARIABLE, ""))
-        .forEach(command::add);
-    command.addAll(options.jvmOptions());
+    command.addAll(userOptions);
     command.addAll(List.of(MAIN_CLASS, "node", "run", "--config", configFile.toString()));
 
     ProcessBuilder builder = new ProcessBuilder(command);

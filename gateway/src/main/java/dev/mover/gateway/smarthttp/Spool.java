@@ -1,5 +1,6 @@
 package dev.mover.gateway.smarthttp;
 
+import com.google.common.primitives.Bytes;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.runtime.Sizes;
 import dev.mover.storage.spi.ResourceAccess;
@@ -33,6 +34,7 @@ import org.slf4j.LoggerFactory;
 final class Spool implements ResourceAccess.RequestBody, Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Spool.class);
   private static final int MAX_HEAD_BYTES = 1 << 20;
+  private static final int FIRST_READ_BYTES = 16 << 10;
   private static final int BUFFER_BYTES = 64 << 10;
 
   /** The heap size of parsed push commands, relative to their encoding. */
@@ -62,13 +64,17 @@ final class Spool implements ResourceAccess.RequestBody, Closeable {
         expectedBytes < 0 || expectedBytes >= MAX_HEAD_BYTES
             ? MAX_HEAD_BYTES
             : (int) expectedBytes + 1;
-    if (memory.tryReserve(headBytes)) {
-      head = input.readNBytes(headBytes);
+    // A body of unknown length reserves memory as it arrives, since most are small.
+    int limit = expectedBytes < 0 ? FIRST_READ_BYTES : headBytes;
+    while (limit > head.length && memory.tryReserve(limit - head.length)) {
+      byte[] received = input.readNBytes(limit - head.length);
+      head = head.length == 0 ? received : Bytes.concat(head, received);
       sizeBytes = head.length;
       checkSize(Math.max(sizeBytes, expectedBytes), maxBytes);
-      if (head.length < headBytes) {
+      if (head.length < limit) {
         return;
       }
+      limit = Math.min(4 * limit, headBytes);
     }
     byte[] buffer = new byte[Math.min(headBytes, BUFFER_BYTES)];
     for (int length; (length = input.readNBytes(buffer, 0, buffer.length)) > 0; ) {

@@ -9,19 +9,17 @@ import java.util.List;
 
 /** Encodes and decodes the commands of an entry. */
 final class Batches {
-  /** Commands are combined up to this size. A larger batch holds a single command. */
-  static final int MAX_COMBINED_BYTES = 512 << 10;
 
   private Batches() {}
 
-  static ByteString encodeCommand(ByteString command) {
-    return CommandBatch.newBuilder().addCommands(command).build().toByteString();
+  static ByteString encodeCommands(List<ByteString> commands) {
+    return CommandBatch.newBuilder().addAllCommands(commands).build().toByteString();
   }
 
-  /** Copies small commands, so that a state machine that keeps one does not keep its batch. */
+  /** The commands share the memory of {@code body}. */
   static List<ByteString> decodeCommands(ByteString body) throws IOException {
     CodedInputStream input = body.newCodedInput();
-    input.enableAliasing(body.size() > MAX_COMBINED_BYTES);
+    input.enableAliasing(true);
     return CommandBatch.parseFrom(input).getCommandsList();
   }
 

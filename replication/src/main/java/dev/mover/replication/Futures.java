@@ -1,5 +1,6 @@
 package dev.mover.replication;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcException.Status;
@@ -13,6 +14,16 @@ import java.util.concurrent.TimeoutException;
 /** Waits for futures with the error contract of {@link ReplicatedLog}. */
 final class Futures {
   private Futures() {}
+
+  /** Returns whether {@code future} completes, normally or not, within {@code timeout}. */
+  static boolean awaitCompletion(Future<?> future, Duration timeout) {
+    try {
+      Uninterruptibles.getUninterruptibly(future, timeout);
+      return true;
+    } catch (ExecutionException | TimeoutException _) {
+      return future.isDone();
+    }
+  }
 
   @CanIgnoreReturnValue
   static <T> T awaitResult(Future<T> future, Duration timeout, String operation)

@@ -21,6 +21,7 @@ final class LeaderFlusher implements Closeable {
   private final ExecutorService executor;
   private final long stallTimeoutNanos;
   private boolean flushing;
+  private boolean blockingFlushQueued;
   private long flushStartNanos;
 
   LeaderFlusher(MemberContext context, RaftCore core, RaftThread raftThread) {
@@ -34,10 +35,12 @@ final class LeaderFlusher implements Closeable {
 
   void flushIfNeeded() {
     if (flushing) {
-      if (context.store().getPendingBytes() > MAX_UNFLUSHED_BYTES
-          || System.nanoTime() - flushStartNanos > stallTimeoutNanos) {
-        // Blocking bounds memory, and stops the heartbeats of a leader whose disk hangs.
-        context.flushLog();
+      if (!blockingFlushQueued
+          && (context.store().getPendingBytes() > MAX_UNFLUSHED_BYTES
+              || System.nanoTime() - flushStartNanos > stallTimeoutNanos)) {
+        // A separate task, because the current one may run on a proposer's thread.
+        blockingFlushQueued = true;
+        raftThread.submit(this::flushBlocking);
       }
     } else if (core.hasUnflushedEntries()) {
       flushing = true;
@@ -52,12 +55,18 @@ final class LeaderFlusher implements Closeable {
     var _ = Uninterruptibles.awaitTerminationUninterruptibly(executor, Duration.ofSeconds(30));
   }
 
+  /** Bounds memory, and stops the heartbeats of a leader whose disk hangs. */
+  private void flushBlocking() {
+    context.flushLog();
+  }
+
   private void flushEntries() {
     LogPosition position = context.store().getLastPosition();
     context.flushLog();
-    raftThread.submit(
+    raftThread.execute(
         () -> {
           flushing = false;
+          blockingFlushQueued = false;
           core.reportFlushed(position);
         });
   }

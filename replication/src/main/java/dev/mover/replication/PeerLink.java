@@ -13,26 +13,37 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The outbound stream to one peer: a bounded queue, and a thread that exists while it is in use.
+ * The outbound stream to one peer. The caller writes a message itself if the peer has read so much
+ * of the stream that the write cannot block. Other messages go through a bounded queue to a thread
+ * that exists while the link is in use.
  */
 final class PeerLink implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
   private static final int MAX_QUEUED_MESSAGES = 1024;
+
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
+
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(20);
   private static final Duration CLOSE_TIMEOUT = Duration.ofMillis(200);
+
+  /** Unread bytes that fit the socket buffers at Linux's default sizes. */
+  private static final int MAX_NONBLOCKING_BYTES = 48 << 10;
+
+  private static final int ENVELOPE_OVERHEAD_BYTES = 64;
 
   private record Outbound(Envelope envelope, List<StoredEntry> entries) {}
 
@@ -46,8 +57,14 @@ final class PeerLink implements Closeable {
   private @Nullable Thread thread;
   private volatile @Nullable RpcCall<Empty> call;
 
-  /** Confined to the sending thread. */
-  private boolean failureLogged;
+  /** The messages that are queued or being sent by the thread. */
+  private final AtomicInteger pendingCount = new AtomicInteger();
+
+  private long linkOffset;
+  private volatile long acknowledgedLinkOffset;
+  private volatile long receivedLinkOffset;
+  private volatile long idleDeadlineNanos;
+  private volatile boolean failureLogged;
 
   PeerLink(MemberContext context, Member target) {
     this.context = context;
@@ -55,11 +72,38 @@ final class PeerLink implements Closeable {
   }
 
   /** Drops the message if the queue is full. */
-  synchronized void enqueueMessage(Envelope envelope, List<StoredEntry> entries) {
-    if (queue.offer(new Outbound(envelope, entries)) && thread == null) {
-      thread =
-          context.lifecycle().startThread("raft-send-" + target.getNodeId(), this::sendMessages);
+  synchronized void sendMessage(Envelope.Builder envelope, List<StoredEntry> entries) {
+    idleDeadlineNanos = System.nanoTime() + IDLE_TIMEOUT.toNanos();
+    linkOffset += ENVELOPE_OVERHEAD_BYTES;
+    boolean cached = true;
+    for (StoredEntry entry : entries) {
+      linkOffset += entry.getSizeBytes();
+      cached &= entry.isCached();
     }
+    envelope.setLinkOffset(linkOffset).setReceivedLinkOffset(receivedLinkOffset);
+    // Negative while the peer still reports an offset of this node's previous process.
+    long unreadBytes = linkOffset - acknowledgedLinkOffset;
+    boolean nonblocking = cached && unreadBytes > 0 && unreadBytes <= MAX_NONBLOCKING_BYTES;
+    RpcCall<Empty> current = pendingCount.get() == 0 && !reconnectRequested.get() ? call : null;
+    if (nonblocking && current != null) {
+      try {
+        writeEnvelope(current, loadEntries(envelope, entries));
+      } catch (IOException e) {
+        handleFailure(e);
+      }
+    } else if (queue.offer(new Outbound(envelope.build(), entries))) {
+      pendingCount.incrementAndGet();
+      if (thread == null) {
+        thread =
+            context.lifecycle().startThread("raft-send-" + target.getNodeId(), this::sendQueued);
+      }
+    }
+  }
+
+  /** Takes the offsets from an envelope that the peer has sent. */
+  void recordOffsets(Envelope envelope) {
+    receivedLinkOffset = envelope.getLinkOffset();
+    acknowledgedLinkOffset = envelope.getReceivedLinkOffset();
   }
 
   void requestReconnect() {
@@ -76,23 +120,25 @@ final class PeerLink implements Closeable {
     if (sender != null && queue.offer(END_OF_STREAM)) {
       Uninterruptibles.joinUninterruptibly(sender, CLOSE_TIMEOUT);
     }
-    queue.removeIf(message -> !message.equals(END_OF_STREAM));
+    discardQueued();
     disconnect();
   }
 
-  private void sendMessages() throws IOException {
+  private void sendQueued() throws IOException {
     do {
       for (Outbound message = pollMessage();
           !message.equals(END_OF_STREAM);
           message = pollMessage()) {
-        sendMessage(message);
+        connectAndSend(message);
+        pendingCount.decrementAndGet();
       }
-      disconnect();
     } while (!releaseThreadIfIdle());
   }
 
   private synchronized boolean releaseThreadIfIdle() {
-    if (queue.isEmpty()) {
+    if (queue.isEmpty()
+        && (context.lifecycle().isStopped() || System.nanoTime() - idleDeadlineNanos >= 0)) {
+      disconnect();
       thread = null;
     }
     return thread == null;
@@ -101,35 +147,52 @@ final class PeerLink implements Closeable {
   private Outbound pollMessage() throws IOException {
     try {
       return Objects.requireNonNullElse(
-          queue.poll(IDLE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS), END_OF_STREAM);
+          queue.poll(idleDeadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS), END_OF_STREAM);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IOException("the sending thread was interrupted", e);
     }
   }
 
-  private void sendMessage(Outbound message) {
-    Envelope envelope = loadEntries(message);
+  private void connectAndSend(Outbound message) {
+    Envelope envelope = loadEntries(message.envelope().toBuilder(), message.entries());
     try {
-      OutputStream output = connect().getRequestBody();
-      envelope.writeDelimitedTo(output);
-      output.flush();
-      failureLogged = false;
+      writeEnvelope(connect(), envelope);
     } catch (IOException e) {
-      if (!failureLogged && !context.lifecycle().isStopped()) {
-        LOG.warn("{} cannot reach {}: {}", context.getNodeId(), target.getNodeId(), e.getMessage());
-      }
-      failureLogged = true;
-      disconnect();
-      queue.removeIf(queued -> !queued.equals(END_OF_STREAM));
+      handleFailure(e);
+      discardQueued();
       Uninterruptibles.sleepUninterruptibly(RECONNECT_DELAY);
     }
   }
 
+  private void writeEnvelope(RpcCall<Empty> stream, Envelope envelope) throws IOException {
+    OutputStream output = stream.getRequestBody();
+    envelope.writeDelimitedTo(output);
+    output.flush();
+    failureLogged = false;
+  }
+
+  private void handleFailure(IOException failure) {
+    if (!failureLogged && !context.lifecycle().isStopped()) {
+      LOG.warn(
+          "{} cannot reach {}: {}", context.getNodeId(), target.getNodeId(), failure.getMessage());
+    }
+    failureLogged = true;
+    disconnect();
+  }
+
+  private void discardQueued() {
+    List<Outbound> messages = new ArrayList<>();
+    queue.drainTo(messages);
+    if (messages.remove(END_OF_STREAM)) {
+      queue.add(END_OF_STREAM);
+    }
+    pendingCount.addAndGet(-messages.size());
+  }
+
   /** Adds the entries' bodies. An entry that was compacted meanwhile shortens the request. */
-  private Envelope loadEntries(Outbound message) {
-    Envelope.Builder envelope = message.envelope().toBuilder();
-    for (StoredEntry entry : message.entries()) {
+  private Envelope loadEntries(Envelope.Builder envelope, List<StoredEntry> entries) {
+    for (StoredEntry entry : entries) {
       try {
         envelope
             .getAppendRequestBuilder()

@@ -15,7 +15,6 @@ import dev.mover.replication.store.StoredEntry;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcExchange;
 import dev.mover.rpc.RpcMethod;
-import dev.mover.runtime.Settings;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -41,7 +40,7 @@ final class PeerTransport implements Closeable {
   private static final Duration RECEIVE_TIMEOUT = Duration.ofSeconds(30);
 
   interface Receiver {
-    /** Handles a message without blocking, and runs {@code completion} once it is processed. */
+    /** Handles or queues a message, and runs {@code completion} once it is processed. */
     void receiveMessage(Member sender, Envelope envelope, Runnable completion);
 
     /** Reports that the latest stream from {@code sender} has ended. */
@@ -64,12 +63,12 @@ final class PeerTransport implements Closeable {
     this.receiver = receiver;
   }
 
-  /** Queues a message. The bodies of {@code entries} are read when it is sent. */
-  void send(Member target, Envelope envelope, List<StoredEntry> entries) {
+  /** Sends or queues a message without blocking. The bodies of {@code entries} are added to it. */
+  void send(Member target, Envelope.Builder envelope, List<StoredEntry> entries) {
     if (!context.lifecycle().isStopped()) {
       linksByDiskId
           .computeIfAbsent(target.getDiskId(), _ -> new PeerLink(context, target))
-          .enqueueMessage(envelope, entries);
+          .sendMessage(envelope, entries);
     }
   }
 
@@ -86,13 +85,13 @@ final class PeerTransport implements Closeable {
   }
 
   /** Returns the term that {@code target} had at some time during this call. */
-  int fetchTerm(Member target) throws RpcException {
+  int fetchTerm(Member target, Duration timeout) throws RpcException {
     TermRequest request =
         TermRequest.newBuilder()
             .setGroupId(context.getGroupId())
             .setTargetDiskId(target.getDiskId())
             .build();
-    Duration timeout = context.getSetting(Settings.LOG_LEADER_TIMEOUT);
+
     return context.client().call(target.getAddress(), GET_TERM, request, timeout).getTerm();
   }
 
@@ -157,6 +156,10 @@ final class PeerTransport implements Closeable {
       Envelope envelope = readEnvelope(input, length);
       Receiver current = findReceiver(header.getGroupId(), header.getTargetDiskId());
       if (current != null) {
+        PeerLink link = linksByDiskId.get(header.getSender().getDiskId());
+        if (link != null) {
+          link.recordOffsets(envelope);
+        }
         int weightBytes = Math.max(length, MIN_MESSAGE_WEIGHT_BYTES);
         if (!Uninterruptibles.tryAcquireUninterruptibly(
             budgetBytes, weightBytes, RECEIVE_TIMEOUT)) {

@@ -17,16 +17,20 @@ import java.util.concurrent.Semaphore;
 
 /**
  * Holds commands from their proposal until they are applied, and combines them into entries.
- * Thread-safe.
+ * Commands that arrive while an entry is being committed form the next, so each member syncs once
+ * per round trip. Thread-safe.
  */
 final class ProposalQueue<R> {
   static final int MAX_COMMAND_BYTES = 32 << 20;
   private static final int MAX_PENDING_BYTES = 96 << 20;
 
+  /** Commands are combined up to this size. A larger entry holds a single command. */
+  private static final int MAX_COMBINED_BYTES = 8 << 20;
+
   /** Added to each command's size, so that the byte limit also bounds their number. */
   private static final int OVERHEAD_BYTES = 1024;
 
-  private record Proposal<R>(ByteString encoded, CompletableFuture<R> result) {}
+  private record Proposal<R>(ByteString command, boolean urgent, CompletableFuture<R> result) {}
 
   private record AppendedBatch<R>(int term, List<CompletableFuture<R>> results) {}
 
@@ -34,7 +38,22 @@ final class ProposalQueue<R> {
   private final Queue<Proposal<R>> queued = new ConcurrentLinkedQueue<>();
   private final Map<Long, AppendedBatch<R>> appended = new ConcurrentHashMap<>();
 
-  CompletableFuture<R> addCommand(ByteString command) throws RpcException {
+  /** Set while the Raft thread will call {@link #appendQueued} without being woken. */
+  private volatile boolean awaitingCommit;
+
+  /** Confined to the Raft thread. */
+  private long urgentIndex;
+
+  boolean isAwaitingCommit() {
+    return awaitingCommit;
+  }
+
+  /** Returns the index of the last entry with an urgent command. */
+  long getUrgentIndex() {
+    return urgentIndex;
+  }
+
+  CompletableFuture<R> addCommand(ByteString command, boolean urgent) throws RpcException {
     if (command.size() > MAX_COMMAND_BYTES) {
       throw new RpcException(
           Status.INVALID,
@@ -48,19 +67,20 @@ final class ProposalQueue<R> {
           "the log's limit of " + MAX_PENDING_BYTES + " pending bytes is reached");
     }
     CompletableFuture<R> result = new CompletableFuture<>();
-    queued.add(new Proposal<>(Batches.encodeCommand(command), result));
+    queued.add(new Proposal<>(command, urgent, result));
     return result.whenComplete((_, _) -> capacityBytes.release(weightBytes));
   }
 
   /** Appends the queued commands, or refuses them on a follower. Called on the Raft thread. */
   void appendQueued(RaftCore core, LogStore store) {
-    while (!queued.isEmpty()) {
-      if (!core.isLeader()) {
-        failQueued(core.createNotLeaderException());
-      } else if (store.getLastIndex() - core.getCommitIndex() < RaftCore.MAX_PENDING_ENTRIES) {
+    while (true) {
+      awaitingCommit = core.isLeader() && store.getLastIndex() > core.getCommitIndex();
+      if (awaitingCommit || queued.isEmpty()) {
+        return;
+      } else if (core.isLeader()) {
         appendBatch(core, store.getLastIndex() + 1);
       } else {
-        return;
+        failQueued(core.createNotLeaderException());
       }
     }
   }
@@ -86,19 +106,24 @@ final class ProposalQueue<R> {
   }
 
   private void appendBatch(RaftCore core, long index) {
-    ByteString body = ByteString.EMPTY;
+    List<ByteString> commands = new ArrayList<>();
+    long sizeBytes = 0;
     List<CompletableFuture<R>> results = new ArrayList<>();
     for (Proposal<R> next = queued.peek(); next != null; next = queued.peek()) {
-      if (!results.isEmpty() && body.size() + next.encoded().size() > Batches.MAX_COMBINED_BYTES) {
+      sizeBytes += next.command().size();
+      if (!results.isEmpty() && sizeBytes > MAX_COMBINED_BYTES) {
         break;
       }
       queued.remove();
-      body = body.concat(next.encoded());
+      if (next.urgent()) {
+        urgentIndex = index;
+      }
+      commands.add(next.command());
       results.add(next.result());
     }
     appended.put(index, new AppendedBatch<>(core.getTerm(), results));
     var _ =
-        core.replicateBatch(body)
+        core.replicateBatch(Batches.encodeCommands(commands))
             .whenComplete(
                 (_, failure) -> {
                   if (failure != null) {

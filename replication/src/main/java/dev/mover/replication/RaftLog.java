@@ -89,9 +89,20 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
 
   @Override
   public R propose(ByteString command) throws IOException {
+    return commitCommand(command, true);
+  }
+
+  @Override
+  public R proposeDeferrable(ByteString command) throws IOException {
+    return commitCommand(command, false);
+  }
+
+  private R commitCommand(ByteString command, boolean urgent) throws IOException {
     RaftMember member = getRunning().member();
-    CompletableFuture<R> result = proposals.addCommand(command);
-    member.wakeUp();
+    CompletableFuture<R> result = proposals.addCommand(command, urgent);
+    if (!proposals.isAwaitingCommit()) {
+      member.wakeUp();
+    }
     if (context.lifecycle().isStopped()) {
       throw new RpcException(
           RpcException.Status.DISCONNECTED, "the member stopped during the proposal");
@@ -102,7 +113,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
   @Override
   public long awaitReadIndex() throws IOException {
     var _ = getRunning();
-    long index = Futures.awaitResult(reads.addReader(), REQUEST_TIMEOUT, "the read index query");
+    long index = reads.awaitReadIndex(REQUEST_TIMEOUT);
     applier.awaitApplied(index, REQUEST_TIMEOUT);
     return index;
   }

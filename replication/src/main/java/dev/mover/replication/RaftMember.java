@@ -51,6 +51,10 @@ final class RaftMember implements PeerTransport.Receiver, Closeable {
   private final AtomicBoolean wakeUpPending = new AtomicBoolean();
   private final AtomicInteger transferCount = new AtomicInteger();
 
+  // Confined to the Raft thread.
+  private boolean applyDeferred;
+  private long signaledCommitIndex;
+
   /** The parts that exist before the recovery gate has been passed. */
   record Parts(
       Applier<?> applier,
@@ -73,7 +77,14 @@ final class RaftMember implements PeerTransport.Receiver, Closeable {
             thread,
             context.getSetting(Settings.LOG_LEADER_TIMEOUT),
             this::sendMessage);
-    replicator = new Replicator(store, core, parts.transport(), parts.retention());
+    replicator =
+        new Replicator(
+            store,
+            core,
+            thread,
+            parts.transport(),
+            parts.retention(),
+            parts.proposals()::getUrgentIndex);
     appendGate = new AppendGate(store, core, thread, parts.applier());
     flusher = new LeaderFlusher(context, core, thread);
   }
@@ -95,7 +106,7 @@ final class RaftMember implements PeerTransport.Receiver, Closeable {
   /** Makes the Raft thread process the queued proposals. */
   void wakeUp() {
     if (!wakeUpPending.getAndSet(true)) {
-      thread.submit(() -> wakeUpPending.set(false));
+      thread.runOrSubmit(() -> wakeUpPending.set(false));
     }
   }
 
@@ -133,7 +144,7 @@ final class RaftMember implements PeerTransport.Receiver, Closeable {
 
   @Override
   public void receiveMessage(Member sender, Envelope envelope, Runnable completion) {
-    thread.submit(
+    thread.execute(
         () -> {
           try {
             dispatchMessage(new Endpoint(sender), envelope);
@@ -198,6 +209,7 @@ final class RaftMember implements PeerTransport.Receiver, Closeable {
           parts.retention().setRetentionIndex(request.getRetentionIndex());
           parts.status().recordLeaderCommit(request.getCommitIndex());
         }
+        applyDeferred = request.getDeferApply();
         appendGate.handleRequest(sender, term, request);
       }
       case APPEND_RESPONSE -> replicator.handleResponse(sender, term, envelope.getAppendResponse());
@@ -227,9 +239,8 @@ final class RaftMember implements PeerTransport.Receiver, Closeable {
             .setCommitIndex(core.getCommitIndex())
             .setBlocked(appendGate.isBlocked());
       }
-      Envelope envelope = builder.build();
-      if (parts.recoveryGate().permitsMessage(envelope)) {
-        parts.transport().send(target.member(), envelope, List.of());
+      if (parts.recoveryGate().permitsMessage(builder.build())) {
+        parts.transport().send(target.member(), builder, List.of());
       }
     }
   }
@@ -238,8 +249,12 @@ final class RaftMember implements PeerTransport.Receiver, Closeable {
     parts.reads().publishState(core);
     if (core.getCommitIndex() > store.getCommitIndex()) {
       store.advanceCommitIndex(core.getCommitIndex());
+    }
+    if (!applyDeferred && store.getCommitIndex() > signaledCommitIndex) {
+      signaledCommitIndex = store.getCommitIndex();
       parts.applier().wakeUp();
     }
+    applyDeferred = false;
     if (core.isLeader() && parts.applier().getAppliedIndex() > store.getLastIndex()) {
       throw new IllegalStateException(
           "the leader's log ends at index %d, below its applied index %d: committed entries were lost"

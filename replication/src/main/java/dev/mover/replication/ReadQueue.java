@@ -1,11 +1,16 @@
 package dev.mover.replication;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.replication.proto.Member;
 import dev.mover.replication.proto.Membership;
 import dev.mover.rpc.RpcException;
+import dev.mover.runtime.Settings;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Condition;
@@ -23,11 +28,17 @@ import org.slf4j.LoggerFactory;
  * A member stores a term before it votes in it, so no later leader had been elected when the round
  * started, and the index covers every entry committed by then.
  *
- * <p>Each remote voter is queried by its own thread, so a slow voter only skips rounds.
+ * <p>A round first queries only the voter that confirmed the previous one, on the thread of the
+ * reader that starts it if there is one. After a failure or {@link #HEDGE_DELAY} the round is
+ * hedged: each voter is queried by its own thread, so a slow voter only skips rounds.
  */
 final class ReadQueue {
   private static final Logger LOG = LoggerFactory.getLogger(ReadQueue.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
+  private static final Duration HEDGE_DELAY = Duration.ofMillis(3);
+
+  /** Limits a query on a reader's thread, which cannot hedge meanwhile. */
+  private static final Duration INLINE_QUERY_TIMEOUT = Duration.ofMillis(40);
 
   /**
    * The Raft state that a round depends on.
@@ -45,12 +56,17 @@ final class ReadQueue {
   /** Compared by identity: a response counts only for the round that caused its request. */
   private static final class Round {
     final CompletableFuture<Long> readers;
-    final long readIndex;
     final Set<String> confirmedDiskIds = new HashSet<>();
+    long readIndex;
+    long startNanos;
 
-    Round(CompletableFuture<Long> readers, long readIndex) {
+    /** A thread has taken on the query of the preferred voter. */
+    boolean claimed;
+
+    boolean hedged;
+
+    Round(CompletableFuture<Long> readers) {
       this.readers = readers;
-      this.readIndex = readIndex;
     }
   }
 
@@ -60,11 +76,11 @@ final class ReadQueue {
 
   // The lock guards changes of all fields below. A change of leadership ends the running round.
   private final ReentrantLock lock = new ReentrantLock();
-  private final Condition stateChanged = lock.newCondition();
-  private final Set<String> queriedDiskIds = new HashSet<>();
+  private final Map<String, Condition> queryThreadsByDiskId = new HashMap<>();
   private volatile Leadership leadership =
       new Leadership(0, null, false, false, Membership.getDefaultInstance());
-  private @Nullable CompletableFuture<Long> waitingReaders;
+  private @Nullable Member preferredVoter;
+  private @Nullable Round waitingRound;
   private @Nullable Round runningRound;
 
   ReadQueue(MemberContext context, PeerTransport transport) {
@@ -73,17 +89,27 @@ final class ReadQueue {
   }
 
   /** Returns the read index of a round that has not started before this call. */
-  CompletableFuture<Long> addReader() {
+  long awaitReadIndex(Duration timeout) throws IOException {
+    Round round;
+    Member inlineVoter;
     lock.lock();
     try {
-      CompletableFuture<Long> readers =
-          waitingReaders != null ? waitingReaders : new CompletableFuture<>();
-      waitingReaders = readers;
+      round = waitingRound != null ? waitingRound : new Round(new CompletableFuture<>());
+      waitingRound = round;
       startNextRound();
-      return readers;
+      round.claimed = round.equals(runningRound) && !round.hedged;
+      inlineVoter = round.claimed ? preferredVoter : null;
+      signalQueryThreads();
     } finally {
       lock.unlock();
     }
+    if (inlineVoter != null) {
+      confirmRound(round, inlineVoter, INLINE_QUERY_TIMEOUT);
+    }
+    if (!Futures.awaitCompletion(round.readers, HEDGE_DELAY)) {
+      runLocked(() -> hedgeRounds(round));
+    }
+    return Futures.awaitResult(round.readers, timeout, "the read index query");
   }
 
   /**
@@ -116,23 +142,25 @@ final class ReadQueue {
   private void restartRound() {
     Round round = runningRound;
     runningRound = null;
+    preferredVoter = null;
     if (round != null) {
-      startRound(round.readers);
+      startRound(new Round(round.readers));
     }
     startNextRound();
-    stateChanged.signalAll();
+    queryThreadsByDiskId.values().forEach(Condition::signal);
   }
 
   /** Leaves the readers waiting while a round runs, or until a new leader's first commit. */
   private void startNextRound() {
-    CompletableFuture<Long> readers = waitingReaders;
-    if (readers != null && runningRound == null && (leadership.committedInTerm() || !isLeading())) {
-      waitingReaders = null;
-      startRound(readers);
+    Round round = waitingRound;
+    if (round != null && runningRound == null && (leadership.committedInTerm() || !isLeading())) {
+      waitingRound = null;
+      startRound(round);
     }
   }
 
-  private void startRound(CompletableFuture<Long> readers) {
+  private void startRound(Round round) {
+    CompletableFuture<Long> readers = round.readers;
     if (context.lifecycle().isStopped()) {
       readers.completeExceptionally(
           new RpcException(RpcException.Status.UNAVAILABLE, "the member has stopped"));
@@ -144,49 +172,89 @@ final class ReadQueue {
       // The Raft thread may have voted in a later term and not have published that term yet.
       readers.completeExceptionally(RpcException.notLeader(null));
     } else {
-      Round round = new Round(readers, commitIndex);
+      round.readIndex = commitIndex;
+      round.startNanos = System.nanoTime();
+      round.hedged |= preferredVoter == null;
       runningRound = round;
       for (Member voter : leadership.membership().getVotersList()) {
         if (voter.getDiskId().equals(context.getDiskId())) {
           round.confirmedDiskIds.add(voter.getDiskId());
-        } else if (queriedDiskIds.add(voter.getDiskId())) {
+        } else if (!queryThreadsByDiskId.containsKey(voter.getDiskId())) {
+          Condition signal = lock.newCondition();
+          queryThreadsByDiskId.put(voter.getDiskId(), signal);
           context
               .lifecycle()
-              .startThread("raft-read-" + voter.getNodeId(), () -> queryVoter(voter));
+              .startThread("raft-read-" + voter.getNodeId(), () -> queryVoter(voter, signal));
         }
       }
-      stateChanged.signalAll();
       completeIfConfirmed(round);
     }
   }
 
-  private void queryVoter(Member voter) {
-    for (Round round = awaitRound(voter); round != null; round = awaitRound(voter)) {
-      confirmRound(round, voter);
+  /** Hedges {@code round}, and the running round, which may precede it. */
+  private void hedgeRounds(Round round) {
+    round.hedged = true;
+    if (runningRound != null && !round.readers.isDone()) {
+      runningRound.hedged = true;
+      signalQueryThreads();
     }
   }
 
-  private void confirmRound(Round round, Member voter) {
+  private void signalQueryThreads() {
+    queryThreadsByDiskId.forEach(
+        (diskId, signal) -> {
+          if (needsQuery(diskId)) {
+            signal.signal();
+          }
+        });
+  }
+
+  private boolean needsQuery(String diskId) {
+    Round round = runningRound;
+    if (round == null || round.confirmedDiskIds.contains(diskId)) {
+      return false;
+    }
+    return round.hedged
+        || (!round.claimed && preferredVoter != null && preferredVoter.getDiskId().equals(diskId));
+  }
+
+  private void queryVoter(Member voter, Condition signal) {
+    Duration timeout = context.getSetting(Settings.LOG_LEADER_TIMEOUT);
+    for (Round round = awaitRound(voter, signal);
+        round != null;
+        round = awaitRound(voter, signal)) {
+      if (!confirmRound(round, voter, timeout)) {
+        Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+      }
+    }
+  }
+
+  /** Returns whether {@code voter} answered within {@code timeout}. */
+  @CanIgnoreReturnValue
+  private boolean confirmRound(Round round, Member voter, Duration timeout) {
     try {
-      int term = transport.fetchTerm(voter);
+      int term = transport.fetchTerm(voter, timeout);
       runLocked(() -> recordTerm(round, voter, term));
+      return true;
     } catch (RpcException e) {
       LOG.debug("Cannot fetch the term of {}", voter.getNodeId(), e);
-      Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+      runLocked(() -> hedgeRounds(round));
+      return false;
     }
   }
 
-  /** Returns a round that {@code voter} has not confirmed, or null if its thread must end. */
-  private @Nullable Round awaitRound(Member voter) {
+  /** Returns a round that needs a query of {@code voter}, or null if its thread must end. */
+  private @Nullable Round awaitRound(Member voter, Condition signal) {
     lock.lock();
     try {
       while (isLeading() && Memberships.isVoter(leadership.membership(), voter.getDiskId())) {
-        if (runningRound != null && !runningRound.confirmedDiskIds.contains(voter.getDiskId())) {
+        if (runningRound != null && needsQuery(voter.getDiskId())) {
+          runningRound.claimed = true;
           return runningRound;
         }
-        stateChanged.awaitUninterruptibly();
+        signal.awaitUninterruptibly();
       }
-      queriedDiskIds.remove(voter.getDiskId());
+      queryThreadsByDiskId.remove(voter.getDiskId());
       return null;
     } finally {
       lock.unlock();
@@ -202,9 +270,12 @@ final class ReadQueue {
       round.readers.completeExceptionally(RpcException.notLeader(null));
     } else {
       round.confirmedDiskIds.add(voter.getDiskId());
+      boolean fast = System.nanoTime() - round.startNanos < INLINE_QUERY_TIMEOUT.toNanos() / 2;
+      preferredVoter = fast ? voter : null;
       completeIfConfirmed(round);
     }
     startNextRound();
+    signalQueryThreads();
   }
 
   private void completeIfConfirmed(Round round) {

@@ -17,6 +17,12 @@ public interface ReplicatedLog<R> extends Closeable {
   R propose(ByteString command) throws IOException;
 
   /**
+   * Like {@link #propose}, and equally durable, but cheaper: the followers apply {@code command} a
+   * few milliseconds later, in a batch with others.
+   */
+  R proposeDeferrable(ByteString command) throws IOException;
+
+  /**
    * Confirms leadership with a majority (ReadIndex), and waits until every command committed before
    * the call is applied here. Returns that index.
    */

@@ -24,7 +24,9 @@ public interface ReplicatedStateMachine<R> {
   /** Returns the index of the latest durable checkpoint, or 0. */
   long getDurableIndex();
 
-  /** Applies a committed command. Consecutive commands may share an index. */
+  /**
+   * Applies a committed command. Consecutive commands may share an index, and then their memory.
+   */
   R apply(long index, ByteString command) throws IOException;
 
   /** Captures the state after every command up to {@code index}. */

@@ -38,8 +38,12 @@ public final class StoredEntry {
     return membershipChange;
   }
 
-  int getSizeBytes() {
+  public int getSizeBytes() {
     return sizeBytes;
+  }
+
+  public boolean isCached() {
+    return cachedBody != null;
   }
 
   /** Returns the body. Fails if it is damaged, and may fail once the entry has been compacted. */

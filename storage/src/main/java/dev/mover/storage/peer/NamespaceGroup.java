@@ -1,5 +1,6 @@
 package dev.mover.storage.peer;
 
+import com.google.protobuf.ByteString;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NodeAddress;
@@ -84,8 +85,10 @@ public final class NamespaceGroup {
   public CommandResult propose(NamespaceCommand.Builder command) throws IOException {
     String operation = command.getOperationCase().name();
     Failpoints.reach("storage.beforePropose." + operation, command.getCopy().getResourceId());
+    ByteString bytes = command.setTimeMillis(System.currentTimeMillis()).build().toByteString();
+    // Nothing waits for a follower to apply a client's write.
     CommandResult result =
-        getLog().propose(command.setTimeMillis(System.currentTimeMillis()).build().toByteString());
+        command.hasWrite() ? getLog().proposeDeferrable(bytes) : getLog().propose(bytes);
     Failpoints.reach("storage.afterCommit." + operation, command.getCopy().getResourceId());
     return result;
   }

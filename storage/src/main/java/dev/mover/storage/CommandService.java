@@ -55,7 +55,7 @@ final class CommandService {
               .clearCurrentReports()
               .addAllCurrentReports(inspectCopy(id).getReportsList());
       case PIN, PAUSE, RESUME, ACTIVATE, RETIRE, ABORT, DISCARD, QUARANTINE, PURGE -> {}
-      case WRITE, VERIFY, APPEND, OPERATION_NOT_SET ->
+      case WRITE, RESTAGE, VERIFY, APPEND, OPERATION_NOT_SET ->
           checkValid(false, "only the leader proposes " + request.getOperationCase());
     }
     return group.propose(command);

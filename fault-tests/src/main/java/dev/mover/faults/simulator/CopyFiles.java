@@ -25,8 +25,29 @@ final class CopyFiles {
   private final List<Change> changes = new ArrayList<>();
   private Digest digest = Digest.EMPTY;
   private Damage damage = Damage.NONE;
+  private boolean isComplete = true;
 
-  void appendChanges(List<Change> appended) {
+  /** Applies the changes above the files' version, if the files can be opened. */
+  void applyChanges(List<Change> committed) {
+    if (isComplete) {
+      appendChanges(
+          committed.stream()
+              .filter(change -> change.getReceipt().getVersion() > changes.size())
+              .toList());
+    }
+  }
+
+  /** Leaves the files as before the first restore, or after an interrupted one. */
+  void invalidateFiles() {
+    restoreSnapshot(List.of());
+    isComplete = false;
+  }
+
+  boolean isComplete() {
+    return isComplete;
+  }
+
+  private void appendChanges(List<Change> appended) {
     for (Change change : appended) {
       changes.add(change);
       // Attaching and closing change the version but not the digest, as in a real store.
@@ -38,6 +59,7 @@ final class CopyFiles {
   }
 
   void restoreSnapshot(List<Change> snapshot) {
+    isComplete = true;
     changes.clear();
     digest = Digest.EMPTY;
     appendChanges(snapshot);

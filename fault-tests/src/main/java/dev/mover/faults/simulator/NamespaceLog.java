@@ -1,6 +1,5 @@
 package dev.mover.faults.simulator;
 
-import dev.mover.protocol.Change;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
@@ -35,20 +34,14 @@ final class NamespaceLog {
 
   /** If the leader crashes first, the entry may or may not be applied, and nobody is told. */
   void proposeCommand(NamespaceCommand command, Consumer<CommandResult> onApplied) {
-    proposeCommand(command, List.of(), onApplied);
-  }
-
-  /** {@code snapshot} is the bulk copy that a Verify entry refers to. */
-  void proposeCommand(
-      NamespaceCommand command, List<Change> snapshot, Consumer<CommandResult> onApplied) {
     int proposalTerm = term;
     loop.scheduleAction(
         network.drawDelayMillis(),
         () -> {
           if (proposalTerm == term) {
-            onApplied.accept(applyCommand(command, snapshot));
+            onApplied.accept(applyCommand(command));
           } else if (loop.drawBoolean(0.5)) {
-            applyCommand(command, snapshot);
+            applyCommand(command);
           }
         });
   }
@@ -57,6 +50,10 @@ final class NamespaceLog {
   void restartFromCheckpoint() {
     term++;
     state = NamespaceStateMachine.fromCheckpoint(state.createCheckpoint());
+  }
+
+  String getName() {
+    return name;
   }
 
   NamespaceStateMachine getState() {
@@ -75,7 +72,7 @@ final class NamespaceLog {
     return filesByCopy.computeIfAbsent(id, _ -> new CopyFiles());
   }
 
-  private CommandResult applyCommand(NamespaceCommand command, List<Change> snapshot) {
+  private CommandResult applyCommand(NamespaceCommand command) {
     CommandResult result = state.apply(command);
     String operation = command.getOperationCase().name();
     if (!result.getRejection().isEmpty()) {
@@ -84,15 +81,14 @@ final class NamespaceLog {
     }
     loop.recordEvent(name, operation, command);
     CopyFiles files = getFiles(command.getCopy());
-    if (command.hasVerify()) {
-      files.restoreSnapshot(snapshot);
-      if (network.drawFault(0.1)) {
-        loop.recordEvent(name, "fault: corrupt replica", command.getCopy());
-        files.setDamage(CopyFiles.Damage.CORRUPT);
-        loop.scheduleAction(loop.drawInteger(Network.MAX_DELAY_MILLIS), files::repairCorruption);
-      }
+    if (command.hasStage()) {
+      files.invalidateFiles();
+    } else if (command.hasVerify() && network.drawFault(0.1)) {
+      loop.recordEvent(name, "fault: corrupt replica", command.getCopy());
+      files.setDamage(CopyFiles.Damage.CORRUPT);
+      loop.scheduleAction(loop.drawInteger(Network.MAX_DELAY_MILLIS), files::repairCorruption);
     }
-    files.appendChanges(Copies.getChanges(command));
+    files.applyChanges(Copies.getChanges(command));
     checker.checkEntry(command, result.getRecord(), files);
     return result;
   }

@@ -88,6 +88,12 @@ final class ResourceModel {
         !copy.hasState(CopyState.DELETED) || record.getPinEpoch() == 0,
         "a pinned copy was deleted",
         record);
+    checkInvariant(
+        !copy.hasState(CopyState.STAGING)
+            || record.getDigest().isEmpty()
+            || (files.isComplete() && files.getChanges().size() >= record.getVersion()),
+        "a verified copy has no replica at its version",
+        record);
     checkOwnership();
     checkNameRelease();
   }

@@ -15,7 +15,10 @@ import dev.mover.protocol.plan.Reply;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** One round of a transfer at the destination's leader: reads the source, then Verify or Append. */
+/**
+ * One round of a transfer at the destination's leader: reads the source, then Append, Restage or
+ * Verify.
+ */
 final class TransferRound {
   private record SourceSnapshot(
       CopyRecord record, List<Change> changes, ByteString digest, ReceiptHistory receipts) {}
@@ -69,41 +72,68 @@ final class TransferRound {
         source.getState().getReceipts(record.getId()).getHistory(record.getVersion()));
   }
 
+  /** {@code destination} is stale by one round trip, and other rounds may have run meanwhile. */
   private void proposeEntry(CopyRecord destination, SourceSnapshot source) {
-    // A source that restarted has lost its recent changes, so the bulk copy is repeated.
-    boolean needsBulkCopy = !Copies.isVerified(destination) || cluster.getNetwork().drawFault(0.05);
-    if (source.record().getPinEpoch() != id.getEpoch() || (needsBulkCopy && appendOnly)) {
-      failRound("the source does not retain the changes");
-      return;
-    }
-    List<Change> changes = source.changes();
-    int baseVersion = needsBulkCopy ? changes.size() : (int) destination.getVersion();
-    ChangeRange.Builder range =
-        ChangeRange.newBuilder()
-            .setBaseVersion(baseVersion)
-            .addAllChanges(changes.subList(baseVersion, changes.size()))
-            .setDigest(source.digest())
-            .setAttributes(source.record().getAttributes());
     NamespaceCommand.Builder command = NamespaceCommand.newBuilder().setCopy(id);
-    if (needsBulkCopy) {
+    if (source.record().getPinEpoch() != id.getEpoch()) {
+      failRound("the source is not pinned");
+    } else if (Copies.isVerified(destination)) {
+      ChangeRange range = createRange(source, (int) destination.getVersion());
+      proposeRange(command.setAppend(range), range);
+    } else if (appendOnly || !restoreFiles(destination, source)) {
+      failRound("the bulk copy is incomplete");
+    } else {
+      ChangeRange range = createRange(source, log.getFiles(id).getChanges().size());
       command
           .getVerifyBuilder()
           .addAllMembers(CopyFiles.MEMBERS)
           .setVoterCount(CopyFiles.MEMBERS.size())
           .setRange(range)
           .setReceipts(source.receipts());
-    } else {
-      command.setAppend(range);
+      proposeRange(command, range);
+    }
+  }
+
+  /** Returns whether the files are complete, at a version that {@code source} has reached. */
+  private boolean restoreFiles(CopyRecord destination, SourceSnapshot source) {
+    CopyFiles files = log.getFiles(id);
+    if (!files.isComplete() || !Copies.retainsReplica(destination, files.getChanges().size())) {
+      if (cluster.getNetwork().drawFault(0.2)) {
+        cluster.getLoop().recordEvent(log.getName(), "fault: interrupted restore", id);
+        files.invalidateFiles();
+      } else {
+        files.restoreSnapshot(source.changes());
+      }
+    }
+    return files.isComplete() && files.getChanges().size() <= source.changes().size();
+  }
+
+  private static ChangeRange createRange(SourceSnapshot source, int baseVersion) {
+    return ChangeRange.newBuilder()
+        .setBaseVersion(baseVersion)
+        .addAllChanges(source.changes().subList(baseVersion, source.changes().size()))
+        .setDigest(source.digest())
+        .setAttributes(source.record().getAttributes())
+        .build();
+  }
+
+  private void proposeRange(NamespaceCommand.Builder command, ChangeRange range) {
+    // A source that restarted has lost its recent changes, so the bulk copy is repeated.
+    if (range.getChangesCount() > 0 && cluster.getNetwork().drawFault(0.2)) {
+      command
+          .getRestageBuilder()
+          .setSourceVersion(range.getBaseVersion() + range.getChangesCount());
     }
     log.proposeCommand(
         command.build(),
-        changes,
         result ->
             sendResponse(
                 CatchUpResponse.newBuilder()
                     .setFailure(result.getRejection())
                     .setCaughtUp(
-                        result.getRejection().isEmpty() && !cluster.getNetwork().drawFault(0.2))));
+                        result.getRejection().isEmpty()
+                            && !command.hasRestage()
+                            && !cluster.getNetwork().drawFault(0.2))));
   }
 
   private void failRound(String failure) {

@@ -17,6 +17,10 @@ final class SimulatorTest {
         .containsKeys(
             "PAUSE",
             "RESUME",
+            "RESTAGE",
+            "RESTAGE rejected",
+            "VERIFY rejected",
+            "fault: interrupted restore",
             "SEAL rejected",
             "WRITE rejected",
             "ABORT rejected",

@@ -7,6 +7,7 @@ import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.Route;
+import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.GroupClient;
 import dev.mover.rpc.NamespaceLocator;
 import dev.mover.rpc.RpcCall;
@@ -201,14 +202,7 @@ final class RoutedRequest {
     if (sealedSource == null || destination.getState() != CopyState.STAGING) {
       return false;
     }
-    NamespaceCommand command =
-        NamespaceCommand.newBuilder()
-            .setCopy(getCopyId())
-            .setActivate(
-                NamespaceCommand.Activate.newBuilder()
-                    .setVersion(sealedSource.getVersion())
-                    .setDigest(sealedSource.getDigest()))
-            .build();
+    NamespaceCommand command = Copies.createActivation(sealedSource);
     Failpoints.reach("gateway.before-activate", resourceId);
     CommandResult result =
         namespaces

@@ -34,6 +34,15 @@ public final class Copies {
     return copy.getState() == CopyState.STAGING && !copy.getDigest().isEmpty();
   }
 
+  /**
+   * Returns whether a bulk copy must keep a complete replica at {@code replicaVersion}. A restore
+   * invalidates the replica until it ends, so Verify counts only the replicas that are kept. A
+   * stale {@code copy} keeps more, so a delayed restore or a lagging member cannot undo a Verify.
+   */
+  public static boolean retainsReplica(CopyRecord copy, long replicaVersion) {
+    return replicaVersion >= copy.getMinimumReplicaVersion();
+  }
+
   /** Returns whether the move with {@code moveEpoch} has passed its commit point. Stays true. */
   public static boolean isSealedFor(CopyRecord source, long moveEpoch) {
     return source.hasSuccessor() && source.getSuccessor().getEpoch() == moveEpoch;

@@ -27,6 +27,7 @@ import java.util.Set;
  * source       ACTIVE ⇄ PAUSED ─Seal→ SEALED ─Retire→ RETIRED ─Quarantine→ QUARANTINED
  *              QUARANTINED ─Reclaim→ DELETED | DIVERGED        DIVERGED ─Resolve→ DELETED
  * destination  ABSENT ─Stage→ STAGING ─Activate→ ACTIVE        ABSENT | STAGING ─Discard→ DELETED
+ *              while STAGING: unverified ─Verify→ verified ─Restage→ unverified
  * lifetime     ABSENT ─Create→ ACTIVE ─Purge→ DELETED
  * </pre>
  *
@@ -47,6 +48,7 @@ final class CopyTransitions {
       case WRITE -> applyWrite(command.getWrite());
       case PIN -> applyPin(command.getPin().getMoveEpoch());
       case STAGE -> applyStage(command.getStage());
+      case RESTAGE -> applyRestage(command.getRestage().getSourceVersion());
       case VERIFY -> applyVerify(command.getVerify());
       case APPEND -> applyAppend(command.getAppend());
       case PAUSE -> applyPause(command.getPause());
@@ -102,6 +104,18 @@ final class CopyTransitions {
         enterState(STAGING).setSpec(stage.getSpec()).setPredecessor(stage.getSource()));
   }
 
+  /** A source that is ahead of the copy cannot be sealed for it, so no Activate is outstanding. */
+  private CommandResult applyRestage(long sourceVersion) {
+    return applyIf(
+        hasState(STAGING)
+            && sourceVersion > Math.max(copy.getVersion(), copy.getMinimumReplicaVersion()),
+        "Restage needs a STAGING copy and a newer source version",
+        copy.toBuilder()
+            .setMinimumReplicaVersion(sourceVersion)
+            .clearDigest()
+            .clearVerifiedMembers());
+  }
+
   private CommandResult applyVerify(NamespaceCommand.Verify verify) {
     CopyRecord.Builder next =
         advanceTo(verify.getRange())
@@ -109,8 +123,11 @@ final class CopyTransitions {
             .addAllVerifiedMembers(verify.getMembersList());
     boolean isMajority = verify.getMembersCount() * 2 > verify.getVoterCount();
     return applyIf(
-        hasState(STAGING) && isMajority && next.getVersion() >= copy.getVersion(),
-        "Verify needs a STAGING copy, a majority and a version that is not older",
+        hasState(STAGING)
+            && isMajority
+            && Copies.retainsReplica(copy, verify.getRange().getBaseVersion())
+            && next.getVersion() >= copy.getVersion(),
+        "Verify needs a STAGING copy, a majority of retained replicas and no lower version",
         next);
   }
 
@@ -154,7 +171,7 @@ final class CopyTransitions {
             && copy.getVersion() == activate.getVersion()
             && copy.getDigest().equals(activate.getDigest()),
         "Activate needs a STAGING copy with the sealed version and digest",
-        enterState(ACTIVE).clearDigest().clearVerifiedMembers());
+        enterState(ACTIVE).clearDigest().clearVerifiedMembers().clearMinimumReplicaVersion());
   }
 
   private CommandResult applyRetire(long moveEpoch, long timeMillis) {

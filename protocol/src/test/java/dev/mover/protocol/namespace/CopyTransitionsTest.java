@@ -95,6 +95,27 @@ final class CopyTransitionsTest {
   }
 
   @Test
+  void restageWithdrawsVerifyUntilNewerReplicasAreVerified() {
+    destination.expectAccepted("stage {}", formatVerify(1), "restage { source_version: 3 }");
+    destination.expectRejected(
+        "append { base_version: 1 changes {} digest: 'e' }",
+        "activate { version: 1 digest: 'd' }",
+        "restage { source_version: 2 }",
+        formatVerify(1),
+        formatVerify(2));
+    destination.expectAccepted(
+        formatVerify(3), "append { base_version: 3 changes {} digest: 'e' }");
+  }
+
+  @Test
+  void delayedRestageDoesNotBlockActivation() {
+    destination.expectAccepted("stage {}", formatVerify(3));
+    destination.expectRejected("restage { source_version: 3 }");
+    destination.expectAccepted("activate { version: 3 digest: 'd' }");
+    destination.expectRejected("restage { source_version: 4 }");
+  }
+
+  @Test
   void purgeNeedsAClosedUnpinnedCopyAtItsVersion() {
     source.expectRejected("purge { version: 1 }");
     source.expectAccepted("write { base_version: 1 changes { attributes { closed: true } } }", PIN);
@@ -147,6 +168,11 @@ final class CopyTransitionsTest {
     source.expectAccepted("retire { move_epoch: 2 }");
     source.expectRejected("quarantine { digest: 'other' }", formatReclaim(INTACT));
     source.expectAccepted("quarantine { digest: 'd' }");
+  }
+
+  private static String formatVerify(long version) {
+    return "verify { members: ['a', 'b'] voter_count: 3 range { base_version: %d digest: 'd' } }"
+        .formatted(version);
   }
 
   private static String formatSeal(long version, String sourceDigest) {

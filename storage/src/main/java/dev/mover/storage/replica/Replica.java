@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -155,16 +156,17 @@ public final class Replica {
 
   /**
    * Replaces the store with the result of {@code restore} and clears the fault, unless the replica
-   * has no fault and holds {@code minimumVersion}. It never lowers the replica's version, on which
-   * a Verify may rest. Both are checked here because another restore may have run since the caller
-   * decided.
+   * has no fault and its version passes {@code isSufficient}. It never lowers the replica's
+   * version, on which a Verify may rest. Both are checked here because another restore may have run
+   * since the caller decided.
    *
    * @param sourceVersion the lowest version that {@code restore} can produce
    */
-  public void restore(long minimumVersion, long sourceVersion, Restore restore) throws IOException {
+  public void restore(LongPredicate isSufficient, long sourceVersion, Restore restore)
+      throws IOException {
     acquirePermits(ALL_PERMITS, "it is in use");
     try {
-      files.restore(minimumVersion, sourceVersion, restore);
+      files.restore(isSufficient, sourceVersion, restore);
       lastUseNanos = System.nanoTime();
     } finally {
       permits.release(ALL_PERMITS);

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -135,13 +136,13 @@ final class ReplicaFiles {
   }
 
   /** See {@link Replica#restore}. */
-  void restore(long minimumVersion, long sourceVersion, Replica.Restore restore)
+  void restore(LongPredicate isSufficient, long sourceVersion, Replica.Restore restore)
       throws IOException {
     closeStore();
     faults.checkNotDeleted();
     long heldVersion = flushedVersion >= 0 ? flushedVersion : readStoredVersion();
     ReplicaFault fault = faults.getFault();
-    if (fault == null && heldVersion >= minimumVersion) {
+    if (fault == null && heldVersion >= 0 && isSufficient.test(heldVersion)) {
       return;
     }
     if (sourceVersion < heldVersion) {

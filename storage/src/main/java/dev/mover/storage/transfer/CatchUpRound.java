@@ -89,7 +89,7 @@ final class CatchUpRound implements Runnable {
 
   private GetChangesResponse advanceCopy() throws IOException, InterruptedException {
     CopyRecord record = replica.getRecord();
-    if (Copies.isVerified(record) && move.isVerifiedInTerm(group.getStatus().term())) {
+    if (Copies.isVerified(record)) {
       GetChangesResponse changes = move.fetchChanges(record.getVersion(), false);
       if (changes.getRange().getChangesCount() > 0) {
         commitRange(
@@ -98,6 +98,7 @@ final class CatchUpRound implements Runnable {
       if (changes.hasRange()) {
         return changes;
       }
+      restageCopy(changes.getVersion());
     }
     if (isAppendOnly) {
       throw new IOException("the remainder needs a bulk copy, which does not fit a pause");
@@ -108,7 +109,6 @@ final class CatchUpRound implements Runnable {
   private GetChangesResponse copyInBulk() throws IOException, InterruptedException {
     group.checkLeader();
     LogStatus status = group.getStatus();
-    move.clearVerification();
     long startNanos = System.nanoTime();
     long startBytes = move.getTransferredBytes();
     Map<String, RestoreProgress> members = new BulkCopy(group, move, status).run(replica.getId());
@@ -126,13 +126,21 @@ final class CatchUpRound implements Runnable {
               .setRange(changes.getRange())
               .setReceipts(changes.getReceipts());
       commitRange(NamespaceCommand.newBuilder().setVerify(verify), changes.getRange());
-      move.recordVerification(status.term());
     } else {
+      restageCopy(changes.getVersion());
       move.getConvergence()
           .recordObsoleteRestore(
               move.getTransferredBytes() - startBytes, System.nanoTime() - startNanos);
     }
     return changes;
+  }
+
+  /** Lets the members overwrite their replicas. A rejection means that the copy has advanced. */
+  private void restageCopy(long sourceVersion) throws IOException {
+    group.propose(
+        NamespaceCommand.newBuilder()
+            .setCopy(replica.getId())
+            .setRestage(NamespaceCommand.Restage.newBuilder().setSourceVersion(sourceVersion)));
   }
 
   private void commitRange(NamespaceCommand.Builder command, ChangeRange range) throws IOException {

@@ -58,6 +58,10 @@ final class Convergence {
 
   /** Records a restore that must be repeated because the source dropped the changes after it. */
   synchronized void recordObsoleteRestore(long copiedBytes, long elapsedNanos) {
+    if (copiedBytes == 0) {
+      // The members reported replicas of an earlier round, which says nothing about the copy rate.
+      return;
+    }
     if (copiedBytes >= previousRestoreBytes / 2) {
       reduceLimit(copiedBytes, elapsedNanos);
     }

@@ -21,7 +21,6 @@ final class InboundMove {
   private final AtomicLong transferredBytes = new AtomicLong();
   private volatile CatchUpRequest request;
   private volatile long totalBytes;
-  private volatile long verifiedTerm = -1;
 
   InboundMove(CopyRecord record, GroupClient sourceClient, CatchUpRequest request) {
     this.sourceClient = sourceClient;
@@ -52,23 +51,6 @@ final class InboundMove {
             NamespaceGroup.CALL_TIMEOUT);
     totalBytes = response.getSizeBytes();
     return response;
-  }
-
-  /**
-   * Returns whether this leader's last bulk copy ended with a Verify in {@code term}. If not, a
-   * restore may have failed after it invalidated the replicas that the log records as verified, and
-   * an Append could let the source seal for a copy that no member holds.
-   */
-  boolean isVerifiedInTerm(long term) {
-    return verifiedTerm == term;
-  }
-
-  void recordVerification(long term) {
-    verifiedTerm = term;
-  }
-
-  void clearVerification() {
-    verifiedTerm = -1;
   }
 
   Convergence getConvergence() {

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.mover.protocol.CopyId;
+import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.rpc.RpcCall;
 import dev.mover.rpc.RpcClient;
@@ -24,6 +25,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.UUID;
+import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,6 +57,8 @@ final class RemoteSnapshot implements SnapshotSource {
   /**
    * Restores {@code replica} from the replica of {@code sourceCopy} on {@code member}. The local
    * files are not touched unless that member has an undamaged replica at {@code minimumVersion}.
+   *
+   * @param isSufficient selects the versions at which an undamaged local replica is kept
    */
   static void restoreReplica(
       RpcClient client,
@@ -62,6 +66,7 @@ final class RemoteSnapshot implements SnapshotSource {
       NodeAddress member,
       CopyId sourceCopy,
       long minimumVersion,
+      LongPredicate isSufficient,
       TransferObserver observer)
       throws IOException {
     RemoteSnapshot snapshot = new RemoteSnapshot(client, member.getAddress(), observer);
@@ -82,14 +87,14 @@ final class RemoteSnapshot implements SnapshotSource {
             RENEWAL_INTERVAL,
             RENEWAL_INTERVAL,
             () -> snapshot.sendOpen(OpenSnapshotRequest.newBuilder().setRenewal(true)))) {
-      if (sourceCopy.equals(replica.getId())
-          && ReplicaRepairer.detectDivergence(replica, response.getRecord())) {
+      boolean isSameCopy = sourceCopy.equals(replica.getId());
+      if (detectDivergence(replica, isSameCopy ? response.getRecord() : replica.getRecord())) {
         throw new RpcException(
             RpcException.Status.CORRUPT, "the local replica is a modified old copy");
       }
       Failpoints.reach("storage.beforeRestore");
       replica.restore(
-          minimumVersion,
+          isSufficient,
           response.getVersion(),
           (format, directory, recheckExisting) ->
               format.restore(directory, replica.getRecord().getSpec(), snapshot, recheckExisting));
@@ -99,6 +104,19 @@ final class RemoteSnapshot implements SnapshotSource {
     } finally {
       snapshot.sendClose(isSuspect);
     }
+  }
+
+  /**
+   * Returns whether a restore of {@code replica} would overwrite a modified old copy. Either member
+   * may be the only one of the two that has applied Seal.
+   */
+  private static boolean detectDivergence(Replica replica, CopyRecord peerRecord)
+      throws IOException {
+    CopyRecord record = peerRecord.hasSuccessor() ? peerRecord : replica.getRecord();
+    if (record.hasSuccessor()) {
+      replica.verifyFlushedVersion();
+    }
+    return replica.getFault().filter(fault -> fault.isDivergence(record)).isPresent();
   }
 
   /** Returns whether {@code failure} says that the source's data is corrupt. */

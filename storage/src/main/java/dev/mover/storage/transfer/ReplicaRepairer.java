@@ -109,6 +109,7 @@ public final class ReplicaRepairer {
                   peer,
                   record.getId(),
                   record.getVersion(),
+                  version -> version >= record.getVersion(),
                   TransferObserver.NONE);
             } catch (IOException e) {
               if (!(e instanceof RemoteSnapshot.NoReplicaException
@@ -131,14 +132,6 @@ public final class ReplicaRepairer {
       case SEALED, RETIRED, QUARANTINED -> Files.exists(replica.getPath());
       case ABSENT, DIVERGED, DELETED, UNRECOGNIZED -> false;
     };
-  }
-
-  /** Returns whether a restore of {@code replica} would overwrite a modified old copy. */
-  static boolean detectDivergence(Replica replica, CopyRecord record) throws IOException {
-    if (record.hasSuccessor()) {
-      replica.verifyFlushedVersion();
-    }
-    return replica.getFault().filter(fault -> fault.isDivergence(record)).isPresent();
   }
 
   /** Returns whether the replica is durable at {@code version} or a later one. */
@@ -179,13 +172,15 @@ public final class ReplicaRepairer {
     TransferObserver observer = new LeadershipHandover(replica);
     for (NodeAddress member : members) {
       try {
-        if (needsRepair(replica) && !detectDivergence(replica, replica.getRecord())) {
+        if (needsRepair(replica)) {
+          long requiredVersion = replica.getRecord().getVersion();
           RemoteSnapshot.restoreReplica(
               group.getClient(),
               replica,
               member,
               sourceCopy,
-              replica.getRecord().getVersion(),
+              requiredVersion,
+              version -> version >= requiredVersion,
               observer);
           LOG.info("Repaired {} from node {}", replica.getPath(), member.getNodeId());
         }

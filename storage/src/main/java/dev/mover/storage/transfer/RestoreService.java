@@ -146,7 +146,13 @@ public final class RestoreService {
       for (NodeAddress member : members) {
         try {
           RemoteSnapshot.restoreReplica(
-              group.getClient(), replica, member, sourceCopy, request.getMinimumVersion(), this);
+              group.getClient(),
+              replica,
+              member,
+              sourceCopy,
+              request.getMinimumVersion(),
+              this::isRetained,
+              this);
           Failpoints.reach("storage.afterRestore");
           if (reportExistingReplica()) {
             return;
@@ -177,7 +183,7 @@ public final class RestoreService {
       }
       try (ReplicaLease lease = replica.acquireLease()) {
         VersionedDigest state = lease.getStore().getVersionedDigest();
-        if (state.version() < request.getMinimumVersion()) {
+        if (!isRetained(state.version())) {
           return false;
         }
         replica.flush();
@@ -188,6 +194,10 @@ public final class RestoreService {
       } catch (ReplicaUnavailableException e) {
         return false;
       }
+    }
+
+    private boolean isRetained(long replicaVersion) {
+      return Copies.retainsReplica(replica.getRecord(), replicaVersion);
     }
 
     private synchronized void recordFailure(String failure, boolean isPermanent) {

@@ -737,6 +737,16 @@ paths:
           description: Success
           content: {text/plain: {schema: {type: string}}}
         default: {$ref: '#/components/responses/Error'}
+  /metrics/nodes:
+    get:
+      operationId: scrapeNodeMetrics
+      summary: Get the Prometheus metrics of all storage nodes, directory nodes and coordinators
+      x-scope: metrics
+      responses:
+        '200':
+          description: Success
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: '#/components/responses/Error'}
   /openapi.yaml:
     get:
       operationId: getDescription

@@ -41,7 +41,10 @@ final class DemoCommand extends TemporaryClusterCommand {
       throws IOException {
     DrainBenchmark.Options options =
         new DrainBenchmark.Options(
-            workload.traffic().pushRate(), OptionalInt.of(DRAIN_CONCURRENCY), DRAIN_TIMEOUT);
+            workload.traffic().pushRate(),
+            OptionalInt.of(DRAIN_CONCURRENCY),
+            DRAIN_TIMEOUT,
+            Optional.empty());
     DrainResult result = new DrainBenchmark(workload, options, cluster, console).run();
     getOutput()
         .printResult(

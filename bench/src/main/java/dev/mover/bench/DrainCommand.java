@@ -2,6 +2,7 @@ package dev.mover.bench;
 
 import dev.mover.bench.drain.DrainBenchmark;
 import dev.mover.bench.drain.DrainResult;
+import dev.mover.bench.drain.Fault;
 import dev.mover.bench.harness.BenchCluster;
 import dev.mover.bench.harness.Console;
 import dev.mover.bench.workload.Workload;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -20,19 +22,7 @@ import picocli.CommandLine.Option;
     description =
         "Drain ns-1 under load while sweeps run, check every write, and print the drain time last.")
 final class DrainCommand extends TemporaryClusterCommand {
-  @Option(
-      names = "--workload",
-      paramLabel = "NAME|FILE",
-      description =
-          "standard (default), small-repositories, large-repositories, smoke, or a workload file.")
-  String workloadName = "standard";
-
-  @Option(
-      names = "--push-rate",
-      paramLabel = "N",
-      converter = CountConverter.class,
-      description = "Override the workload's pushes per second. Reads scale with it.")
-  @Nullable Integer pushRate;
+  @Mixin DrainOptions drainOptions = new DrainOptions();
 
   @Option(
       names = "--concurrency",
@@ -42,15 +32,28 @@ final class DrainCommand extends TemporaryClusterCommand {
   @Nullable Integer concurrency;
 
   @Option(
-      names = "--timeout",
+      names = "--fault",
+      paramLabel = "FAULT",
+      description = "Inject one of: ${COMPLETION-CANDIDATES}.")
+  @Nullable Fault fault;
+
+  @Option(
+      names = "--fault-delay",
       paramLabel = "DURATION",
       converter = DurationConverter.class,
-      description = "Fail if the drain takes longer (default 30m).")
-  Duration timeout = Duration.ofMinutes(30);
+      description = "The time from the drain request to the fault (default 2s).")
+  Duration faultDelay = Duration.ofSeconds(2);
+
+  @Option(
+      names = "--fault-duration",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "The time until a killed or stopped node is restored (default 5s).")
+  Duration faultDuration = Duration.ofSeconds(5);
 
   @Override
   String getWorkloadName() {
-    return workloadName;
+    return drainOptions.workloadName;
   }
 
   @Override
@@ -58,12 +61,16 @@ final class DrainCommand extends TemporaryClusterCommand {
       throws IOException {
     DrainBenchmark.Options options =
         new DrainBenchmark.Options(
-            pushRate == null ? workload.traffic().pushRate() : pushRate.doubleValue(),
+            drainOptions.getPushRate(workload),
             concurrency == null ? OptionalInt.empty() : OptionalInt.of(concurrency),
-            timeout);
-    DrainResult result = new DrainBenchmark(workload, options, cluster, console).run();
+            drainOptions.timeout,
+            Optional.ofNullable(fault)
+                .map(kind -> new Fault.Schedule(kind, faultDelay, faultDuration)));
+    DrainBenchmark benchmark = new DrainBenchmark(workload, options, cluster, console);
+    DrainResult result = benchmark.run();
     getOutput().printResult(result, TextReport.formatDrain(result));
     requireIntactData(result.correctness());
+    drainOptions.writePlot(benchmark.getLatencySeries(), workload);
     return result.violations().stream()
         .findFirst()
         .map(violation -> "the run does not count: " + violation);

@@ -4,20 +4,29 @@ import com.google.errorprone.annotations.FormatMethod;
 import com.google.errorprone.annotations.FormatString;
 import dev.mover.bench.drain.CutoverResult;
 import dev.mover.bench.drain.DrainResult;
+import dev.mover.bench.drain.Fault;
 import dev.mover.bench.drain.ShardDrainLoad;
+import dev.mover.bench.drain.SoakBenchmark;
+import dev.mover.bench.load.LatencyRecorder;
 import dev.mover.bench.load.OperationKind;
 import dev.mover.bench.load.WindowResult;
 import dev.mover.bench.monorepo.MonorepoBenchmark;
 import dev.mover.bench.push.PushBenchmark;
 import dev.mover.bench.resource.Correctness;
 import dev.mover.runtime.Sizes;
+import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 
-/** Formats results for a terminal. The main number is the last line. */
+/**
+ * Formats results for a terminal: error samples, tables, then every headline figure in the last
+ * 1,500 characters. The main number is the last line.
+ */
 final class TextReport {
   private final StringJoiner lines = new StringJoiner("\n");
+
+  private final StringJoiner errorLines = new StringJoiner("\n");
 
   private TextReport() {}
 
@@ -25,13 +34,44 @@ final class TextReport {
     TextReport report = new TextReport();
     report.addWindow("Without a drain", result.reference());
     report.addWindow("During the drain", result.duringDrain());
+    report.addPushes("Push, no drain", result.reference());
+    report.addPushes("Push, during drain", result.duringDrain());
     report.addMoves(result);
     report.addDetails(result);
+    if (result.fault() != null) {
+      report.addFault(result, result.fault());
+    }
     report.addCorrectness(result.correctness());
     report.addField("Verdict", "%s", result.isValid() ? "VALID" : "INVALID");
     result.violations().forEach(violation -> report.addField("", "%s", violation));
     report.addField("Drain time", "%.2f s", result.timing().drainSeconds());
-    return report.lines.toString();
+    return report.joinLines();
+  }
+
+  static String formatSoak(SoakBenchmark.Result result) {
+    TextReport report = new TextReport();
+    report.addLine(
+        "%5s %-31s %-23s %-17s %s",
+        "", "PUSH LATENCY, MS", "PEAK RSS, MIB", "PEAK LOG, MIB", "PEAK COUNT");
+    report.addLine(
+        "END S    P50    P99  P99.9    MAX CPU  STOR  GATE   DIR COORD  STOR   DIR PAYLD UNFLU TRASH   FDS");
+    double endSeconds = 0;
+    for (SoakBenchmark.Interval interval : result.intervals()) {
+      endSeconds += interval.window().elapsedSeconds();
+      report.addSoakInterval(endSeconds, interval);
+    }
+    SoakBenchmark.Totals totals = result.totals();
+    report.addField(
+        "Drains",
+        "%d in %.0f s at %,.0f pushes/s: %,d moves, %s per replica",
+        totals.drainCount(),
+        totals.elapsedSeconds(),
+        result.pushRate(),
+        totals.moveCount(),
+        Sizes.format(totals.movedBytes()));
+    report.addField("Failed operations", "%,d", result.countFailedOperations());
+    report.addCorrectness(result.correctness());
+    return report.joinLines();
   }
 
   static String formatShardDrain(ShardDrainLoad.Result result) {
@@ -40,13 +80,13 @@ final class TextReport {
     report.addWindow("During the drain", result.duringDrain());
     report.addCutover(result.cutover());
     report.addCorrectness(result.correctness());
-    return report.lines.toString();
+    return report.joinLines();
   }
 
   static String formatCorrectness(Correctness correctness) {
     TextReport report = new TextReport();
     report.addCorrectness(correctness);
-    return report.lines.toString();
+    return report.joinLines();
   }
 
   static String formatDemo(DrainResult result) {
@@ -65,7 +105,7 @@ final class TextReport {
         window.getSummary(OperationKind.PROBE_WRITE).offeredCount());
     report.addMoves(result);
     report.addCorrectness(result.correctness());
-    return report.lines.toString();
+    return report.joinLines();
   }
 
   static String formatPush(PushBenchmark.Result result) {
@@ -76,13 +116,17 @@ final class TextReport {
               .formatted(step.pushRate(), step.isSustained() ? "sustained" : "not sustained"),
           step.window());
     }
+    result
+        .steps()
+        .forEach(
+            step -> report.addPushes("Push at %.0f/s".formatted(step.pushRate()), step.window()));
     report.addCorrectness(result.correctness());
     report.addField(
         "Sustained rate",
         "%.0f pushes/s with p99 <= %d ms",
         result.sustainedPushRate(),
         PushBenchmark.MAX_P99_MILLIS);
-    return report.lines.toString();
+    return report.joinLines();
   }
 
   static String formatMonorepo(MonorepoBenchmark.Result result) {
@@ -99,7 +143,11 @@ final class TextReport {
       repository.moves().forEach(report::addMeasuredMove);
     }
     report.addCorrectness(result.correctness());
-    return report.lines.toString();
+    return report.joinLines();
+  }
+
+  private String joinLines() {
+    return errorLines.merge(lines).toString();
   }
 
   private void addMeasuredMove(MonorepoBenchmark.MoveResult move) {
@@ -122,15 +170,23 @@ final class TextReport {
   private void addWindow(String title, WindowResult window) {
     addLine("%s (%.1f s)", title, window.elapsedSeconds());
     addLine(
-        "  %-23s %9s %8s %7s %7s %8s %8s %8s",
-        "OPERATION", "OFFERED", "PER S", "FAILED", "> 2 S", "P50 MS", "P99 MS", "MAX MS");
+        "  %-23s %9s %8s %7s %7s %8s %8s %8s %8s",
+        "OPERATION",
+        "OFFERED",
+        "PER S",
+        "FAILED",
+        "> 2 S",
+        "P50 MS",
+        "P99 MS",
+        "P99.9 MS",
+        "MAX MS");
     window
         .operations()
         .forEach(
             (kind, summary) -> {
               if (summary.offeredCount() > 0) {
                 addLine(
-                    "  %-23s %,9d %,8.0f %,7d %,7d %8.1f %8.1f %8.1f",
+                    "  %-23s %,9d %,8.0f %,7d %,7d %8.1f %8.1f %8.1f %8.1f",
                     kind.getLabel(),
                     summary.offeredCount(),
                     summary.ratePerSecond(),
@@ -138,6 +194,7 @@ final class TextReport {
                     summary.lateCount(),
                     summary.p50Millis(),
                     summary.p99Millis(),
+                    summary.p999Millis(),
                     summary.maxMillis());
               }
             });
@@ -152,6 +209,60 @@ final class TextReport {
     addLine(
         "  Server CPU per push: %.2f ms. Cores: %s, load generator %.1f%n",
         window.serverCpuMillisPerPush(), cores, window.loadGeneratorCores());
+  }
+
+  private void addSoakInterval(double endSeconds, SoakBenchmark.Interval interval) {
+    LatencyRecorder.Summary pushes = interval.window().getSummary(OperationKind.PUSH);
+    StringBuilder peaks = new StringBuilder();
+    interval
+        .peaks()
+        .forEach(
+            (gauge, value) ->
+                peaks.append(
+                    " %5s".formatted(gauge.name().endsWith("_BYTES") ? value >> 20 : value)));
+    addLine(
+        "%5.0f %6.1f %6.0f %6.0f %6.0f %3.0f%s",
+        endSeconds,
+        pushes.p50Millis(),
+        pushes.p99Millis(),
+        pushes.p999Millis(),
+        pushes.maxMillis(),
+        interval.window().serverCpuMillisPerPush(),
+        peaks);
+  }
+
+  private void addPushes(String label, WindowResult window) {
+    LatencyRecorder.Summary pushes = window.getSummary(OperationKind.PUSH);
+    addField(
+        label,
+        "p50 %.1f, p99 %.1f, p99.9 %.1f, max %.1f ms; %,d of %,d failed; CPU %.2f ms",
+        pushes.p50Millis(),
+        pushes.p99Millis(),
+        pushes.p999Millis(),
+        pushes.maxMillis(),
+        pushes.failedCount(),
+        pushes.offeredCount(),
+        window.serverCpuMillisPerPush());
+  }
+
+  private void addFault(DrainResult result, Fault.Result fault) {
+    Fault.Step longest = fault.findLongestStall();
+    addField(
+        "Fault",
+        "%s; %,d operations failed; %,d of the client errors are NBD disconnections",
+        fault.fault(),
+        result.duringDrain().countFailedOperations(),
+        result.volumeErrorCount());
+    for (Fault.Step step :
+        fault.fault() == Fault.ROLLING_RESTART ? List.of(longest) : fault.steps()) {
+      addField(
+          "",
+          "%s at %.1f s: stall %.1f ms",
+          step.action(),
+          step.offsetSeconds(),
+          step.stallMillis());
+    }
+    addField("Longest write stall", "%.1f ms", longest.stallMillis());
   }
 
   private void addMoves(DrainResult result) {
@@ -224,13 +335,13 @@ final class TextReport {
 
   private void addCorrectness(Correctness correctness) {
     addField("Client errors", "%,d", correctness.clientErrorCount());
-    correctness.clientErrorSamples().forEach(error -> addField("", "%s", error));
+    correctness.clientErrorSamples().forEach(error -> errorLines.add("Client error: " + error));
     addField(
         "Writes lost",
         "%,d of %,d read back",
         correctness.readBack().lostWriteCount(),
         correctness.readBack().checkedWriteCount());
-    correctness.readBack().errors().forEach(error -> addField("", "%s", error));
+    correctness.readBack().errors().forEach(error -> errorLines.add("Read-back error: " + error));
   }
 
   @FormatMethod

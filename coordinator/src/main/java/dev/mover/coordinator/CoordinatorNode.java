@@ -11,6 +11,7 @@ import dev.mover.protocol.plan.DrainEstimator;
 import dev.mover.protocol.plan.MovePolicy;
 import dev.mover.protocol.plan.SweepPolicy;
 import dev.mover.rpc.CoordinatorMethods;
+import dev.mover.rpc.NodeMetrics;
 import dev.mover.rpc.RpcClient;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcServer;
@@ -66,6 +67,13 @@ public final class CoordinatorNode implements Closeable {
     server.register(CoordinatorMethods.RUN_SWEEP, node.sweeps::runSweep);
     server.register(CoordinatorMethods.PLAN_DRAIN, node::planDrain);
     server.register(CoordinatorMethods.GET_LIVE_MOVES, node.moves::describeMoves);
+    NodeMetrics.registerMethod(
+        server,
+        metrics ->
+            metrics.addSample(
+                "coordinator.active.moves",
+                "Moves that the coordinator drives",
+                node.moves.getDrivers().size()));
     node.startTasks(config);
     return node;
   }

@@ -8,6 +8,7 @@ import dev.mover.replication.LogStatus;
 import dev.mover.replication.RaftLog;
 import dev.mover.replication.RaftOptions;
 import dev.mover.replication.ReplicatedLog;
+import dev.mover.rpc.NodeMetrics;
 import dev.mover.rpc.RpcClient;
 import dev.mover.rpc.RpcServer;
 import dev.mover.runtime.NodeConfig;
@@ -54,6 +55,7 @@ public final class DirectoryNode implements Closeable {
               new HeartbeatRegistry(Ticker.systemTicker()),
               InstantSource.system())
           .registerMethods(server);
+      NodeMetrics.registerMethod(server, _ -> {});
       return new DirectoryNode(config.id(), store, log, client);
     } catch (IOException | RuntimeException e) {
       store.close();

@@ -87,6 +87,11 @@ public final class Topology implements NamespaceLocator, Closeable {
     }
   }
 
+  /** Returns the view as of the last refresh. */
+  public ClusterView getClusterView() {
+    return view;
+  }
+
   /** Returns the namespaces as of the last refresh, by name. */
   public List<NamespaceStatus> getNamespaces() {
     return view.getNamespacesList();

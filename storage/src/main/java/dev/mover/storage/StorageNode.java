@@ -7,6 +7,7 @@ import dev.mover.replication.RaftLog;
 import dev.mover.replication.RaftOptions;
 import dev.mover.rpc.ClusterSecret;
 import dev.mover.rpc.NamespaceLocator;
+import dev.mover.rpc.NodeMetrics;
 import dev.mover.rpc.RpcClient;
 import dev.mover.rpc.RpcServer;
 import dev.mover.rpc.StorageMethods;
@@ -28,6 +29,7 @@ import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.replica.ReplicaLayout;
 import dev.mover.storage.replica.ReplicaMaintenance;
 import dev.mover.storage.replica.ReplicaSet;
+import dev.mover.storage.replica.StorageMetrics;
 import dev.mover.storage.spi.ResourceStore;
 import dev.mover.storage.state.NamespaceState;
 import dev.mover.storage.transfer.CatchUpService;
@@ -162,6 +164,7 @@ public final class StorageNode implements Closeable {
     server.register(StorageMethods.INSPECT, inspections::inspectCopy);
     server.register(StorageMethods.RECONCILE, reconciliation::reconcileNamespace);
     server.register(StorageMethods.GET_STATUS, request -> reporter.createReport());
+    NodeMetrics.registerMethod(server, new StorageMetrics(replicas, layout, payloads));
   }
 
   private void startTasks(ReportSink reportSink) {

@@ -10,6 +10,7 @@ import dev.mover.bench.load.LoadGenerator;
 import dev.mover.bench.load.OperationKind;
 import dev.mover.bench.load.Timeline;
 import dev.mover.bench.load.WindowResult;
+import dev.mover.bench.plot.LatencySeries;
 import dev.mover.bench.resource.Correctness;
 import dev.mover.bench.resource.Population;
 import dev.mover.bench.resource.TrackedResource;
@@ -26,6 +27,10 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the main job on a fresh cluster: import, reference window, drain and sweeps, read-back. */
 public final class DrainBenchmark {
@@ -34,15 +39,38 @@ public final class DrainBenchmark {
   /**
    * {@code concurrency} overrides the drain's default, which makes the run invalid as a benchmark.
    */
-  public record Options(double pushRate, OptionalInt concurrency, Duration timeout) {}
+  public record Options(
+      double pushRate, OptionalInt concurrency, Duration timeout, Optional<Fault.Schedule> fault) {}
 
   private record Measurements(
-      Timeline.Phase reference, Timeline.Phase duringDrain, DrainResult.Timing timing) {}
+      Timeline.Phase reference,
+      Timeline.Phase duringDrain,
+      DrainResult.Timing timing,
+      Fault.@Nullable Result fault) {}
+
+  private record SourceObserver(LatencySeries series, ProbeTargets targets, SourceFiles sourceFiles)
+      implements DrainDriver.Observer {
+    @Override
+    public void recordEvent(String label) {
+      series.addEvent(label);
+    }
+
+    @Override
+    public void pollMoves() throws IOException {
+      targets.pollCopyingMoves();
+    }
+
+    @Override
+    public Optional<Path> findRemainingCopy() throws IOException {
+      return sourceFiles.findRemainingCopy();
+    }
+  }
 
   private final Workload workload;
   private final Options options;
   private final BenchCluster cluster;
   private final Console console;
+  private final LatencySeries series = new LatencySeries(Duration.ofMillis(250));
 
   public DrainBenchmark(Workload workload, Options options, BenchCluster cluster, Console console) {
     this.workload = workload;
@@ -51,13 +79,17 @@ public final class DrainBenchmark {
     this.console = console;
   }
 
+  public LatencySeries getLatencySeries() {
+    return series;
+  }
+
   public DrainResult run() throws IOException {
     try (Population population = new Population(workload, cluster)) {
       population.importAll(console);
       List<TrackedResource> sourceResources =
           population.getResources(TrackedResource.class, Placement.SOURCE);
       SourceFiles sourceFiles = locateSourceFiles(population, sourceResources);
-      Timeline timeline = new Timeline(cluster::getCpuTimeByRole);
+      Timeline timeline = new Timeline(cluster::getCpuTimeByRole, series);
       ProbeTargets targets = new ProbeTargets(cluster.getApi(), SOURCE_NAMESPACE, sourceResources);
       CutoverProbes probes =
           new CutoverProbes(cluster.getApi(), sourceResources, targets, timeline);
@@ -67,7 +99,7 @@ public final class DrainBenchmark {
               new LoadGenerator(population, workload.traffic(), workload.seed(), timeline)) {
         load.startClients(options.pushRate(), cluster.getScratchDirectory());
         probes.startProbes(workload.traffic().probeCount());
-        measurements = measurePhases(timeline, sourceFiles, probes, targets);
+        measurements = measurePhases(population, timeline, sourceFiles, probes, targets);
       }
       Optional<Path> sharedInode =
           sourceFiles.findSharedInode(
@@ -81,7 +113,9 @@ public final class DrainBenchmark {
           measurements.reference().createResult(),
           duringDrain,
           probes.createResult(),
+          measurements.fault(),
           correctness,
+          population.countVolumeErrors(),
           residualBytes,
           !SourceFiles.supportsReflinks(cluster.getScratchDirectory()),
           findViolations(duringDrain, correctness, sharedInode),
@@ -90,7 +124,11 @@ public final class DrainBenchmark {
   }
 
   private Measurements measurePhases(
-      Timeline timeline, SourceFiles sourceFiles, CutoverProbes probes, ProbeTargets targets)
+      Population population,
+      Timeline timeline,
+      SourceFiles sourceFiles,
+      CutoverProbes probes,
+      ProbeTargets targets)
       throws IOException {
     Traffic traffic = workload.traffic();
     console.printStep(
@@ -98,16 +136,37 @@ public final class DrainBenchmark {
             .formatted(options.pushRate(), traffic.warmupSeconds() + traffic.referenceSeconds()));
     Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(traffic.warmupSeconds()));
     timeline.endPhase();
+    series.startRecording();
     Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(traffic.referenceSeconds()));
     if (workload.coldCache()) {
       sourceFiles.evictFromPageCache();
     }
     Timeline.Phase reference = timeline.endPhase();
     probes.followMoves();
+    Optional<Future<Fault.Result>> fault =
+        options.fault().map(schedule -> startFault(schedule, population, timeline));
     DrainResult.Timing timing =
-        new DrainDriver(cluster, sourceFiles, targets, console, options.timeout())
+        new DrainDriver(
+                cluster,
+                SOURCE_NAMESPACE,
+                new SourceObserver(series, targets, sourceFiles),
+                console,
+                options.timeout())
             .drainAndSweep(options.concurrency());
-    return new Measurements(reference, timeline.endPhase(), timing);
+    series.addEvent(SOURCE_NAMESPACE + " is empty");
+    Fault.Result faultResult =
+        fault.isPresent() ? Tasks.awaitResult(fault.get(), "the fault injection failed") : null;
+    return new Measurements(reference, timeline.endPhase(), timing, faultResult);
+  }
+
+  private Future<Fault.Result> startFault(
+      Fault.Schedule schedule, Population population, Timeline timeline) {
+    Consumer<String> eventListener = series::addEvent;
+    FaultInjector injector =
+        new FaultInjector(cluster, population, timeline, eventListener.andThen(console::printStep));
+    FutureTask<Fault.Result> task = new FutureTask<>(() -> injector.injectFault(schedule));
+    Thread.ofPlatform().name("fault-injector").daemon().start(task);
+    return task;
   }
 
   /**
@@ -130,7 +189,11 @@ public final class DrainBenchmark {
       violations.add("the content read back differs from the acknowledged writes");
     }
     LatencyRecorder.Summary pushes = duringDrain.getSummary(OperationKind.PUSH);
-    if (!pushes.meetsDeadline()) {
+    if (options.fault().isPresent()) {
+      if (duringDrain.countFailedOperations() > 0) {
+        violations.add(duringDrain.countFailedOperations() + " operations failed despite retries");
+      }
+    } else if (!pushes.meetsDeadline()) {
       violations.add(
           "%.3f%% of %d pushes were acknowledged within 2 s; 99.9%% are required"
               .formatted(pushes.computeOnTimePercent(), pushes.offeredCount()));

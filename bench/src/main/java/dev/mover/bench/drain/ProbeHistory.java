@@ -57,13 +57,20 @@ public final class ProbeHistory {
     }
     double medianMillis =
         Quantiles.median().compute(writes.stream().mapToDouble(Write::latencyMillis).toArray());
-    // activatedAtMillis is truncated, so the cutover may have ended up to 1 ms after it.
+    return findSlowestWriteMillis(firstPauseAtMillis, activatedAtMillis).stream()
+        .map(latencyMillis -> Math.max(0, latencyMillis - medianMillis))
+        .findAny();
+  }
+
+  /** Returns the latency of the slowest write that overlaps the wall-clock interval. */
+  OptionalDouble findSlowestWriteMillis(long startMillis, long endMillis) {
+    // endMillis is truncated, so the interval may have ended up to 1 ms after it.
     return writes.stream()
         .filter(
             write ->
-                write.startMillis() < activatedAtMillis + 1
-                    && write.startMillis() + write.latencyMillis() >= firstPauseAtMillis)
-        .mapToDouble(write -> Math.max(0, write.latencyMillis() - medianMillis))
+                write.startMillis() < endMillis + 1
+                    && write.startMillis() + write.latencyMillis() >= startMillis)
+        .mapToDouble(Write::latencyMillis)
         .max();
   }
 }

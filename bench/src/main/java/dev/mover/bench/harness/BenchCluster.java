@@ -41,6 +41,7 @@ public final class BenchCluster implements Closeable {
   private final ApiClient api;
   private final String token;
   private final Lock startLock = new ReentrantLock();
+  private final NodeController nodeController;
   private volatile boolean closed;
   private volatile boolean directoryRetained;
 
@@ -51,6 +52,7 @@ public final class BenchCluster implements Closeable {
     cluster = LocalCluster.create(directory, spec);
     api = cluster.connect();
     token = cluster.getAdminToken();
+    nodeController = new NodeController(cluster, api, startLock);
   }
 
   /** Returns when the cluster is ready. */
@@ -78,6 +80,14 @@ public final class BenchCluster implements Closeable {
 
   public List<URI> getGatewayUrls() {
     return cluster.getGatewayUrls();
+  }
+
+  public NodeController getNodeController() {
+    return nodeController;
+  }
+
+  public List<String> getNamespaces() {
+    return cluster.getNamespaces();
   }
 
   public String getToken() {
@@ -116,11 +126,7 @@ public final class BenchCluster implements Closeable {
   }
 
   public void checkNodesAlive() throws IOException {
-    for (LocalNode node : cluster.getNodes()) {
-      if (node.findProcess().isEmpty()) {
-        throw new IOException("node " + node.getId() + " exited; see " + node.getLogFile());
-      }
-    }
+    nodeController.checkNodesAlive();
   }
 
   /** Keeps the data and logs after closing, and reports where. Has no effect after a signal. */

@@ -18,6 +18,7 @@ public final class LatencyRecorder {
       double ratePerSecond,
       double p50Millis,
       double p99Millis,
+      double p999Millis,
       double maxMillis) {
     public double computeOnTimePercent() {
       return offeredCount == 0
@@ -60,6 +61,7 @@ public final class LatencyRecorder {
         offered * 1e9 / elapsed.toNanos(),
         latencyMicros.getValueAtPercentile(50) / 1e3,
         latencyMicros.getValueAtPercentile(99) / 1e3,
+        latencyMicros.getValueAtPercentile(99.9) / 1e3,
         latencyMicros.getMaxValue() / 1e3);
   }
 }

@@ -15,8 +15,18 @@ public final class MeasurementWindow {
     void run() throws IOException;
   }
 
+  /** Receives every successful operation, on the thread that ran it. */
+  public interface Listener {
+    void recordSuccess(Set<OperationKind> kinds, long intendedStartNanos, long latencyNanos);
+  }
+
+  private final Listener listener;
   private final Map<OperationKind, LatencyRecorder> recorders =
       Maps.toMap(EnumSet.allOf(OperationKind.class), _ -> new LatencyRecorder());
+
+  MeasurementWindow(Listener listener) {
+    this.listener = listener;
+  }
 
   /**
    * Runs {@code operation}, records it under each of {@code kinds}, and returns whether it
@@ -33,6 +43,7 @@ public final class MeasurementWindow {
     }
     long latencyNanos = System.nanoTime() - intendedStartNanos;
     kinds.forEach(kind -> getRecorder(kind).recordSuccess(latencyNanos));
+    listener.recordSuccess(kinds, intendedStartNanos, latencyNanos);
     return true;
   }
 

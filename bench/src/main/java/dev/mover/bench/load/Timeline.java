@@ -59,11 +59,19 @@ public final class Timeline {
   }
 
   private final Supplier<Map<String, Duration>> serverCpuByRole;
-  private volatile MeasurementWindow window = new MeasurementWindow();
+  private final MeasurementWindow.Listener listener;
+  private volatile MeasurementWindow window;
   private Sample phaseStart;
 
   public Timeline(Supplier<Map<String, Duration>> serverCpuByRole) {
+    this(serverCpuByRole, (_, _, _) -> {});
+  }
+
+  public Timeline(
+      Supplier<Map<String, Duration>> serverCpuByRole, MeasurementWindow.Listener listener) {
     this.serverCpuByRole = serverCpuByRole;
+    this.listener = listener;
+    window = new MeasurementWindow(listener);
     phaseStart = takeSample();
   }
 
@@ -75,7 +83,7 @@ public final class Timeline {
   @CanIgnoreReturnValue
   public Phase endPhase() {
     Phase phase = new Phase(window, phaseStart, takeSample());
-    window = new MeasurementWindow();
+    window = new MeasurementWindow(listener);
     phaseStart = phase.end;
     return phase;
   }

@@ -16,6 +16,11 @@ public record WindowResult(
     Map<String, Double> serverCoresByRole,
     double serverCpuMillisPerPush,
     double loadGeneratorCores) {
+  public long countFailedOperations() {
+    return operations.values().stream().mapToLong(LatencyRecorder.Summary::failedCount).sum()
+        - getSummary(OperationKind.OTHER_NAMESPACE_PUSH).failedCount();
+  }
+
   public LatencyRecorder.Summary getSummary(OperationKind kind) {
     return Objects.requireNonNull(operations.get(kind));
   }

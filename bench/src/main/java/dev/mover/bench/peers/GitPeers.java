@@ -3,6 +3,7 @@ package dev.mover.bench.peers;
 import com.google.common.math.Quantiles;
 import dev.mover.bench.client.GitCommand;
 import dev.mover.bench.client.SmartHttpClient;
+import dev.mover.bench.harness.LoadBalancer;
 import dev.mover.bench.resource.GitAccess;
 import dev.mover.bench.resource.RetryPolicy;
 import dev.mover.bench.resource.TrackedRepository;
@@ -94,6 +95,7 @@ public final class GitPeers {
   private static GitAccess createAccess(URI url, String token) {
     return new GitAccess(
         List.of(new SmartHttpClient(url, token, Duration.ofMinutes(3))),
+        new LoadBalancer(List.of(url)),
         new GitCommand(url, token),
         new RetryPolicy(Duration.ofSeconds(30)));
   }

@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
 import dev.mover.bench.harness.BenchCluster;
 import dev.mover.bench.harness.Console;
+import dev.mover.bench.harness.LoadBalancer;
 import dev.mover.bench.resource.TrackedResource.Identity;
 import dev.mover.bench.workload.Workload;
 import dev.mover.bench.workload.Workload.Placement;
@@ -68,6 +69,17 @@ public final class Population implements Closeable {
     workload.volumes().forEach(group -> addVolumes(group, seeds));
     // Creation order determines ids, which must not correlate with size.
     Collections.shuffle(resources, seeds);
+  }
+
+  public LoadBalancer getLoadBalancer() {
+    return access.loadBalancer();
+  }
+
+  /** Returns the number of failed attempts of NBD writes. */
+  public long countVolumeErrors() {
+    return getResources(TrackedVolume.class, Placement.SOURCE).stream()
+        .mapToLong(TrackedVolume::getErrorCount)
+        .sum();
   }
 
   public Placement getPlacement(TrackedResource resource) {

@@ -56,7 +56,7 @@ final class RepositoryVerifier {
 
   private long countWrites() {
     return importedRefs.size()
-        + branches.stream().mapToLong(branch -> branch.getAcknowledgedCommits().size()).sum();
+        + branches.stream().mapToLong(TrackedBranch::getAcknowledgedCount).sum();
   }
 
   private ReadBack compareRefs(Path mirror) throws IOException {
@@ -85,8 +85,7 @@ final class RepositoryVerifier {
           Objects.requireNonNullElse(refs.remove(branch.getRefName()), ObjectId.zeroId());
       if (!branch.isPermittedValue(actual)) {
         errors.add(describeMismatch(branch.getRefName(), actual, branch.getTip()));
-        List<ObjectId> commits = branch.getAcknowledgedCommits();
-        lostCount += commits.size() - (commits.indexOf(actual) + 1);
+        lostCount += branch.countPushesAfter(actual);
       }
     }
     refs.keySet().removeIf(refName -> refName.startsWith(TrackedBranch.RUN_PREFIX));

@@ -9,11 +9,13 @@ import org.eclipse.jgit.lib.ObjectId;
 /** Commits and pushes with the git executable. Not thread-safe. */
 public final class StockGitWriter {
   private final GitAccess access;
+  private final String repository;
   private final Path workTree;
   private final TrackedBranch branch;
 
-  StockGitWriter(GitAccess access, Path workTree, TrackedBranch branch) {
+  StockGitWriter(GitAccess access, String repository, Path workTree, TrackedBranch branch) {
     this.access = access;
+    this.repository = repository;
     this.workTree = workTree;
     this.branch = branch;
   }
@@ -30,7 +32,13 @@ public final class StockGitWriter {
     access
         .retryPolicy()
         .runWithRetries(
-            () -> git.run(workTree, "push", "--quiet", "origin", "HEAD:" + branch.getRefName()));
+            () ->
+                git.run(
+                    workTree, "push", "--quiet", selectRemoteUrl(), "HEAD:" + branch.getRefName()));
     branch.acknowledgeAttempt();
+  }
+
+  private String selectRemoteUrl() {
+    return access.loadBalancer().selectUrl().resolve("/" + repository + ".git").toString();
   }
 }

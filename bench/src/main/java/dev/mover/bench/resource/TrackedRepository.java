@@ -170,7 +170,7 @@ public final class TrackedRepository implements TrackedResource {
             "--branch=main",
             access.stockGit().getRepositoryUrl(identity.name()),
             "clone");
-    return new StockGitWriter(access, directory.resolve("clone"), createBranch());
+    return new StockGitWriter(access, identity.name(), directory.resolve("clone"), createBranch());
   }
 
   @Override

@@ -79,6 +79,10 @@ public final class TrackedVolume implements TrackedResource, Closeable {
     return initialBlockCount * BLOCK_BYTES;
   }
 
+  long getErrorCount() {
+    return connections.getErrorCount();
+  }
+
   public long getLogicalBytes() {
     return blockCount * BLOCK_BYTES;
   }

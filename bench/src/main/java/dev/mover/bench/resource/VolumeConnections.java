@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** One NBD connection per concurrent write, all on the volume's current attachment. Thread-safe. */
@@ -17,6 +18,7 @@ final class VolumeConnections implements Closeable {
   private final TrackedVolume.Attacher attacher;
   private final TlsTrust trust;
   private final Deque<Connection> idleConnections = new ConcurrentLinkedDeque<>();
+  private final LongAdder errorCount = new LongAdder();
   private @Nullable URI currentAttachment;
 
   VolumeConnections(TrackedVolume.Attacher attacher, TlsTrust trust) {
@@ -34,10 +36,15 @@ final class VolumeConnections implements Closeable {
       client.write(offset, data);
       releaseConnection(new Connection(attachment, client));
     } catch (IOException e) {
+      errorCount.increment();
       discardAttachment(attachment);
       Closeables.close(client, /* swallowIOException= */ true);
       throw e;
     }
+  }
+
+  long getErrorCount() {
+    return errorCount.sum();
   }
 
   /** Closes the idle connections. A later write attaches again. */

@@ -52,9 +52,9 @@ class OpenLoopTest {
 
   @Test
   void deadlineAllowsOneMissPerThousand() {
-    assertThat(new LatencyRecorder.Summary(2000, 1, 1, 0, 0, 0, 0).meetsDeadline()).isTrue();
-    assertThat(new LatencyRecorder.Summary(1999, 1, 1, 0, 0, 0, 0).meetsDeadline()).isFalse();
-    assertThat(new LatencyRecorder.Summary(0, 0, 0, 0, 0, 0, 0).meetsDeadline()).isFalse();
+    assertThat(new LatencyRecorder.Summary(2000, 1, 1, 0, 0, 0, 0, 0).meetsDeadline()).isTrue();
+    assertThat(new LatencyRecorder.Summary(1999, 1, 1, 0, 0, 0, 0, 0).meetsDeadline()).isFalse();
+    assertThat(new LatencyRecorder.Summary(0, 0, 0, 0, 0, 0, 0, 0).meetsDeadline()).isFalse();
   }
 
   private LatencyRecorder.Summary summarizePushes() {

@@ -7,6 +7,7 @@ import dev.mover.bench.client.CommitPack;
 import dev.mover.bench.client.GitCommand;
 import dev.mover.bench.client.SmartHttpClient;
 import dev.mover.bench.client.SmartHttpClient.RefCommand;
+import dev.mover.bench.harness.LoadBalancer;
 import dev.mover.bench.peers.StockGitServer;
 import dev.mover.bench.workload.SizeDistribution;
 import dev.mover.bench.workload.Workload;
@@ -59,7 +60,11 @@ class TrackedRepositoryTest {
             group,
             INITIAL_BYTES,
             1,
-            new GitAccess(List.of(client), git, new RetryPolicy(Duration.ZERO)));
+            new GitAccess(
+                List.of(client),
+                new LoadBalancer(List.of(server.getUrl())),
+                git,
+                new RetryPolicy(Duration.ZERO)));
     repository.importContent();
   }
 

@@ -1,5 +1,6 @@
 package dev.mover.faults.acceptance;
 
+import dev.mover.runtime.NodeRole;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -57,7 +58,13 @@ class MonitoringAcceptanceTest extends ClusterTestBase {
   }
 
   @Test
-  void everyMetricInTheAlertsAndTheManualExists() throws IOException {
+void everyRoleReportsItsResidentSetSize() {
+String metrics = scrapeMetrics(gateway);
+for (NodeRole role : NodeRole.values()) {
+assertThat(metrics).containsPattern("mover_node_resident_bytes\\{.*role=\"" + role + "\"} [1-9]");
+}}
+
+@Test void everyMetricInTheAlertsAndTheManualExists() throws IOException {
     for (String file : List.of("../docs/alerts.yml", "../docs/monitoring.md")) {
       assertThat(findMetricNames(Files.readString(Path.of(file))))
           .isNotEmpty()
@@ -199,7 +206,7 @@ class MonitoringAcceptanceTest extends ClusterTestBase {
   }
 
   private static String scrapeMetrics(GatewayClient client) {
-    return client.sendRequest("GET", "/api/v1/metrics", "").body();
+    return client.sendRequest("GET", "/api/v1/metrics", "").body() + client.sendRequest("GET", "/api/v1/metrics/nodes", "").body();
   }
 
   private static Set<String> findMetricNames(String text) {

@@ -36,7 +36,7 @@ public record ApiRoutes(
             new DivergenceRoutes(directory, topology, router).getRoutes(),
             new RebalanceRoutes(directory, topology).getRoutes(),
             new SweepRoutes(directory, coordinators).getRoutes(),
-            new MonitoringRoutes(directory, metrics).getRoutes(),
+            new MonitoringRoutes(client, directory, topology, metrics).getRoutes(),
             new NamespaceRoutes(directory).getRoutes(),
             new NodeRoutes(client, directory, topology, directoryAddresses).getRoutes(),
             new TokenRoutes(directory, cache, tokens, clock).getRoutes())

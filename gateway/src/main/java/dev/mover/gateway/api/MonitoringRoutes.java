@@ -4,30 +4,44 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
 import dev.mover.directory.DirectoryClient;
+import dev.mover.directory.Topology;
 import dev.mover.gateway.auth.Scope;
 import dev.mover.gateway.metrics.ClusterMetrics;
 import dev.mover.gateway.metrics.GatewayMetrics;
+import dev.mover.gateway.metrics.RelayedMetrics;
+import dev.mover.rpc.RpcClient;
 import java.io.IOException;
 import java.util.List;
 
 /** The Prometheus metrics and the OpenAPI description. */
-record MonitoringRoutes(DirectoryClient directory, GatewayMetrics metrics) {
+record MonitoringRoutes(
+    RpcClient client, DirectoryClient directory, Topology topology, GatewayMetrics metrics) {
+  private interface Scraper {
+    String scrapeMetrics() throws IOException;
+  }
+
   List<ApiRoute> getRoutes() {
     return List.of(
-        new ApiRoute(
-            "GET",
-            "/metrics",
-            List.of(),
-            Scope.METRICS,
-            /* isPerResource= */ false,
-            _ -> scrapeMetrics()),
+        createMetricsRoute("/metrics", this::scrapeGateway),
+        createMetricsRoute(
+            "/metrics/nodes", () -> RelayedMetrics.scrapeNodes(client, topology.getClusterView())),
         ApiRoute.forGet("/openapi.yaml", _ -> readDescription()));
   }
 
-  private TextResponse scrapeMetrics() {
-    return new TextResponse(
-        "text/plain; version=0.0.4; charset=utf-8",
-        metrics.scrapeMetrics() + ClusterMetrics.scrapeMetrics(directory));
+  private static ApiRoute createMetricsRoute(String path, Scraper scraper) {
+    return new ApiRoute(
+        "GET",
+        path,
+        List.of(),
+        Scope.METRICS,
+        /* isPerResource= */ false,
+        _ -> new TextResponse("text/plain; version=0.0.4; charset=utf-8", scraper.scrapeMetrics()));
+  }
+
+  private String scrapeGateway() throws IOException {
+    return metrics.scrapeMetrics()
+        + RelayedMetrics.scrapeLocalProcess()
+        + ClusterMetrics.scrapeMetrics(directory);
   }
 
   private static TextResponse readDescription() throws IOException {

@@ -1,5 +1,6 @@
 package dev.mover.gateway.api;
 
+import com.google.common.base.Ascii;
 import com.google.protobuf.Empty;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
@@ -11,15 +12,19 @@ import dev.mover.protocol.RemoveMemberRequest;
 import dev.mover.protocol.ReplaceMemberRequest;
 import dev.mover.rpc.GroupClient;
 import dev.mover.rpc.GroupMethods;
+import dev.mover.rpc.NodeMetrics;
 import dev.mover.rpc.RpcClient;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.Addresses;
 import dev.mover.runtime.NodeConfig;
+import dev.mover.runtime.NodeRole;
+import dev.mover.runtime.ParallelTasks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +35,7 @@ final class NodeRoutes {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofHours(12);
+  private static final int PROBE_CONCURRENCY = 256;
 
   private record Member(NodeAddress node, GroupClient group) {}
 
@@ -51,12 +57,44 @@ final class NodeRoutes {
 
   List<ApiRoute> getRoutes() {
     return List.of(
-        ApiRoute.forGet(
-            "/nodes",
-            request -> Page.ofAll(NodeView.listNodes(directory.getClusterView()).stream())),
+        ApiRoute.forGet("/nodes", _ -> listNodes()),
         ApiRoute.forPost("/nodes/{id}/remove", this::removeNode),
         ApiRoute.forPost("/nodes/{id}/replace", this::replaceNode, "newNodeId", "newAddress"),
         ApiRoute.forPost("/nodes/{id}/force-recover", this::forceRecovery, "acceptDataLoss"));
+  }
+
+  /** A heartbeat outlives its node, and a rolling restart must not mistake it for readiness. */
+  private Page<NodeView> listNodes() throws IOException {
+    List<NodeView> reported = NodeView.listNodes(directory.getClusterView());
+    Map<NodeView, NodeView> probed = new ConcurrentHashMap<>();
+    ParallelTasks.runAll(
+        reported.stream().filter(NodeView::ready).toList(),
+        PROBE_CONCURRENCY,
+        node -> probed.put(node, probeNode(node)));
+    return Page.ofAll(reported.stream().map(node -> probed.getOrDefault(node, node)));
+  }
+
+  private NodeView probeNode(NodeView node) {
+    Empty request = Empty.getDefaultInstance();
+    try {
+      return switch (NodeRole.valueOf(Ascii.toUpperCase(node.role()))) {
+        case GATEWAY -> node; // It has no internal port.
+        case COORDINATOR -> {
+          client.call(node.address(), NodeMetrics.GET_METRICS, request, PROBE_TIMEOUT);
+          yield node;
+        }
+        case DIRECTORY, STORAGE -> {
+          GroupStatus status =
+              client.call(node.address(), GroupMethods.GET_STATUS, request, PROBE_TIMEOUT);
+          yield node.withStatus(
+              status.getLeaderNodeId().equals(node.id()),
+              status.getPhase() == GroupStatus.Phase.READY);
+        }
+      };
+    } catch (RpcException e) {
+      LOGGER.debug("No status from {}", node.id(), e);
+      return node.withStatus(/* isLeader= */ false, /* isReady= */ false);
+    }
   }
 
   private Map<String, String> removeNode(ApiRequest request) throws IOException {

@@ -21,6 +21,10 @@ record NodeView(
     boolean ready,
     long repairBacklog) {
 
+  NodeView withStatus(boolean isLeader, boolean isReady) {
+    return new NodeView(id, role, namespace, address, isLeader, isReady, repairBacklog);
+  }
+
   static List<NodeView> listNodes(ClusterView cluster) {
     List<NodeView> nodes = new ArrayList<>();
     for (NodeAddress member : cluster.getDirectoryMembersList()) {

@@ -54,6 +54,10 @@ public final class PayloadStore implements PayloadFiles {
     DurableFiles.syncDirectory(directory);
   }
 
+  public long measureFileBytes() throws IOException {
+    return MoreFiles.listFiles(directory).stream().mapToLong(file -> file.toFile().length()).sum();
+  }
+
   @Override
   public Path allocateTemporaryPath() {
     return directory.resolve(generateId() + TEMPORARY_SUFFIX);

@@ -65,6 +65,10 @@ public final class ReplicaLayout {
     return parent.resolve(Copies.formatId(record.getId()));
   }
 
+  public int countTrashEntries() throws IOException {
+    return MoreFiles.listFiles(trashDirectory).size();
+  }
+
   /** Lists every entry of the directories that hold replicas. */
   public List<Path> listEntries() throws IOException {
     List<Path> entries = new ArrayList<>(MoreFiles.listFiles(copiesDirectory));

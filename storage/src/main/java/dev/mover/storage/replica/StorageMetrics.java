@@ -1,0 +1,28 @@
+package dev.mover.storage.replica;
+
+import dev.mover.rpc.NodeMetrics;
+import dev.mover.storage.payload.PayloadStore;
+import java.io.IOException;
+import java.util.Collection;
+
+/** Measures the open replicas and the deferred work of a storage node. */
+public record StorageMetrics(ReplicaSet replicas, ReplicaLayout layout, PayloadStore payloads)
+    implements NodeMetrics.Source {
+  @Override
+  public void addMetrics(NodeMetrics metrics) throws IOException {
+    Collection<Replica> openReplicas = replicas.getOpenReplicas();
+    metrics.addSample("storage.open.replicas", "Replicas with an open store", openReplicas.size());
+    metrics.addSample(
+        "storage.unflushed.replicas",
+        "Replicas whose latest changes are durable only in the log",
+        openReplicas.stream()
+            .filter(replica -> replica.getFlushedVersion() < replica.getRecord().getVersion())
+            .count());
+    metrics.addSample(
+        "storage.trash.replicas",
+        "Deleted replicas that await unlinking",
+        layout.countTrashEntries());
+    metrics.addSample(
+        "storage.payload.bytes", "Payload files of the log's entries", payloads.measureFileBytes());
+  }
+}

@@ -905,7 +905,8 @@ components:
     Drain:
       type: object
       required: [namespace, state, to, concurrency, maxBytesPerSecond, totalCount, remainingCount, activeCount,
-        movedCount, failedCount, movedBytes, activeBytes, startedAtMillis, finishedAtMillis, failures]
+        movedCount, failedCount, movedBytes, activeBytes, plannedBytes, estimatedRemainingMillis,
+        startedAtMillis, finishedAtMillis, failures]
       properties:
         namespace: {type: string}
         state: {type: string, enum: [RUNNING, PAUSED, CANCELLED, COMPLETED, FAILED]}
@@ -919,6 +920,8 @@ components:
         failedCount: {type: integer, format: int64}
         movedBytes: {type: integer, format: int64}
         activeBytes: {type: integer, format: int64}
+        plannedBytes: {type: integer, format: int64}
+        estimatedRemainingMillis: {oneOf: [{type: integer, format: int64}, {type: 'null'}]}
         startedAtMillis: {type: integer, format: int64}
         finishedAtMillis: {type: integer, format: int64}
         failures: {type: array, items: {$ref: '#/components/schemas/DrainFailure'}}

@@ -2,7 +2,6 @@
 // `{timeMillis, drains, pushBuckets}`.
 
 const RATE_SAMPLE_COUNT = 5;
-const ETA_SAMPLE_COUNT = 30;
 const PUSH_BUCKET =
   /^mover_write_duration_seconds_bucket\{kind="repository",.*le="([^"]+)"\} (\S+)$/gm;
 
@@ -53,12 +52,6 @@ export function computeThroughputs(samples) {
 export function computeThroughput(samples, drain) {
   const getBytes = (status) => status.movedBytes + status.activeBytes;
   return computeRate(samples.slice(-RATE_SAMPLE_COUNT), drain, getBytes);
-}
-
-/** Extrapolates the recent rate of moves. A drain moves the largest first, so this overestimates. */
-export function estimateRemainingMillis(samples, drain) {
-  const rate = computeRate(samples.slice(-ETA_SAMPLE_COUNT), drain, (status) => status.movedCount);
-  return rate ? (1000 * (drain.remainingCount - drain.failedCount)) / rate : null;
 }
 
 /** Returns the increase per second, or null if fewer than two samples have the drain. */

@@ -13,7 +13,6 @@ import {
   computeLatencies,
   computeThroughput,
   computeThroughputs,
-  estimateRemainingMillis,
 } from "./series.js";
 
 const STATE_COLORS = {
@@ -76,8 +75,6 @@ function renderMember({ id, ready, leader, repairBacklog }) {
 
 export function renderDrains(samples) {
   const drains = samples.at(-1).drains;
-  const formatIfRunning = (computeValue, formatValue) => (drain) =>
-    formatOptional(drain.state === "RUNNING" ? computeValue(samples, drain) : null, formatValue);
   const columns = {
     Namespace: (drain) => drain.namespace,
     State: (drain) => renderState(drain.state),
@@ -91,9 +88,13 @@ export function renderDrains(samples) {
     Active: (drain) => `${drain.activeCount} of ${drain.concurrency}`,
     Failed: (drain) => formatCount(drain.failedCount),
     Copied: (drain) => formatSize(drain.movedBytes + drain.activeBytes),
-    Throughput: formatIfRunning(computeThroughput, formatBandwidth),
+    Throughput: (drain) =>
+      formatOptional(
+        drain.state === "RUNNING" ? computeThroughput(samples, drain) : null,
+        formatBandwidth,
+      ),
     Limit: (drain) => formatOptional(drain.maxBytesPerSecond || null, formatBandwidth),
-    ETA: formatIfRunning(estimateRemainingMillis, formatDuration),
+    ETA: (drain) => formatOptional(drain.estimatedRemainingMillis, formatDuration),
   };
   return [
     createTable(drains, columns, "No drain has been started."),

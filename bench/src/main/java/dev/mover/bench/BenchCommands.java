@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
     description = "Measure a temporary local cluster or an existing one; see docs/benchmark.md.",
     subcommands = {
       DrainCommand.class,
+      SoakCommand.class,
       PushCommand.class,
       PeersCommand.class,
       MonorepoCommand.class,

@@ -12,11 +12,15 @@ import picocli.CommandLine.TypeConversionException;
 public final class Converters {
   private Converters() {}
 
-  /** Converts a size such as {@code 8GiB} to bytes. */
+  /** Converts a positive size such as {@code 8GiB} to bytes. */
   public static final class SizeConverter implements ITypeConverter<Long> {
     @Override
     public Long convert(String text) {
-      return parseValue(text, Sizes::parse);
+      long sizeBytes = parseValue(text, Sizes::parse);
+      if (sizeBytes == 0) {
+        throw new TypeConversionException("the size must be greater than 0");
+      }
+      return sizeBytes;
     }
   }
 

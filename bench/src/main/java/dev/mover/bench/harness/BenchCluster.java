@@ -114,10 +114,7 @@ public final class BenchCluster implements Closeable {
         .collect(
             Collectors.toMap(
                 node -> node.getConfig().role().toString(),
-                node ->
-                    node.findProcess()
-                        .flatMap(process -> process.info().totalCpuDuration())
-                        .orElse(Duration.ZERO),
+                nodeController::getCpuTime,
                 Duration::plus));
   }
 

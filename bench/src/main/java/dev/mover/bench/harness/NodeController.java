@@ -24,6 +24,7 @@ public final class NodeController {
   private final ApiClient api;
   private final Lock startLock;
   private final Set<String> stoppedNodeIds = ConcurrentHashMap.newKeySet();
+  private final Map<String, Duration> exitedCpuTimeByNodeId = new ConcurrentHashMap<>();
 
   /** {@code startLock} is held while a node is launched. */
   NodeController(LocalCluster cluster, ApiClient api, Lock startLock) {
@@ -53,13 +54,13 @@ public final class NodeController {
   }
 
   public void killNode(String nodeId) throws IOException {
-    stoppedNodeIds.add(nodeId);
+    prepareExit(nodeId);
     cluster.killNode(nodeId);
   }
 
   /** Sends SIGTERM and waits for the exit. */
   public void stopNode(String nodeId) throws IOException {
-    stoppedNodeIds.add(nodeId);
+    prepareExit(nodeId);
     cluster.stopNode(nodeId);
   }
 
@@ -91,6 +92,19 @@ public final class NodeController {
         throw new IOException("node " + node.getId() + " exited; see " + node.getLogFile());
       }
     }
+  }
+
+  /** Includes the node's earlier processes. */
+  Duration getCpuTime(LocalNode node) {
+    return node.findProcess()
+        .flatMap(process -> process.info().totalCpuDuration())
+        .orElse(Duration.ZERO)
+        .plus(exitedCpuTimeByNodeId.getOrDefault(node.getId(), Duration.ZERO));
+  }
+
+  private void prepareExit(String nodeId) throws IOException {
+    stoppedNodeIds.add(nodeId);
+    exitedCpuTimeByNodeId.put(nodeId, getCpuTime(cluster.getNode(nodeId)));
   }
 
   private void sendSignal(String signal, String nodeId) throws IOException {

@@ -9,11 +9,13 @@ import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.api.RequestFields;
 import dev.mover.cli.output.Output;
 import dev.mover.cli.output.ProgressBar;
+import dev.mover.runtime.Durations;
 import dev.mover.runtime.Sizes;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -183,15 +185,20 @@ final class DrainCommands extends CommandSupport {
             progress.update(
                 movedCount,
                 totalCount,
-                "%s %d/%d moved, %s, %d failed"
+                "%s %d/%d moved, %s, %d failed%s"
                     .formatted(
                         drain.path("state").asText(),
                         movedCount,
                         totalCount,
                         Sizes.format(drain.path("movedBytes").asLong()),
-                        drain.path("failedCount").asLong()));
+                        drain.path("failedCount").asLong(),
+                        formatEstimate(drain.path("estimatedRemainingMillis"))));
           });
     }
+  }
+
+  private static String formatEstimate(JsonNode millis) {
+    return millis.isNumber() ? ", ETA " + Durations.format(Duration.ofMillis(millis.asLong())) : "";
   }
 
   private static List<String> readNames(Path file) throws IOException {

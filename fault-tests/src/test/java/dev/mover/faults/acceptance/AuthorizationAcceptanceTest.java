@@ -76,7 +76,8 @@ class AuthorizationAcceptanceTest extends ClusterTestBase {
                     && (endpoint.isPerResource() || !endpoint.scope().equals("admin")))
         .extracting(endpoint -> endpoint.scope() + " " + endpoint.path())
         .containsExactlyInAnyOrder(
-            "metrics /api/v1/metrics", "metrics /api/v1/metrics/nodes",
+            "metrics /api/v1/metrics",
+            "metrics /api/v1/metrics/nodes",
             "read /api/v1/volumes/attach-read-only",
             "write /api/v1/volumes/attach",
             "write /api/v1/repositories/set-head",

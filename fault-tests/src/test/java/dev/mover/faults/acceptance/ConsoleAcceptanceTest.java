@@ -113,19 +113,17 @@ class ConsoleAcceptanceTest extends ClusterTestBase {
             """
         const createSample = (timeMillis, movedCount, counts) => ({
           timeMillis,
-          drains: [{namespace: 'ns', movedCount, remainingCount: 31, failedCount: 1,
-                    movedBytes: movedCount * 100, activeBytes: 0}],
+          drains: [{namespace: 'ns', movedCount, movedBytes: movedCount * 100, activeBytes: 0}],
           pushBuckets: new Map([10, 20, Infinity].map((bound, index) => [bound, counts[index]])),
         });
         const samples = [createSample(0, 5, [50, 50, 50]), createSample(2000, 15, [50, 60, 60])];
         return import('/console/series.js').then((series) => [
           series.computeLatencies(samples, 0.5)[0].value,
           series.computeThroughput(samples, samples[1].drains[0]),
-          series.estimateRemainingMillis(samples, samples[1].drains[0]),
         ]);
         """);
 
-    assertThat(results).map(JsonNode::asInt).containsExactly(15, 500, 6000);
+    assertThat(results).map(JsonNode::asInt).containsExactly(15, 500);
   }
 
   @Test

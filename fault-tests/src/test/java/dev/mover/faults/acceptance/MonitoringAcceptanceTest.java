@@ -1,6 +1,5 @@
 package dev.mover.faults.acceptance;
 
-import dev.mover.runtime.NodeRole;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,6 +7,7 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.google.common.base.Ascii;
 import dev.mover.faults.fixture.GatewayClient;
 import dev.mover.faults.fixture.GitClient;
+import dev.mover.runtime.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,13 +58,16 @@ class MonitoringAcceptanceTest extends ClusterTestBase {
   }
 
   @Test
-void everyRoleReportsItsResidentSetSize() {
-String metrics = scrapeMetrics(gateway);
-for (NodeRole role : NodeRole.values()) {
-assertThat(metrics).containsPattern("mover_node_resident_bytes\\{.*role=\"" + role + "\"} [1-9]");
-}}
+  void everyRoleReportsItsResidentSetSize() {
+    String metrics = scrapeMetrics(gateway);
+    for (NodeRole role : NodeRole.values()) {
+      assertThat(metrics)
+          .containsPattern("mover_node_resident_bytes\\{.*role=\"" + role + "\"} [1-9]");
+    }
+  }
 
-@Test void everyMetricInTheAlertsAndTheManualExists() throws IOException {
+  @Test
+  void everyMetricInTheAlertsAndTheManualExists() throws IOException {
     for (String file : List.of("../docs/alerts.yml", "../docs/monitoring.md")) {
       assertThat(findMetricNames(Files.readString(Path.of(file))))
           .isNotEmpty()
@@ -206,7 +209,8 @@ assertThat(metrics).containsPattern("mover_node_resident_bytes\\{.*role=\"" + ro
   }
 
   private static String scrapeMetrics(GatewayClient client) {
-    return client.sendRequest("GET", "/api/v1/metrics", "").body() + client.sendRequest("GET", "/api/v1/metrics/nodes", "").body();
+    return client.sendRequest("GET", "/api/v1/metrics", "").body()
+        + client.sendRequest("GET", "/api/v1/metrics/nodes", "").body();
   }
 
   private static Set<String> findMetricNames(String text) {

@@ -29,9 +29,9 @@ public record ApiRoutes(
     Coordinators coordinators = new Coordinators(client, topology, directory);
     return Stream.of(
             new CreateRoutes(new ResourceCreator(directory, topology)).getRoutes(),
-            new ListingRoutes(directory, new CopyInspector(topology)).getRoutes(),
+            new ListingRoutes(directory, topology).getRoutes(),
             new ResourceWriteRoutes(directory, authorizer, router, tokens, nbdEndpoint).getRoutes(),
-            new MoveRoutes(directory, coordinators).getRoutes(),
+            new MoveRoutes(directory, topology, coordinators).getRoutes(),
             new DrainRoutes(directory, cache, coordinators).getRoutes(),
             new DivergenceRoutes(directory, topology, router).getRoutes(),
             new RebalanceRoutes(directory, topology).getRoutes(),

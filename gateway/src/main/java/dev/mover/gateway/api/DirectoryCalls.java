@@ -2,6 +2,7 @@ package dev.mover.gateway.api;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.directory.DirectoryClient;
+import dev.mover.directory.Topology;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.AuditEvent;
 import dev.mover.protocol.DirectoryCommand;
@@ -27,6 +28,13 @@ final class DirectoryCalls {
 
   static ResourceRecord getResource(DirectoryClient directory, String name) throws IOException {
     return directory.findResourceByName(name).orElseThrow(() -> createNotFound(name));
+  }
+
+  /** Call for an empty listing that is filtered by {@code namespace}, which may be empty. */
+  static void checkNamespaceFilter(Topology topology, String namespace) throws HttpError {
+    if (!namespace.isEmpty() && topology.getMembers(namespace).isEmpty()) {
+      throw HttpError.notFound("namespace '" + namespace + "' does not exist");
+    }
   }
 
   static HttpError createNotFound(String name) {

@@ -8,6 +8,7 @@ import dev.mover.protocol.DirectoryCommand.UpdateDrain;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DrainRecord;
+import dev.mover.protocol.LiveMove;
 import dev.mover.protocol.LiveMovesRequest;
 import dev.mover.protocol.PlanDrainRequest;
 import dev.mover.protocol.PlanDrainResponse;
@@ -15,6 +16,7 @@ import dev.mover.rpc.CoordinatorMethods;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -85,7 +87,7 @@ final class DrainRoutes {
       start.addAllResourceIds(
           resolveNames(request.parameters().getStrings("names", MAX_NAME_COUNT)));
     } else {
-      checkPlanFits(options);
+      start.setPlannedBytes(requireFittingPlan(options).getTotalBytes());
     }
     return describeDrain(
         DirectoryCalls.executeOrThrow(directory, request.createCommand().setStartDrain(start))
@@ -93,18 +95,19 @@ final class DrainRoutes {
   }
 
   /** Without a coordinator the drain is recorded unplanned; each move checks its space again. */
-  private void checkPlanFits(PlanDrainRequest options) throws IOException {
+  private PlanDrainResponse requireFittingPlan(PlanDrainRequest options) throws IOException {
     PlanDrainResponse plan;
     try {
       plan = coordinators.callAny(CoordinatorMethods.PLAN_DRAIN, options, PLAN_TIMEOUT);
     } catch (HttpError e) {
       LOGGER.warn(
           "Starting the drain of {} without a plan: {}", options.getNamespace(), e.getMessage());
-      return;
+      return PlanDrainResponse.getDefaultInstance();
     }
     if (!plan.getFits()) {
       throw HttpError.refused("cannot drain " + options.getNamespace() + ": " + plan.getDetail());
     }
+    return plan;
   }
 
   private Set<String> resolveNames(List<String> names) throws IOException {
@@ -130,6 +133,7 @@ final class DrainRoutes {
       update.setMaxBytesPerSecond(parseBandwidth(parameters));
     }
     update
+        .setActiveBytes(DrainView.sumTransferredBytes(fetchLiveMoves(update.getNamespace())))
         .setReplaceDestinations(parameters.hasField("to"))
         .addAllDestinations(parameters.getStrings("to", MAX_DESTINATION_COUNT));
     return describeDrain(
@@ -174,12 +178,17 @@ final class DrainRoutes {
             .setDrainFailures(drain.getNamespace())
             .setLimit(INLINE_FAILURE_COUNT)
             .build();
-    LiveMovesRequest moves =
-        LiveMovesRequest.newBuilder().setSourceNamespace(drain.getNamespace()).build();
+
     return DrainView.from(
         drain,
         directory.query(failures).getDrainFailuresList(),
-        drain.getActiveCount() == 0 ? List.of() : coordinators.fetchLiveMoves(moves).values());
+        drain.getActiveCount() == 0 ? List.of() : fetchLiveMoves(drain.getNamespace()));
+  }
+
+  private Collection<LiveMove> fetchLiveMoves(String namespace) throws IOException {
+    return coordinators
+        .fetchLiveMoves(LiveMovesRequest.newBuilder().setSourceNamespace(namespace).build())
+        .values();
   }
 
   static DirectoryCommand.StartDrain.Builder createStart(PlanDrainRequest options) {

@@ -3,13 +3,16 @@ package dev.mover.gateway.api;
 import dev.mover.protocol.DrainFailure;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.LiveMove;
+import dev.mover.protocol.plan.DrainEstimator;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The JSON form of a drain.
  *
  * @param activeBytes the bytes that the unfinished moves have transferred
+ * @param estimatedRemainingMillis whole seconds; null unless the drain is running
  */
 record DrainView(
     String namespace,
@@ -24,6 +27,8 @@ record DrainView(
     long failedCount,
     long movedBytes,
     long activeBytes,
+    long plannedBytes,
+    @Nullable Long estimatedRemainingMillis,
     long startedAtMillis,
     long finishedAtMillis,
     List<FailureView> failures) {
@@ -40,6 +45,7 @@ record DrainView(
 
   static DrainView from(
       DrainRecord drain, List<DrainFailure> failures, Collection<LiveMove> liveMoves) {
+    long activeBytes = sumTransferredBytes(liveMoves);
     return new DrainView(
         drain.getNamespace(),
         drain.getState(),
@@ -52,9 +58,24 @@ record DrainView(
         drain.getMovedCount(),
         drain.getFailedCount(),
         drain.getMovedBytes(),
-        liveMoves.stream().mapToLong(LiveMove::getTransferredBytes).sum(),
+        activeBytes,
+        drain.getPlannedBytes(),
+        estimateRemainingMillis(drain, activeBytes),
         drain.getStartedAtMillis(),
         drain.getFinishedAtMillis(),
         failures.stream().map(FailureView::from).toList());
+  }
+
+  static long sumTransferredBytes(Collection<LiveMove> liveMoves) {
+    return liveMoves.stream().mapToLong(LiveMove::getTransferredBytes).sum();
+  }
+
+  private static @Nullable Long estimateRemainingMillis(DrainRecord drain, long activeBytes) {
+    if (drain.getState() != DrainRecord.State.RUNNING) {
+      return null;
+    }
+    long millis =
+        DrainEstimator.estimateRemainingMillis(drain, activeBytes, System.currentTimeMillis());
+    return Math.ceilDiv(millis, 1000) * 1000;
   }
 }

@@ -1,6 +1,7 @@
 package dev.mover.gateway.api;
 
 import dev.mover.directory.DirectoryClient;
+import dev.mover.directory.Topology;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
@@ -13,11 +14,13 @@ import java.util.stream.Stream;
 /** Listing and inspection of repositories and volumes. */
 final class ListingRoutes {
   private final DirectoryClient directory;
+  private final Topology topology;
   private final CopyInspector inspector;
 
-  ListingRoutes(DirectoryClient directory, CopyInspector inspector) {
+  ListingRoutes(DirectoryClient directory, Topology topology) {
     this.directory = directory;
-    this.inspector = inspector;
+    this.topology = topology;
+    inspector = new CopyInspector(topology);
   }
 
   List<ApiRoute> getRoutes() {
@@ -48,6 +51,9 @@ final class ListingRoutes {
             .setNamespace(request.parameters().getStringOrEmpty("namespace"))
             .setNamePrefix(request.parameters().getStringOrEmpty("prefix"));
     DirectoryPage page = directory.query(request.createPageQuery().setResources(filter).build());
+    if (page.getResourcesCount() == 0) {
+      DirectoryCalls.checkNamespaceFilter(topology, filter.getNamespace());
+    }
     return Page.of(page.getResourcesList().stream().map(ResourceView::from), page);
   }
 

@@ -1,6 +1,7 @@
 package dev.mover.gateway.api;
 
 import dev.mover.directory.DirectoryClient;
+import dev.mover.directory.Topology;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.DirectoryCommand;
@@ -23,10 +24,12 @@ final class MoveRoutes {
       EnumSet.range(MoveRecord.State.QUEUED, MoveRecord.State.DIVERGED);
 
   private final DirectoryClient directory;
+  private final Topology topology;
   private final Coordinators coordinators;
 
-  MoveRoutes(DirectoryClient directory, Coordinators coordinators) {
+  MoveRoutes(DirectoryClient directory, Topology topology, Coordinators coordinators) {
     this.directory = directory;
+    this.topology = topology;
     this.coordinators = coordinators;
   }
 
@@ -124,6 +127,9 @@ final class MoveRoutes {
           "field 'latest' cannot be combined with 'state' or 'namespace'");
     }
     DirectoryPage page = directory.query(request.createPageQuery().setMoves(filter).build());
+    if (page.getMovesCount() == 0) {
+      DirectoryCalls.checkNamespaceFilter(topology, namespace);
+    }
     Map<CopyId, LiveMove> liveMoves =
         page.getMovesList().stream().anyMatch(Moves::isUnfinished)
             ? coordinators.fetchLiveMoves(

@@ -97,7 +97,10 @@ final class RebalanceRoutes {
     DirectoryCommand.Builder start =
         request
             .createCommand()
-            .setStartDrain(DrainRoutes.createStart(options).addAllResourceIds(selected.keySet()));
+            .setStartDrain(
+                DrainRoutes.createStart(options)
+                    .setPlannedBytes(plan.totalBytes())
+                    .addAllResourceIds(selected.keySet()));
     return new RebalanceView(
         targetBytes,
         plan,

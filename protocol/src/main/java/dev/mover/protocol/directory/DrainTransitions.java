@@ -71,6 +71,7 @@ final class DrainTransitions {
             .setConcurrency(
                 start.getConcurrency() == 0 ? DEFAULT_CONCURRENCY : start.getConcurrency())
             .setMaxBytesPerSecond(start.getMaxBytesPerSecond())
+            .setPlannedBytes(start.getPlannedBytes())
             .setPartial(start.getResourceIdsCount() > 0)
             .setStartedAtMillis(command.getTimeMillis());
     requireValidLimits(drain);
@@ -178,6 +179,11 @@ final class DrainTransitions {
   }
 
   private void putDrain(DirectoryCommand command, String action, DrainRecord.Builder drain) {
+    drain
+        .getRateBaselineBuilder()
+        .setTimeMillis(command.getTimeMillis())
+        .setMovedCount(drain.getMovedCount())
+        .setCopiedBytes(drain.getMovedBytes() + command.getUpdateDrain().getActiveBytes());
     tables.drains.put(drain.getNamespace(), drain.build());
     progress.markChanged(drain.getNamespace());
     tables.appendEvent(

@@ -1,5 +1,6 @@
 package dev.mover.protocol.plan;
 
+import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.PlanDrainRequest;
 import dev.mover.protocol.PlanDrainResponse;
@@ -17,6 +18,9 @@ public final class DrainEstimator {
   private static final int DEFAULT_CONCURRENCY = 50;
   private static final long ASSUMED_BYTES_PER_SECOND = 200L << 20;
   private static final long ASSUMED_MOVE_OVERHEAD_MILLIS = 150;
+
+  /** Keeps the first moments of a drain from dominating its estimate. */
+  private static final double SMOOTHING_MILLIS = 1000;
 
   private DrainEstimator() {}
 
@@ -47,6 +51,32 @@ public final class DrainEstimator {
         .addAllDestinations(
             permitted.stream().map(status -> describeDestination(status, placed)).toList())
         .build();
+  }
+
+  /**
+   * Returns the assumed duration of the remaining work, corrected by the speed of the work done
+   * since the drain's rate baseline.
+   *
+   * @param activeBytes the bytes that the unfinished moves have transferred
+   */
+  public static long estimateRemainingMillis(DrainRecord drain, long activeBytes, long nowMillis) {
+    PlanDrainRequest limits =
+        PlanDrainRequest.newBuilder()
+            .setConcurrency(drain.getConcurrency())
+            .setMaxBytesPerSecond(drain.getMaxBytesPerSecond())
+            .build();
+    DrainRecord.ProgressSample baseline = drain.getRateBaseline();
+    long copiedBytes = Math.min(drain.getPlannedBytes(), drain.getMovedBytes() + activeBytes);
+    long assumedMillis =
+        estimateMillis(
+            limits,
+            drain.getMovedCount() - baseline.getMovedCount(),
+            Math.max(0, copiedBytes - baseline.getCopiedBytes()));
+    long elapsedMillis = Math.max(0, nowMillis - baseline.getTimeMillis());
+    double correction = (elapsedMillis + SMOOTHING_MILLIS) / (assumedMillis + SMOOTHING_MILLIS);
+    long remainingCount = drain.getRemainingCount() - drain.getFailedCount();
+    return Math.round(
+        correction * estimateMillis(limits, remainingCount, drain.getPlannedBytes() - copiedBytes));
   }
 
   private static PlanDrainResponse.Destination describeDestination(

@@ -31,6 +31,13 @@ public final class DrainScheduler {
 
   private record Assignment(Candidate candidate, String destination) {}
 
+  /**
+   * Free space and availability are reported seconds late, so a resource fails only when this many
+   * listings have found no destination for it.
+   */
+  static final int MAX_PLACEMENT_ATTEMPTS = 40;
+
+  private final Map<String, Integer> placementAttemptsById = new HashMap<>();
   private final PriorityQueue<Candidate> queue =
       new PriorityQueue<>(
           Comparator.comparingLong(Candidate::sizeBytes)
@@ -68,22 +75,43 @@ public final class DrainScheduler {
     if (!permitted.isEmpty() && permitted.stream().noneMatch(NamespaceStatus::getAvailable)) {
       return Optional.empty();
     }
-    Candidate candidate = queue.remove();
-    Optional<String> destination =
-        new Placement(permitted.stream().map(this::addAssignedLoad).toList())
-            .chooseNamespace(candidate.sizeBytes(), _ -> true);
-    if (destination.isEmpty()) {
-      return Optional.of(createFailure(drain, candidate, permitted));
+    Placement placement = new Placement(permitted.stream().map(this::addAssignedLoad).toList());
+    while (!queue.isEmpty()) {
+      Candidate candidate = queue.remove();
+      Optional<String> destination = placement.chooseNamespace(candidate.sizeBytes(), _ -> true);
+      if (destination.isPresent()) {
+        return Optional.of(assignMove(drain, candidate, destination.get(), moveId));
+      }
+      if (recordFailedPlacement(candidate)) {
+        return Optional.of(createFailure(drain, candidate, permitted));
+      }
     }
-    assignmentsByMoveId.put(moveId, new Assignment(candidate, destination.get()));
+    return Optional.empty();
+  }
+
+  /** Returns whether {@code candidate} has failed. Otherwise it returns with the next listing. */
+  private boolean recordFailedPlacement(Candidate candidate) {
+    // The bytes that a move in progress has written count as both used and assigned.
+    if (!assignmentsByMoveId.isEmpty()
+        || placementAttemptsById.merge(candidate.resourceId(), 1, Integer::sum)
+            < MAX_PLACEMENT_ATTEMPTS) {
+      return false;
+    }
+    placementAttemptsById.remove(candidate.resourceId());
+    return true;
+  }
+
+  private DirectoryCommand assignMove(
+      DrainRecord drain, Candidate candidate, String destination, String moveId) {
+    assignmentsByMoveId.put(moveId, new Assignment(candidate, destination));
     BeginMove.Builder begin =
         BeginMove.newBuilder()
             .setMoveId(moveId)
             .setResourceId(candidate.resourceId())
             .setExpectedSourceEpoch(candidate.epoch())
-            .setDestination(destination.get())
+            .setDestination(destination)
             .setDrainId(drain.getId());
-    return Optional.of(DirectoryCommand.newBuilder().setBeginMove(begin).build());
+    return DirectoryCommand.newBuilder().setBeginMove(begin).build();
   }
 
   /** Counts a move of this drain that another scheduler began. */

@@ -64,11 +64,40 @@ final class DrainSchedulerTest {
   }
 
   @Test
-  void failsAResourceThatDoesNotFitAndContinues() {
+  void defersAResourceThatDoesNotFitAndContinues() {
     setCandidates(1050, 1);
-    List<DirectoryCommand> commands = planCommands(createStatus("ns-2", 1_000, 0));
-    assertThat(commands.get(0).getFailDrainResource().getReason()).contains("1050 bytes");
-    assertThat(commands.get(1).getBeginMove().getResourceId()).isEqualTo("1");
+    assertThat(beginMoves(createStatus("ns-2", 1_000, 0)))
+        .extracting(BeginMove::getResourceId)
+        .containsExactly("1");
+    setCandidates(1050);
+    assertThat(beginMoves(createStatus("ns-2", 2_000, 0)))
+        .extracting(BeginMove::getResourceId)
+        .containsExactly("1050");
+  }
+
+  @Test
+  void failsAResourceThatFitsInNoListing() {
+    for (int attempt = 1; attempt < DrainScheduler.MAX_PLACEMENT_ATTEMPTS; attempt++) {
+      setCandidates(1050);
+      assertThat(planCommands(createStatus("ns-2", 1_000, 0))).isEmpty();
+    }
+    setCandidates(1050);
+    assertThat(
+            planCommands(createStatus("ns-2", 1_000, 0))
+                .getFirst()
+                .getFailDrainResource()
+                .getReason())
+        .contains("1050 bytes");
+  }
+
+  @Test
+  void estimatesTheRemainingTimeFromTheRateSinceTheBaseline() {
+    DrainRecord.Builder drain =
+        DRAIN.toBuilder().setMaxBytesPerSecond(100).setRemainingCount(1).setPlannedBytes(50_000);
+    drain.getRateBaselineBuilder().setTimeMillis(1_000_000).setCopiedBytes(20_000);
+    // 10,000 bytes took 200 s, and 20,000 remain.
+    assertThat(DrainEstimator.estimateRemainingMillis(drain.build(), 30_000, 1_200_000))
+        .isBetween(395_000L, 405_000L);
   }
 
   @Test

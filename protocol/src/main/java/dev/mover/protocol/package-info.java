@@ -1,0 +1,57 @@
+/**
+ * The records, guards and planners of the move protocol. Nothing here does I/O, starts a thread or
+ * reads a clock, and every rule applies to repositories and volumes alike.
+ *
+ * <h2>Reading order</h2>
+ *
+ * <ol>
+ *   <li>{@code namespace.proto}: the record of a copy, and the commands that change it.
+ *   <li>{@code CopyTransitions} and {@code Copies}: the guard of each command, and the facts that
+ *       stay true once they are recorded.
+ *   <li>{@code Admission} and {@code ReceiptLog}: the requests that a copy serves.
+ *   <li>{@code MovePlanner} and {@code SweepPlanner}: the fact from another log that each step
+ *       waits for.
+ *   <li>{@code MoveTransitions} and {@code ResourceTransitions}: epochs, routes and names.
+ * </ol>
+ *
+ * <h2>Why the promises hold</h2>
+ *
+ * <dl>
+ *   <dt>At most one copy accepts writes, and none during a pause
+ *   <dd>Write needs an ACTIVE copy. Activate is built only from a sealed source. Seal needs the
+ *       pin, which one move holds at a time, and nothing undoes it. So a destination becomes ACTIVE
+ *       only after its source has stopped for ever.
+ *   <dt>An acknowledged write survives a move
+ *   <dd>Each write raises the version, in the same log as Seal. Seal needs the destination's
+ *       verified version and digest to equal the source's. Discard follows only Abort, and the
+ *       source records at most one of Abort and Seal for an epoch.
+ *   <dt>Reads never return to an older value
+ *   <dd>Only an ACTIVE or PAUSED copy serves reads, and a destination starts at the version at
+ *       which its source was sealed. A stale route leads to a sealed record, which names its
+ *       successor.
+ *   <dt>An old copy is deleted only if it matches
+ *   <dd>Reclaim needs a report from every member, and any report that differs from the sealed
+ *       digest makes the copy DIVERGED. A pinned or STAGING copy passes the guard of neither
+ *       Quarantine nor Purge.
+ *   <dt>A pause ends, and a move never half-applies
+ *   <dd>Resume is safe at any time, because Seal checks the version and not the pause. Before Seal
+ *       a move can abort; after it, anyone can send the remaining steps. A receipt makes a replayed
+ *       write apply at most once.
+ * </dl>
+ *
+ * <h2>What the other modules must provide</h2>
+ *
+ * <ul>
+ *   <li>{@code replication}: each log applies the same durable commands in the same order on every
+ *       member, and a read after ReadIndex sees every earlier commit.
+ *   <li>{@code storage}: the evidence in a command is true. The members of a Verify hold a durable,
+ *       verified replica ({@code RestoreService}), and the reports of a Reclaim come from the files
+ *       in quarantine ({@code InspectionService}). The log keeps a change until the replica has
+ *       flushed it ({@code UnflushedReplicas}).
+ *   <li>{@code gateway}: a replay keeps its request id and its known version ({@code
+ *       RoutedRequest}).
+ *   <li>{@code git} and {@code volume}: applying a change is deterministic, and the {@link
+ *       dev.mover.protocol.Digest} covers every ref or every chunk.
+ * </ul>
+ */
+package dev.mover.protocol;

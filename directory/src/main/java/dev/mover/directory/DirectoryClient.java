@@ -131,17 +131,6 @@ public final class DirectoryClient {
         .findFirst();
   }
 
-  /** Returns the resource in any state, RELEASED included. */
-  public Optional<ResourceRecord> findResourceById(String id) throws RpcException {
-    return query(
-            DirectoryQuery.newBuilder()
-                .setResourceIds(DirectoryQuery.Ids.newBuilder().addIds(id))
-                .build())
-        .getResourcesList()
-        .stream()
-        .findFirst();
-  }
-
   public Optional<MoveRecord> findMove(String id) throws RpcException {
     return query(
             DirectoryQuery.newBuilder()

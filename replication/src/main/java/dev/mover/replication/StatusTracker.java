@@ -21,7 +21,7 @@ final class StatusTracker {
   private static final Logger LOG = LoggerFactory.getLogger(StatusTracker.class);
 
   /** A committed membership in the form of {@link LogStatus}. */
-  private record Roster(
+  private record MemberList(
       Membership membership,
       List<NodeAddress> nodes,
       Set<String> voterIds,
@@ -30,7 +30,7 @@ final class StatusTracker {
   private final MemberContext context;
   private final Applier<?> applier;
   private volatile RaftView view = RaftView.INITIAL;
-  private volatile Roster roster;
+  private volatile MemberList memberList;
   private volatile long readyIndex = RaftView.UNKNOWN_INDEX;
 
   /** The first commit index that a leader announced. Confined to the Raft thread. */
@@ -39,7 +39,7 @@ final class StatusTracker {
   StatusTracker(MemberContext context, Applier<?> applier) {
     this.context = context;
     this.applier = applier;
-    roster = createRoster(context, context.store().getCommittedMembership());
+    memberList = createMemberList(context, context.store().getCommittedMembership());
   }
 
   RaftView getView() {
@@ -48,15 +48,15 @@ final class StatusTracker {
 
   /** Returns the newest committed membership known, which may be ahead of the local log. */
   Membership getMembership() {
-    return roster.membership();
+    return memberList.membership();
   }
 
   void setMembership(Membership membership) {
-    roster = createRoster(context, membership);
+    memberList = createMemberList(context, membership);
   }
 
   boolean isMember() {
-    return roster.includesLocalMember();
+    return memberList.includesLocalMember();
   }
 
   void recordLeaderCommit(long commitIndex) {
@@ -96,19 +96,19 @@ final class StatusTracker {
 
   LogStatus getStatus() {
     RaftView currentView = view;
-    Roster currentRoster = roster;
+    MemberList currentMembers = memberList;
     long appliedIndex = applier.getAppliedIndex();
     boolean ready =
         appliedIndex >= readyIndex
-            && currentRoster.includesLocalMember()
+            && currentMembers.includesLocalMember()
             && !context.lifecycle().isStopped();
     return new LogStatus(
         ready,
         ready && currentView.leading() && appliedIndex >= currentView.catchUpIndex(),
         currentView.term(),
-        currentRoster.nodes(),
-        currentRoster.voterIds(),
-        currentRoster.membership().getIndex(),
+        currentMembers.nodes(),
+        currentMembers.voterIds(),
+        currentMembers.membership().getIndex(),
         appliedIndex,
         context.store().getFirstRetainedIndex());
   }
@@ -170,7 +170,7 @@ final class StatusTracker {
   }
 
   /** A node whose new disk is a learner does not count as a voter: its old disk is gone. */
-  private static Roster createRoster(MemberContext context, Membership membership) {
+  private static MemberList createMemberList(MemberContext context, Membership membership) {
     Map<String, NodeAddress> nodes = new TreeMap<>();
     Memberships.streamMembers(membership)
         .forEach(member -> nodes.put(member.getNodeId(), Memberships.toNodeAddress(member)));
@@ -178,7 +178,7 @@ final class StatusTracker {
     Set<String> voterIds = new HashSet<>();
     membership.getVotersList().forEach(member -> voterIds.add(member.getNodeId()));
     membership.getLearnersList().forEach(member -> voterIds.remove(member.getNodeId()));
-    return new Roster(
+    return new MemberList(
         membership,
         List.copyOf(nodes.values()),
         Set.copyOf(voterIds),

@@ -111,7 +111,7 @@ final class StorageClient {
   /** Returns whether the failure concerns the whole namespace rather than one request. */
   static boolean isOutage(RpcException failure) {
     return switch (failure.getStatus()) {
-      case NOT_LEADER, UNAVAILABLE, UNREACHABLE, TIMEOUT, DISCONNECTED -> true;
+      case NOT_LEADER, UNAVAILABLE, OVERLOADED, UNREACHABLE, TIMEOUT, DISCONNECTED -> true;
       case INVALID, CORRUPT, INTERNAL -> false;
     };
   }

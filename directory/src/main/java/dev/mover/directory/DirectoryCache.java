@@ -72,6 +72,11 @@ public final class DirectoryCache implements Closeable {
     return cached.isPresent() ? cached : refreshById(id);
   }
 
+  /** Like {@link #findByName}, but never asks the directory. */
+  public Optional<ResourceRoute> findCachedByName(String name) {
+    return routes.findByName(name);
+  }
+
   /** Asks the directory, for a caller that suspects that the name has a new owner. */
   public Optional<ResourceRoute> refreshByName(String name) throws RpcException {
     return lookUpRoute(DirectoryQuery.newBuilder().setResourceName(name).build());

@@ -31,6 +31,11 @@ record CachedDirectory(DirectoryCache cache) implements Catalog, RouteTable {
   }
 
   @Override
+  public Optional<ResourceRoute> findCachedByName(String name) {
+    return cache.findCachedByName(name);
+  }
+
+  @Override
   public Optional<ResourceRoute> refreshByName(String name) throws IOException {
     return cache.refreshByName(name);
   }

@@ -34,6 +34,7 @@ final class FakeCluster implements Catalog, RouteTable, NamespaceLocator, AutoCl
   volatile boolean loaded = true;
 
   private final RpcClient client = new RpcClient(secret);
+  private final Map<String, GroupClient> groupClients = new ConcurrentHashMap<>();
 
   FakeCluster() throws IOException {
     source = new ScriptedNamespace(secret);
@@ -79,6 +80,11 @@ final class FakeCluster implements Catalog, RouteTable, NamespaceLocator, AutoCl
   }
 
   @Override
+  public Optional<ResourceRoute> findCachedByName(String name) {
+    return findByName(name);
+  }
+
+  @Override
   public Optional<ResourceRoute> refreshByName(String name) {
     return findByName(name);
   }
@@ -102,7 +108,9 @@ final class FakeCluster implements Catalog, RouteTable, NamespaceLocator, AutoCl
 
   @Override
   public GroupClient getClient(String namespace) {
-    return new GroupClient(client, () -> List.of(getMembers(namespace).getFirst().getAddress()));
+    return groupClients.computeIfAbsent(
+        namespace,
+        _ -> new GroupClient(client, () -> List.of(getMembers(namespace).getFirst().getAddress())));
   }
 
   @Override

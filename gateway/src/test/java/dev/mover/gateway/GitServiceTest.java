@@ -1,5 +1,6 @@
 package dev.mover.gateway;
 
+import dev.mover.rpc.RpcClient;
 import static dev.mover.gateway.FakeCluster.NAME;
 import static dev.mover.gateway.FakeCluster.RESOURCE_ID;
 import static dev.mover.gateway.ScriptedNamespace.replyWith;
@@ -53,30 +54,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Smart HTTP through a real listener and router, against scripted storage. */
 class GitServiceTest {
-  private static final int MAX_PUSH_BYTES = 4 << 20;
-  private static final String ADVERTISEMENT = "/info/refs?service=git-upload-pack";
-
-  private final Closer closer = Closer.create();
-  private final HttpClient client =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-  private FakeCluster cluster;
-  private Tokens tokens;
-  private int port;
-
-  @BeforeEach
-  void startGateway() throws IOException {
-    cluster = new FakeCluster();
-    tokens = new Tokens(cluster.secret);
-    startListener(8 << 20, 8 << 20, Duration.ofSeconds(60), 100);
-  }
-
-  @AfterEach
-  void stopGateway() throws IOException {
-    client.shutdownNow();
-    closer.close();
-    cluster.close();
-  }
-
   @Test
   void servesANameWithOrWithoutSuffixInAnyLetterCase() throws Exception {
     cluster.source.readResponse = output -> output.write("refs".getBytes(UTF_8));
@@ -241,8 +218,8 @@ class GitServiceTest {
   void abortsTheConnectionIfStorageFailsWithinAResponse() {
     cluster.source.readResponse =
         output -> {
-          output.write(new byte[100_000]);
-          output.flush();
+          output.write(new byte[RpcClient.MAX_MULTIPLEXED_BODY_BYTES + 100_000]);
+ output.flush();
           throw new IOException("scripted failure");
         };
 
@@ -250,70 +227,4 @@ class GitServiceTest {
         .isInstanceOf(IOException.class);
   }
 
-  private void startListener(
-      long memoryBytes, long diskBytes, Duration holdTimeout, int maxRequestCount)
-      throws IOException {
-    Path directory = Files.createTempDirectory("spool");
-    closer.register(() -> Files.delete(directory)); // Fails if a spool file remains.
-    SpoolFactory spools = new SpoolFactory(directory, memoryBytes, diskBytes);
-    Router router = cluster.createRouter(holdTimeout);
-    GitService service =
-        new GitService(
-            new Authenticator(tokens, cluster, InstantSource.system()),
-            new Authorizer(cluster),
-            router,
-            spools,
-            closer.register(new PushHandler(router, spools, MAX_PUSH_BYTES)),
-            maxRequestCount);
-    port =
-        closer
-            .register(
-                HttpListener.start(HostAndPort.fromParts("127.0.0.1", 0), null, List.of(service)))
-            .getPort();
-  }
-
-  private int getStatus(String name, String authorization) throws Exception {
-    return sendRequest(
-            createRequest(name + ADVERTISEMENT).setHeader("Authorization", authorization))
-        .statusCode();
-  }
-
-  private HttpResponse<String> sendRequest(HttpRequest.Builder request) throws Exception {
-    return client.send(request.build(), BodyHandlers.ofString());
-  }
-
-  private HttpRequest.Builder createRequest(String path) {
-    return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/" + path))
-        .header("Authorization", "Bearer " + tokens.issueAdmin());
-  }
-
-  private HttpRequest.Builder createPush(byte[] body) {
-    return createRequest(NAME + ".git/git-receive-pack")
-        .header("Content-Type", "application/x-git-receive-pack-request")
-        .POST(BodyPublishers.ofByteArray(body));
-  }
-
-  private HttpRequest.Builder createChunkedPush(byte[] body) {
-    return createPush(body)
-        .POST(BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)));
-  }
-
-  /** Returns one command followed by random bytes instead of a pack. */
-  private static byte[] createPushBody(int sizeBytes) {
-    String command =
-        "0".repeat(40) + " " + "1".repeat(40) + " refs/heads/main\0report-status side-band-64k";
-    byte[] body = new byte[sizeBytes];
-    new Random(1).nextBytes(body);
-    return ByteBuffer.wrap(body)
-        .put("%04x%s0000".formatted(command.length() + 4, command).getBytes(UTF_8))
-        .array();
-  }
-
-  private static byte[] compressBody(byte[] body) throws IOException {
-    ByteArrayOutputStream compressed = new ByteArrayOutputStream();
-    try (OutputStream output = new GZIPOutputStream(compressed)) {
-      output.write(body);
-    }
-    return compressed.toByteArray();
-  }
 }

@@ -1,6 +1,7 @@
 package dev.mover.gateway;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyRecord;
@@ -9,6 +10,7 @@ import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.rpc.ClusterSecret;
 import dev.mover.rpc.RpcException;
+import dev.mover.rpc.RpcMethod;
 import dev.mover.rpc.RpcServer;
 import dev.mover.rpc.StorageMethods;
 import dev.mover.storage.spi.ResourceAccess;
@@ -37,14 +39,14 @@ final class ScriptedNamespace implements AutoCloseable {
   ScriptedNamespace(ClusterSecret secret) throws IOException {
     setReplies(replyWith(AccessResponse.Status.OK, 1));
     server = RpcServer.start("127.0.0.1:0", secret);
-    server.registerStreaming(
+    registerHandler(
         StorageMethods.WRITE,
         (request, exchange) -> {
           writes.add(request);
           bodies.add(ByteString.readFrom(exchange.getRequestBody()));
           exchange.respond(takeReply().produceResponse());
         });
-    server.registerStreaming(
+    registerHandler(
         StorageMethods.READ,
         (request, exchange) -> {
           bodies.add(ByteString.readFrom(exchange.getRequestBody()));
@@ -88,6 +90,13 @@ final class ScriptedNamespace implements AutoCloseable {
   @Override
   public void close() {
     server.close();
+  }
+
+  private <Q extends MessageLite> void registerHandler(
+      RpcMethod<Q, AccessResponse> method, RpcServer.StreamingHandler<Q, AccessResponse> handler) {
+    server.registerStreaming(method, handler);
+    server.registerMultiplexed(
+        method, (request, exchange) -> exchange.submitHandler(method.name(), request, handler));
   }
 
   private synchronized Reply takeReply() {

@@ -32,6 +32,7 @@ final class Connection implements Closeable {
   private final boolean encrypted;
   private final long silenceTimeoutNanos;
   private final ReentrantLock writeLock = new ReentrantLock();
+  private long readTimeoutNanos;
   private volatile long deadlineNanos;
   private volatile boolean writing;
   private volatile boolean writeTimedOut;
@@ -51,6 +52,7 @@ final class Connection implements Closeable {
   Connection(Socket socket, Socket dataSocket, Duration silenceTimeout) throws IOException {
     this.socket = socket;
     this.silenceTimeoutNanos = toBoundedNanos(silenceTimeout);
+    readTimeoutNanos = silenceTimeoutNanos;
     socket.setTcpNoDelay(true);
     socket.setKeepAlive(true);
     tcpInput = socket.getInputStream();
@@ -79,6 +81,11 @@ final class Connection implements Closeable {
 
   void setDeadlineNanos(long deadlineNanos) {
     this.deadlineNanos = deadlineNanos;
+  }
+
+  /** Makes a read throw after {@code timeout} without input. The read may then be repeated. */
+  void setReadTimeout(Duration timeout) {
+    readTimeoutNanos = timeout.toNanos();
   }
 
   long getLastWriteNanos() {
@@ -154,11 +161,12 @@ final class Connection implements Closeable {
     if (remainingNanos <= 0) {
       throw new SocketTimeoutException("deadline exceeded");
     }
-    socket.setSoTimeout(toSocketTimeoutMillis(Math.min(remainingNanos, silenceTimeoutNanos)));
+    socket.setSoTimeout(toSocketTimeoutMillis(Math.min(remainingNanos, readTimeoutNanos)));
     return input.read(target, offset, length);
   }
 
-  private void writeBytes(byte[] source, int offset, int length) throws IOException {
+  /** Writes whole frames. Thread-safe. */
+  void writeBytes(byte[] source, int offset, int length) throws IOException {
     writing = true;
     writeLock.lock();
     try {

@@ -132,7 +132,7 @@ final class ConnectionPool implements Closeable {
         address, _ -> new LinkedBlockingDeque<>(MAX_IDLE_PER_ADDRESS));
   }
 
-  private Connection connect(String address, long deadlineNanos) throws IOException {
+  Connection connect(String address, long deadlineNanos) throws IOException {
     InetSocketAddress target = resolveAddress(addressOverrides.getOrDefault(address, address));
     int timeoutMillis =
         Connection.toSocketTimeoutMillis(

@@ -3,14 +3,15 @@ package dev.mover.rpc;
 import java.net.ProtocolException;
 
 /**
- * The frames of a connection, which carries one call at a time.
+ * The frames of a connection. A dedicated connection carries one call at a time:
  *
  * <pre>
  * client: REQUEST DATA* END                       or PING
  * server: ERROR | RESPONSE DATA* (END | ERROR)    or PONG
  * </pre>
  *
- * The server may send KEEPALIVE between any two frames.
+ * A multiplexed connection carries one CALL and one REPLY per call, in any order. The server may
+ * send KEEPALIVE between any two frames.
  */
 enum FrameType {
   REQUEST(1),
@@ -20,7 +21,9 @@ enum FrameType {
   ERROR(5),
   KEEPALIVE(6),
   PING(7),
-  PONG(8);
+  PONG(8),
+  CALL(9),
+  REPLY(10);
 
   private static final FrameType[] VALUES = values();
 

@@ -62,6 +62,11 @@ public final class GroupClient {
     }
   }
 
+  /** Returns whether a leader is presumed, so that {@link #getLeaderAddress} needs no lookup. */
+  public boolean hasPresumedLeader() {
+    return leaderAddress.get() != null;
+  }
+
   /**
    * Returns the presumed leader.
    *
@@ -88,7 +93,7 @@ public final class GroupClient {
     boolean memberFailed =
         switch (exception.getStatus()) {
           case NOT_LEADER, UNAVAILABLE, UNREACHABLE, TIMEOUT, DISCONNECTED, INTERNAL -> true;
-          case INVALID, CORRUPT -> false;
+          case OVERLOADED, INVALID, CORRUPT -> false;
         };
     String current = leaderAddress.get();
     if (!memberFailed || !address.equals(current)) {

@@ -19,7 +19,13 @@ final class MethodRegistry {
   private record Registration<Q extends MessageLite, R extends MessageLite>(
       RpcMethod<Q, R> method, StreamingHandler<Q, R> handler) {}
 
+  private record MultiplexedRegistration<Q extends MessageLite, R extends MessageLite>(
+      RpcMethod<Q, R> method, RpcServer.MultiplexedHandler<Q, R> handler) {}
+
   private final Map<String, Registration<?, ?>> registrations = new ConcurrentHashMap<>();
+  private final Map<String, MultiplexedRegistration<?, ?>> multiplexedRegistrations =
+      new ConcurrentHashMap<>();
+  private final HandlerPool handlerPool = new HandlerPool(HandlerPool.Limits.DEFAULT);
 
   <Q extends MessageLite, R extends MessageLite> void register(
       RpcMethod<Q, R> method, StreamingHandler<Q, R> handler) {
@@ -28,15 +34,52 @@ final class MethodRegistry {
     Preconditions.checkState(added, "method %s is already registered", method.name());
   }
 
+  <Q extends MessageLite, R extends MessageLite> void registerMultiplexed(
+      RpcMethod<Q, R> method, RpcServer.MultiplexedHandler<Q, R> handler) {
+    boolean added =
+        multiplexedRegistrations.putIfAbsent(
+                method.name(), new MultiplexedRegistration<>(method, handler))
+            == null;
+    Preconditions.checkState(added, "multiplexed method %s is already registered", method.name());
+  }
+
+  /** Passes {@code call} to its handler without blocking. */
+  void dispatchCall(MultiplexedFrames.Call call, MultiplexedSession session) {
+    MultiplexedRegistration<?, ?> registration = multiplexedRegistrations.get(call.methodName());
+    if (registration == null) {
+      new MultiplexedExchange<>(session, call, handlerPool)
+          .fail(createUnregisteredError(call.methodName()));
+    } else {
+      invokeMultiplexedHandler(registration, call, session);
+    }
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> void invokeMultiplexedHandler(
+      MultiplexedRegistration<Q, R> registration,
+      MultiplexedFrames.Call call,
+      MultiplexedSession session) {
+    MultiplexedExchange<Q, R> exchange = new MultiplexedExchange<>(session, call, handlerPool);
+    try {
+      registration
+          .handler()
+          .handle(parseRequest(registration.method(), call.request().newCodedInput()), exchange);
+    } catch (RpcException | RuntimeException e) {
+      exchange.fail(e);
+    }
+  }
+
+  /** Retryable: the node may be starting, or another member may run a newer release. */
+  private static RpcException createUnregisteredError(String methodName) {
+    return new RpcException(Status.UNAVAILABLE, "method " + methodName + " is not registered");
+  }
+
   /** Serves the call whose REQUEST frame is the connection's current frame. */
   void serveCall(Connection connection) throws IOException {
     CodedInputStream payload = connection.reader.decodePayload();
     String name = payload.readString();
     Registration<?, ?> registration = registrations.get(name);
     if (registration == null) {
-      // Retryable: the node may be starting, or another member may run a newer release.
-      new RpcExchange<>(connection)
-          .finish(new RpcException(Status.UNAVAILABLE, "method " + name + " is not registered"));
+      new StreamExchange<>(connection).finish(createUnregisteredError(name));
     } else {
       invokeHandler(registration, payload, connection);
     }
@@ -45,7 +88,7 @@ final class MethodRegistry {
   private static <Q extends MessageLite, R extends MessageLite> void invokeHandler(
       Registration<Q, R> registration, CodedInputStream payload, Connection connection)
       throws IOException {
-    RpcExchange<R> exchange = new RpcExchange<>(connection);
+    StreamExchange<R> exchange = new StreamExchange<>(connection);
     RpcException error = null;
     try {
       registration.handler().handle(parseRequest(registration.method(), payload), exchange);
@@ -69,7 +112,7 @@ final class MethodRegistry {
     }
   }
 
-  private static RpcException convertException(String methodName, Exception exception) {
+  static RpcException convertException(String methodName, Exception exception) {
     if (exception instanceof RpcException error && !error.isThrownByClient()) {
       return error;
     }

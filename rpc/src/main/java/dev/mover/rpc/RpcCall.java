@@ -1,8 +1,6 @@
 package dev.mover.rpc;
 
-import com.google.common.base.Enums;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.MessageLite;
 import dev.mover.rpc.RpcException.Status;
 import java.io.Closeable;
@@ -193,7 +191,7 @@ public final class RpcCall<R extends MessageLite> implements Closeable {
           case KEEPALIVE, ERROR -> true;
           case RESPONSE -> response == null;
           case DATA, END -> response != null;
-          case REQUEST, PING, PONG -> false;
+          case REQUEST, PING, PONG, CALL, REPLY -> false;
         };
     if (!expected) {
       throw new ProtocolException("unexpected " + type + " frame");
@@ -202,9 +200,7 @@ public final class RpcCall<R extends MessageLite> implements Closeable {
     if (type == FrameType.RESPONSE) {
       response = method.responseParser().parseFrom(connection.reader.decodePayload());
     } else if (type == FrameType.ERROR) {
-      CodedInputStream fields = connection.reader.decodePayload();
-      Status status = Enums.getIfPresent(Status.class, fields.readString()).or(Status.INTERNAL);
-      throw RpcException.createClientError(status, fields.readString(), null, fields.readString());
+      throw RpcException.decodeFields(connection.reader.decodePayload());
     }
   }
 
@@ -234,11 +230,10 @@ public final class RpcCall<R extends MessageLite> implements Closeable {
 
   private RpcException handleTransportError(IOException cause) {
     connection.close();
-    Status status = cause instanceof SocketTimeoutException ? Status.TIMEOUT : Status.DISCONNECTED;
-    if (status == Status.DISCONNECTED && !closed.get()) {
+    RpcException error = RpcException.createTransportError(method.name(), address, cause);
+    if (error.getStatus() == Status.DISCONNECTED && !closed.get()) {
       pool.closeIdleConnections(address);
     }
-    return RpcException.createClientError(
-        status, "%s at %s: %s".formatted(method.name(), address, cause.getMessage()), cause, null);
+    return error;
   }
 }

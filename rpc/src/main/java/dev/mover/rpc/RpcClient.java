@@ -1,6 +1,8 @@
 package dev.mover.rpc;
 
+import com.google.common.base.Preconditions;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.mover.rpc.RpcException.Status;
 import dev.mover.runtime.NodeConfig;
@@ -8,13 +10,19 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
-/** Makes blocking calls to {@code host:port} addresses. Never resends a request. Thread-safe. */
+/** Makes calls to {@code host:port} addresses. Never resends a request. Thread-safe. */
 public final class RpcClient implements Closeable {
+  /** The limit for each body of a multiplexed call. */
+  public static final int MAX_MULTIPLEXED_BODY_BYTES = 128 << 10;
+
   private final ConnectionPool pool;
+  private final Map<String, MultiplexedChannel> channelsByAddress = new ConcurrentHashMap<>();
 
   public RpcClient(ClusterSecret secret) {
     this(secret, Map.of());
@@ -60,6 +68,36 @@ public final class RpcClient implements Closeable {
     return startCall(address, method, request, () -> System.nanoTime() + timeoutNanos);
   }
 
+  /**
+   * Starts a call on the connection that all multiplexed calls to {@code address} share. Never
+   * blocks. The future fails with an {@link RpcException}. It completes on the connection's reader
+   * thread, so its dependent actions must not block.
+   */
+  public <Q extends MessageLite, R extends MessageLite>
+      CompletableFuture<MultiplexedResponse<R>> callMultiplexed(
+          String address, RpcMethod<Q, R> method, Q request, ByteString body, Duration timeout) {
+    Preconditions.checkArgument(
+        body.size() <= MAX_MULTIPLEXED_BODY_BYTES,
+        "body has %s bytes; the limit is %s",
+        body.size(),
+        MAX_MULTIPLEXED_BODY_BYTES);
+    MultiplexedCall<R> call =
+        new MultiplexedCall<>(
+            method,
+            request,
+            body,
+            System.nanoTime() + Connection.toBoundedNanos(timeout),
+            new CompletableFuture<>());
+    while (true) {
+      MultiplexedChannel channel =
+          channelsByAddress.computeIfAbsent(address, _ -> new MultiplexedChannel(pool, address));
+      if (channel.tryStartCall(call)) {
+        return call.result();
+      }
+      channelsByAddress.remove(address, channel);
+    }
+  }
+
   /** Closes all connections; calls in progress fail. */
   @Override
   public void close() {
@@ -77,8 +115,7 @@ public final class RpcClient implements Closeable {
     try {
       connection = pool.acquire(address, deadlineNanos.getAsLong());
     } catch (IOException e) {
-      throw RpcException.createClientError(
-          Status.UNREACHABLE, "cannot connect to " + address + ": " + e.getMessage(), e, null);
+      throw RpcException.createUnreachable(address, e);
     }
     try {
       connection.writer.appendMessage(FrameType.REQUEST, request, method.name());

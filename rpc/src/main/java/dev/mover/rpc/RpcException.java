@@ -1,12 +1,17 @@
 package dev.mover.rpc;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.Enums;
+import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A failed call. The status says whether the request may have taken effect. */
 public final class RpcException extends IOException {
   private static final long serialVersionUID = 1;
+  private static final int MAX_MESSAGE_CHARACTERS = 4096;
 
   /** The constant names are part of the wire format. */
   public enum Status {
@@ -14,6 +19,8 @@ public final class RpcException extends IOException {
     NOT_LEADER,
     /** No effect: the node cannot serve the request at present. */
     UNAVAILABLE,
+    /** No effect: a queue is full. The node is healthy, so a retry goes to the same one. */
+    OVERLOADED,
     /** No effect: the request was not sent. */
     UNREACHABLE,
     /** No effect: the request is malformed, and a retry fails too. */
@@ -74,9 +81,41 @@ public final class RpcException extends IOException {
 
   public boolean isOutcomeUnknown() {
     return switch (status) {
-      case NOT_LEADER, UNAVAILABLE, UNREACHABLE, INVALID, CORRUPT -> false;
+      case NOT_LEADER, UNAVAILABLE, OVERLOADED, UNREACHABLE, INVALID, CORRUPT -> false;
       case TIMEOUT, INTERNAL, DISCONNECTED -> true;
     };
+  }
+
+  /** Returns the strings that {@link #decodeFields} reads. */
+  String[] toWireFields() {
+    return new String[] {
+      status.name(),
+      Ascii.truncate(String.valueOf(getMessage()), MAX_MESSAGE_CHARACTERS, "..."),
+      getLeaderAddress().orElse("")
+    };
+  }
+
+  static RpcException decodeFields(CodedInputStream fields) throws IOException {
+    Status status = Enums.getIfPresent(Status.class, fields.readString()).or(Status.INTERNAL);
+    return createClientError(status, fields.readString(), null, fields.readString());
+  }
+
+  /** Describes a call that was not sent. */
+  static RpcException createUnreachable(String address, IOException cause) {
+    return createClientError(
+        Status.UNREACHABLE,
+        "cannot connect to " + address + ": " + cause.getMessage(),
+        cause,
+        null);
+  }
+
+  /** Describes a call that may have been sent. */
+  static RpcException createTransportError(String methodName, String address, IOException cause) {
+    return createClientError(
+        cause instanceof SocketTimeoutException ? Status.TIMEOUT : Status.DISCONNECTED,
+        methodName + " at " + address + ": " + cause.getMessage(),
+        cause,
+        null);
   }
 
   boolean isThrownByClient() {

@@ -1,137 +1,36 @@
 package dev.mover.rpc;
 
-import com.google.common.base.Ascii;
-import com.google.common.base.Preconditions;
 import com.google.protobuf.MessageLite;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.net.ProtocolException;
 import java.time.Duration;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The server side of a call. It is valid until the handler returns, and one thread at a time uses
  * it. Returning ends the response body; throwing makes the client's next operation throw.
  */
-public final class RpcExchange<R extends MessageLite> {
-  static final Duration DEFAULT_INACTIVITY_TIMEOUT = Duration.ofMinutes(2);
-  private static final int MAX_ERROR_CHARACTERS = 4096;
-
-  private final Connection connection;
-  private final Lock readerLock = new ReentrantLock();
-  private long inactivityTimeoutNanos = DEFAULT_INACTIVITY_TIMEOUT.toNanos();
-  private boolean requestEnded;
-  private boolean responded;
-  private volatile boolean finished;
-
-  RpcExchange(Connection connection) {
-    this.connection = connection;
-  }
-
+public sealed interface RpcExchange<R extends MessageLite> permits StreamExchange, MemoryExchange {
   /**
    * Returns the request body, which reaches EOF only if the client completed it. A handler need not
    * read it, unless both bodies exceed the socket buffers: the client writes before it reads.
    */
-  public InputStream getRequestBody() {
-    return new BodyInputStream(
-        connection.reader,
-        () -> {
-          checkOpen();
-          return awaitData();
-        },
-        readerLock);
-  }
+  InputStream getRequestBody();
 
   /**
-   * Buffers the response. It is sent when the handler returns, or when the response body is flushed
-   * or fills the buffer.
+   * Buffers the response. It is sent when the handler returns or, on a dedicated connection, when
+   * the response body is flushed or fills the buffer.
    */
-  public void respond(R response) throws IOException {
-    Preconditions.checkState(!responded, "respond was already called");
-    checkOpen();
-    connection.writer.appendMessage(FrameType.RESPONSE, response);
-    responded = true;
-  }
+  void respond(R response) throws IOException;
 
-  public boolean hasResponded() {
-    return responded;
-  }
+  boolean hasResponded();
 
   /** Returns the response body, which is writable after {@link #respond}. */
-  public OutputStream getResponseBody() {
-    return new BodyOutputStream(
-        (source, offset, length) -> prepareWrite().appendData(source, offset, length),
-        () -> prepareWrite().flush());
-  }
+  OutputStream getResponseBody();
 
   /** Limits each blocking read or write of a body. The default is two minutes. */
-  public void setInactivityTimeout(Duration timeout) {
-    inactivityTimeoutNanos = Connection.toBoundedNanos(timeout);
-  }
+  void setInactivityTimeout(Duration timeout);
 
   /** Returns whether the client is known to have disconnected, or the server is closed. */
-  public boolean isCancelled() {
-    return connection.isClosed();
-  }
-
-  /** Sends the last frame, then discards the rest of the request body. */
-  void finish(@Nullable RpcException error) throws IOException {
-    finished = true;
-    if (error == null) {
-      connection.writer.appendFrame(FrameType.END);
-    } else {
-      connection.writer.appendFrame(
-          FrameType.ERROR,
-          error.getStatus().name(),
-          Ascii.truncate(String.valueOf(error.getMessage()), MAX_ERROR_CHARACTERS, "..."),
-          error.getLeaderAddress().orElse(""));
-    }
-    extendDeadline();
-    connection.writer.flush();
-    readerLock.lock();
-    try {
-      while (awaitData()) {
-        connection.reader.transferPayload(OutputStream.nullOutputStream());
-      }
-    } finally {
-      readerLock.unlock();
-    }
-  }
-
-  private FrameWriter prepareWrite() throws IOException {
-    Preconditions.checkState(responded, "respond must precede the response body");
-    checkOpen();
-    extendDeadline();
-    return connection.writer;
-  }
-
-  private void checkOpen() throws IOException {
-    if (finished || connection.isClosed()) {
-      throw new IOException("the call is closed");
-    }
-  }
-
-  private void extendDeadline() {
-    connection.setDeadlineNanos(System.nanoTime() + inactivityTimeoutNanos);
-  }
-
-  private boolean awaitData() throws IOException {
-    try {
-      while (!requestEnded && connection.reader.getRemainingBytes() == 0) {
-        extendDeadline();
-        FrameType type = connection.reader.readFrame();
-        if (type != FrameType.DATA && type != FrameType.END) {
-          throw new ProtocolException("unexpected " + type + " frame in a request body");
-        }
-        requestEnded = type == FrameType.END;
-      }
-      return !requestEnded;
-    } catch (IOException e) {
-      connection.close();
-      throw e;
-    }
-  }
+  boolean isCancelled();
 }

@@ -20,7 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Accepts authenticated connections and runs handlers on one thread per connection.
+ * Accepts authenticated connections and runs handlers on one thread per connection, or, for
+ * multiplexed calls, on a bounded pool.
  *
  * <p>An {@link RpcException} that a handler constructs reaches the client with its status. Any
  * other exception becomes INTERNAL. That includes the failure of a nested call, whose status says
@@ -39,6 +40,14 @@ public final class RpcServer implements Closeable {
   /** Handles a call with bodies. It must call {@link RpcExchange#respond} or throw. */
   public interface StreamingHandler<Q, R extends MessageLite> {
     void handle(Q request, RpcExchange<R> exchange) throws IOException, InterruptedException;
+  }
+
+  /**
+   * Receives a multiplexed call on the connection's reader thread, so it must not block. It, or a
+   * thread that it passes {@code exchange} to, ends the call.
+   */
+  public interface MultiplexedHandler<Q, R extends MessageLite> {
+    void handle(Q request, MultiplexedExchange<Q, R> exchange);
   }
 
   private final ServerSocket listener;
@@ -95,6 +104,12 @@ public final class RpcServer implements Closeable {
   public <Q extends MessageLite, R extends MessageLite> void registerStreaming(
       RpcMethod<Q, R> method, StreamingHandler<Q, R> handler) {
     methods.register(method, handler);
+  }
+
+  /** Serves {@link RpcClient#callMultiplexed}. A method may also have a streaming handler. */
+  public <Q extends MessageLite, R extends MessageLite> void registerMultiplexed(
+      RpcMethod<Q, R> method, MultiplexedHandler<Q, R> handler) {
+    methods.registerMultiplexed(method, handler);
   }
 
   public int getPort() {

@@ -11,7 +11,7 @@ import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves the calls of one accepted connection, in sequence, on one thread. */
+/** Reads one accepted connection on one thread, which also runs its dedicated calls. */
 final class ServerSession implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ServerSession.class);
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
@@ -23,6 +23,7 @@ final class ServerSession implements Closeable {
 
   private final Socket socket;
   private final Connection connection;
+  private final MultiplexedSession multiplexed;
   private final long acceptedNanos = System.nanoTime();
   private volatile boolean authenticated;
   private volatile long sentBytesAtCallStart = NO_CALL;
@@ -32,6 +33,7 @@ final class ServerSession implements Closeable {
     this.socket = socket;
     // Clients send no keepalives, so only deadlines apply.
     connection = new Connection(tcpSocket, socket, ChronoUnit.FOREVER.getDuration());
+    multiplexed = new MultiplexedSession(connection);
   }
 
   void serveCalls(ClusterSecret secret, MethodRegistry methods) {
@@ -55,6 +57,9 @@ final class ServerSession implements Closeable {
       close();
     }
     connection.checkBlockedWrite();
+    if (multiplexed.isServingCalls()) {
+      blockingExecutor.execute(connection::sendKeepalive);
+    }
     long startBytes = sentBytesAtCallStart;
     if (startBytes == NO_CALL || connection.isClosed()) {
       return;
@@ -67,7 +72,7 @@ final class ServerSession implements Closeable {
   }
 
   boolean isServingCall() {
-    return sentBytesAtCallStart != NO_CALL;
+    return sentBytesAtCallStart != NO_CALL || multiplexed.isServingCalls();
   }
 
   @Override
@@ -77,11 +82,13 @@ final class ServerSession implements Closeable {
 
   private void serveNextCall(MethodRegistry methods) throws IOException {
     connection.setDeadlineNanos(
-        System.nanoTime() + RpcExchange.DEFAULT_INACTIVITY_TIMEOUT.toNanos());
+        System.nanoTime() + StreamExchange.DEFAULT_INACTIVITY_TIMEOUT.toNanos());
     FrameType type = connection.reader.readFrame();
     if (type == FrameType.PING) {
       connection.writer.appendFrame(FrameType.PONG);
       connection.writer.flush();
+    } else if (type == FrameType.CALL) {
+      multiplexed.receiveCall(methods);
     } else if (type == FrameType.REQUEST) {
       sentBytesAtCallStart = connection.getSentBytes();
       methods.serveCall(connection);

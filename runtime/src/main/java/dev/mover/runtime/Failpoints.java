@@ -1,6 +1,7 @@
 package dev.mover.runtime;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;
@@ -52,6 +53,20 @@ public final class Failpoints {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /**
+   * Returns whether a point whose name starts with {@code prefix} has a file. Code that must not
+   * block then passes its request to a thread that may.
+   */
+  public static boolean isConfigured(String prefix) {
+    if (DIRECTORY == null) {
+      return false;
+    }
+    String[] names =
+        new File(DIRECTORY)
+            .list((_, name) -> name.startsWith(prefix) && !name.endsWith(".reached"));
+    return names != null && names.length > 0;
   }
 
   static void performAction(Path directory, String name) throws IOException {

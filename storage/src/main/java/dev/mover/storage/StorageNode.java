@@ -15,6 +15,7 @@ import dev.mover.runtime.DurableFiles;
 import dev.mover.runtime.NodeConfig;
 import dev.mover.runtime.PeriodicTask;
 import dev.mover.runtime.Settings;
+import dev.mover.storage.access.ReadBatcher;
 import dev.mover.storage.access.ReadService;
 import dev.mover.storage.access.WriteService;
 import dev.mover.storage.access.WriterThrottle;
@@ -75,6 +76,7 @@ public final class StorageNode implements Closeable {
   private final NamespaceState state;
   private final StatusReporter reporter;
   private final ReadService reads;
+  private final ReadBatcher readBatcher;
   private final List<PeriodicTask> tasks = new ArrayList<>();
 
   private StorageNode(
@@ -94,6 +96,7 @@ public final class StorageNode implements Closeable {
     state =
         new NamespaceState(dataDirectory, group, replicas, payloads, payloadReplicator, repairer);
     reads = new ReadService(group, state, replicas);
+    readBatcher = new ReadBatcher(reads, replicas);
     reporter = new StatusReporter(config.namespace(), group, state, replicas, repairer, diskSpace);
   }
 
@@ -119,6 +122,7 @@ public final class StorageNode implements Closeable {
   public void close() throws IOException {
     // Leadership moves first, so that no new read starts here.
     group.getLog().close();
+    readBatcher.close();
     reads.awaitStreams(settings.get(Settings.STORAGE_SHUTDOWN_TIMEOUT));
     tasks.forEach(PeriodicTask::close);
   }
@@ -154,6 +158,12 @@ public final class StorageNode implements Closeable {
 
     server.registerStreaming(StorageMethods.WRITE, writes::handleWrite);
     server.registerStreaming(StorageMethods.READ, reads::handleRead);
+    server.registerMultiplexed(
+        StorageMethods.WRITE,
+        (request, exchange) ->
+            exchange.submitHandler(
+                request.getCredential().getCopy().getResourceId(), request, writes::handleWrite));
+    server.registerMultiplexed(StorageMethods.READ, readBatcher::enqueueRead);
     server.register(
         StorageMethods.EXECUTE, new CommandService(group, replicas, inspections)::executeCommand);
     server.register(StorageMethods.GET_COPIES, queries::getCopies);

@@ -1,5 +1,6 @@
 package dev.mover.faults.load;
 
+import dev.mover.bench.client.SmartHttpClient;
 import com.google.common.base.Splitter;
 import dev.mover.bench.client.CommitPack;
 import dev.mover.bench.client.GitCommand;
@@ -171,7 +172,7 @@ final class RepositoryClient implements ResourceClient {
               .push(
                   resource.name(),
                   List.of(new RefCommand(ref, oldId, commit.commitId())),
-                  commit.pack()::writeTo)
+                  new SmartHttpClient.BufferedPack(commit.pack()))
               .get(ref);
     } catch (IOException e) {
       recordCall(startMicros, gateway, write, classifyFailure(e), e.toString());

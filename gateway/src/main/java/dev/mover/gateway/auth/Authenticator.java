@@ -9,11 +9,19 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Base64;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts credentials that are correctly signed, unexpired and not revoked. */
 public final class Authenticator {
+  private static final int MAX_CACHED_HEADER_COUNT = 16_384;
+  private static final int MAX_CACHED_HEADER_LENGTH = 512;
+
+  /** Correctly signed Authorization headers. Expiry and revocation are checked on every use. */
+  private final Map<String, Claims> claimsByHeader = new ConcurrentHashMap<>();
+
   private final Tokens tokens;
   private final Catalog catalog;
   private final InstantSource clock;
@@ -29,10 +37,7 @@ public final class Authenticator {
     if (authorization == null) {
       throw createRefusal("a token is required, as the Basic password or as a Bearer token");
     }
-    Claims claims =
-        tokens
-            .decodeToken(extractToken(authorization))
-            .orElseThrow(() -> createRefusal("the token is malformed or is for another cluster"));
+    Claims claims = decodeHeader(authorization);
     Optional<String> violation = findViolation(claims);
     if (violation.isPresent()) {
       throw createRefusal(violation.get());
@@ -64,6 +69,24 @@ public final class Authenticator {
                     claims.attachment(),
                     volume.getSpec().getVolumeSizeBytes(),
                     readOnly));
+  }
+
+  private Claims decodeHeader(String authorization) throws HttpError {
+    Claims cached = claimsByHeader.get(authorization);
+    if (cached != null) {
+      return cached;
+    }
+    Claims claims =
+        tokens
+            .decodeToken(extractToken(authorization))
+            .orElseThrow(() -> createRefusal("the token is malformed or is for another cluster"));
+    if (claimsByHeader.size() >= MAX_CACHED_HEADER_COUNT) {
+      claimsByHeader.clear();
+    }
+    if (authorization.length() <= MAX_CACHED_HEADER_LENGTH) {
+      claimsByHeader.put(authorization, claims);
+    }
+    return claims;
   }
 
   private Optional<String> findViolation(Claims claims) throws HttpError {

@@ -45,6 +45,18 @@ public final class Authorizer {
                                 : ", or the token does not cover it")));
   }
 
+  /** Returns what {@link #resolveName} would, or empty if that would block or throw. */
+  public Optional<ResourceRoute> resolveCachedName(Claims claims, ResourceKind kind, String name) {
+    return catalog
+        .findCachedByName(name)
+        .filter(
+            resource ->
+                resource.getSpec().getKind() == kind
+                    && Ascii.equalsIgnoreCase(resource.getName(), name)
+                    && (claims.coversAllResources()
+                        || claims.resourceId().equals(resource.getId())));
+  }
+
   /** Returns whether the directory has given the name of {@code cached} to another resource. */
   public boolean isNameReassigned(ResourceRoute cached) throws IOException {
     return catalog

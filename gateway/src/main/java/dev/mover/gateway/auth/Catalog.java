@@ -15,6 +15,9 @@ public interface Catalog {
 
   Optional<ResourceRoute> findByName(String name) throws IOException;
 
+  /** Never blocks: a miss returns empty. */
+  Optional<ResourceRoute> findCachedByName(String name);
+
   /** Bypasses the cache and updates it. */
   Optional<ResourceRoute> refreshByName(String name) throws IOException;
 }

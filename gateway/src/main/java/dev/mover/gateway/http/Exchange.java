@@ -3,6 +3,7 @@ package dev.mover.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
+import com.google.protobuf.ByteString;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +13,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.GZIPInputStream;
 import org.eclipse.jetty.http.HttpException;
@@ -29,6 +31,7 @@ public final class Exchange {
   private final Request request;
   private final Response response;
   private @Nullable String requestId;
+  private @Nullable ByteString bufferedBody;
 
   Exchange(Request request, Response response) {
     this.request = request;
@@ -82,9 +85,23 @@ public final class Exchange {
     return getHeader(HttpHeader.CONTENT_ENCODING) == null ? request.getLength() : -1;
   }
 
+  /** Returns the time since the request's first byte arrived. */
+  public long getElapsedNanos() {
+    return System.nanoTime() - request.getBeginNanoTime();
+  }
+
+  /**
+   * Reads the body into memory without blocking. The caller has checked {@link
+   * #getRequestBodyLength}. Afterwards {@link #openRequestBody} returns the same bytes.
+   */
+  public CompletableFuture<ByteString> bufferRequestBody() {
+    return BodyCollector.collectBody(request).thenApply(body -> bufferedBody = body);
+  }
+
   /** Opens the decompressed request body. A truncated or corrupt body throws {@link HttpError}. */
   public InputStream openRequestBody() throws IOException {
-    InputStream body = Content.Source.asInputStream(request);
+    InputStream body =
+        bufferedBody == null ? Content.Source.asInputStream(request) : bufferedBody.newInput();
     String encoding =
         Objects.requireNonNullElse(getHeader(HttpHeader.CONTENT_ENCODING), "identity");
     return switch (Ascii.toLowerCase(encoding)) {
@@ -145,7 +162,7 @@ public final class Exchange {
     finishResponse((line + "\n").getBytes(UTF_8));
   }
 
-  private static HttpError createBodyError(Exception cause) {
+  static HttpError createBodyError(Throwable cause) {
     return HttpError.invalidArgument(
         "cannot read the request body: "
             + Objects.requireNonNullElse(cause.getMessage(), "it is truncated"));

@@ -5,6 +5,7 @@ import dev.mover.storage.spi.AccessException;
 import dev.mover.storage.spi.InvalidRequestException;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.concurrent.CompletionException;
 
 /** A request that ends with an error status. The message is for the user. */
 public final class HttpError extends IOException {
@@ -54,10 +55,12 @@ public final class HttpError extends IOException {
   }
 
   /** Returns the response for an exception that ended a request. */
-  public static HttpError from(Exception failure) {
+  public static HttpError from(Throwable failure) {
     String message = String.valueOf(failure.getMessage());
     return switch (failure) {
       case HttpError error -> error;
+      case CompletionException wrapper when wrapper.getCause() instanceof Exception cause ->
+          from(cause);
       case InvalidRequestException _ -> invalidArgument(message);
       case AccessException error ->
           switch (error.getReason()) {

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.server.ConnectionFactory;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A Jetty server that runs each request on a virtual thread. */
+/** A Jetty server whose selector threads parse requests and run {@link ServiceDispatcher}. */
 public final class HttpListener implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpListener.class);
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
@@ -47,17 +46,19 @@ public final class HttpListener implements Closeable {
   public static HttpListener start(
       HostAndPort address, @Nullable SSLContext tlsContext, List<HttpService> services)
       throws IOException {
-    QueuedThreadPool threads = new QueuedThreadPool();
-    threads.setName("http");
-    threads.setReservedThreads(0);
-    threads.setVirtualThreadsExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    // Fewer selectors handle more requests per wake-up. With TLS they also run the handshakes.
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    int selectorCount =
+        tlsContext == null ? Math.ceilDiv(processorCount, 16) : processorCount;
+    QueuedThreadPool threads = new HttpThreadPool(selectorCount);
+
     Server server = new Server(threads);
 
     HttpConfiguration configuration = new HttpConfiguration();
     configuration.setSendServerVersion(false);
     // Jetty's per-connection header cache costs about 100 KB and ignores the case of tokens.
     configuration.setHeaderCacheSize(0);
-    int selectorCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
+
     ServerConnector connector =
         new ServerConnector(
             server, 1, selectorCount, createConnectionFactories(configuration, tlsContext));

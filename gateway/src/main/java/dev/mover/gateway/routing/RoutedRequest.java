@@ -1,5 +1,7 @@
 package dev.mover.gateway.routing;
 
+import dev.mover.gateway.routing.AttemptSender.Answer;
+import dev.mover.gateway.routing.AttemptSender.Attempt;
 import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
@@ -10,16 +12,15 @@ import dev.mover.protocol.Route;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.GroupClient;
 import dev.mover.rpc.NamespaceLocator;
-import dev.mover.rpc.RpcCall;
-import dev.mover.rpc.RpcClient;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.StorageMethods;
 import dev.mover.runtime.Failpoints;
 import dev.mover.storage.spi.AccessException;
 import dev.mover.storage.spi.AccessException.Reason;
-import dev.mover.storage.spi.ResourceAccess.RequestBody;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,13 +39,7 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 final class RoutedRequest {
-  /** Starts one attempt at a presumed leader. */
-  @FunctionalInterface
-  interface CallOpener {
-    RpcCall<AccessResponse> openCall(
-        RpcClient client, String address, CopyId copy, long knownVersion, long storageTimeMillis)
-        throws RpcException;
-  }
+  private record SentAttempt(Attempt attempt, CompletableFuture<Answer> answer) {}
 
   private final RouteTable routes;
   private final NamespaceLocator namespaces;
@@ -79,22 +74,71 @@ final class RoutedRequest {
     this.timer = timer;
   }
 
-  /** Returns a call whose response has status OK. The caller closes it. */
-  RpcCall<AccessResponse> sendUntilAnswered(CallOpener opener, RequestBody body)
+  /** Returns an answer with status OK. The caller closes it. */
+  Answer sendUntilAnswered(AttemptSender sender) throws IOException {
+    return continueUntilAnswered(sender, null);
+  }
+
+  /**
+   * Like {@link #sendUntilAnswered}, but never blocks. A request whose first attempt succeeds
+   * occupies no thread; any other continues on a virtual thread.
+   *
+   * @param sender must not block
+   */
+  CompletableFuture<Answer> sendAsync(Route cachedRoute, AttemptSender sender) throws RpcException {
+    route = cachedRoute;
+    CompletableFuture<Answer> result = new CompletableFuture<>();
+    if (!namespaces.getClient(route.getNamespace()).hasPresumedLeader()
+        || Failpoints.isConfigured("gateway.")) {
+      continueOnThread(sender, null, result);
+      return result;
+    }
+    SentAttempt first = startAttempt(sender);
+    var _ =
+        first
+            .answer()
+            .whenComplete(
+                (answer, failure) -> {
+                  if (failure == null && answer.isOk()) {
+                    result.complete(answer);
+                  } else {
+                    continueOnThread(sender, first, result);
+                  }
+                });
+    return result;
+  }
+
+  private void continueOnThread(
+      AttemptSender sender, @Nullable SentAttempt first, CompletableFuture<Answer> result) {
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            result.complete(continueUntilAnswered(sender, first));
+          } catch (IOException | RuntimeException e) {
+            result.completeExceptionally(e);
+          }
+        });
+  }
+
+  private Answer continueUntilAnswered(AttemptSender sender, @Nullable SentAttempt first)
       throws IOException {
+    SentAttempt unexamined = first;
     do {
-      refreshRoute();
       try {
-        RpcCall<AccessResponse> call = sendAttempt(opener, body);
-        AccessResponse response = call.awaitResponse();
-        if (response.getStatus() == AccessResponse.Status.OK) {
+        if (unexamined == null) {
+          refreshRoute();
+        }
+        SentAttempt sent = unexamined == null ? startAttempt(sender) : unexamined;
+        unexamined = null;
+        Answer answer = awaitAnswer(sent);
+        if (answer.isOk()) {
           if (sealedSource != null) {
             routes.advanceRoute(resourceId, route);
           }
-          return call;
+          return answer;
         }
-        call.close();
-        handleRefusal(response);
+        answer.close();
+        handleRefusal(answer.response());
       } catch (RpcException e) {
         if (e.getStatus() == RpcException.Status.INVALID) {
           throw createFailure(Reason.INVALID, String.valueOf(e.getMessage()));
@@ -126,34 +170,37 @@ final class RoutedRequest {
     }
   }
 
-  private RpcCall<AccessResponse> sendAttempt(CallOpener opener, RequestBody body)
-      throws IOException {
+  private SentAttempt startAttempt(AttemptSender sender) throws RpcException {
     GroupClient group = namespaces.getClient(route.getNamespace());
-    String address = group.getLeaderAddress();
+    Attempt attempt =
+        new Attempt(
+            group,
+            group.getLeaderAddress(),
+            getCopyId(),
+            knownVersion,
+            System.currentTimeMillis() + clockOffsetMillis);
     long startNanos = System.nanoTime();
-    RpcCall<AccessResponse> call = null;
     try {
-      call =
-          opener.openCall(
-              group.getRpcClient(),
-              address,
-              getCopyId(),
-              knownVersion,
-              System.currentTimeMillis() + clockOffsetMillis);
-      body.writeTo(call.getRequestBody());
-      call.awaitResponse();
-      return call;
-    } catch (IOException | RuntimeException e) {
-      if (call != null) {
-        call.close();
-      }
-      if (e instanceof RpcException failure) {
-        mayBeApplied |= isWrite && failure.isOutcomeUnknown();
-        group.reportFailure(address, failure);
-      }
-      throw e;
+      return new SentAttempt(attempt, sender.sendAttempt(attempt));
+    } catch (IOException e) {
+      return new SentAttempt(attempt, CompletableFuture.failedFuture(e));
     } finally {
       timer.recordAttempt(System.nanoTime() - startNanos);
+    }
+  }
+
+  private Answer awaitAnswer(SentAttempt sent) throws IOException {
+    try {
+      return sent.answer().join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof RpcException failure) {
+        mayBeApplied |= isWrite && failure.isOutcomeUnknown();
+        sent.attempt().group().reportFailure(sent.attempt().address(), failure);
+      }
+      if (e.getCause() instanceof IOException failure) {
+        throw failure;
+      }
+      throw e;
     }
   }
 

@@ -2,10 +2,13 @@ package dev.mover.gateway.routing;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
+import dev.mover.gateway.routing.AttemptSender.Answer;
+import dev.mover.gateway.routing.AttemptSender.Attempt;
 import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.Attributes;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.ReadRequest;
+import dev.mover.protocol.ResourceRoute;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.WriterFence;
 import dev.mover.rpc.NamespaceLocator;
@@ -22,14 +25,21 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends reads and writes to the current copy of a resource. {@link RoutedRequest} holds the replay
  * rules.
  */
 public final class Router implements ResourceAccess {
+  /** Follows the validation of a dedicated connection, so only a streamed write reaches it. */
+  public static final String BEFORE_SEND_FAILPOINT = "gateway.before-send";
+
   /** Storage may compute a large pack without output. Keepalives detect a failed node earlier. */
   private static final Duration READ_INACTIVITY_TIMEOUT = Duration.ofMinutes(30);
 
@@ -104,57 +114,135 @@ public final class Router implements ResourceAccess {
   @Override
   public InputStream read(String resourceId, long attachment, RequestBody body) throws IOException {
     ReadRequest.Builder request = ReadRequest.newBuilder().setAttachment(attachment);
-    RoutedRequest.CallOpener opener =
-        (client, address, copy, knownVersion, storageTimeMillis) ->
-            client.open(
-                address,
+    AttemptSender sender =
+        attempt ->
+            attempt.sendStreaming(
                 StorageMethods.READ,
-                request.setCopy(copy).build(),
+                request.setCopy(attempt.copy()).build(),
+                body,
                 READ_INACTIVITY_TIMEOUT);
+    Answer answer =
+        createRead(resourceId, new HoldTimer(holdTimeout, Duration.ZERO)).sendUntilAnswered(sender);
+    recordVersion(resourceId, answer.response());
+    return new ResponseStream(Objects.requireNonNull(answer.call()));
+  }
+
+  /**
+   * Reads with a multiplexed call. Neither this method nor an action that depends on its result may
+   * block. The result is empty if the response is too large, and needs {@link #read}.
+   */
+  public CompletableFuture<Optional<ByteString>> readAsync(ResourceRoute resource, ByteString body)
+      throws IOException {
     HoldTimer timer = new HoldTimer(holdTimeout, Duration.ZERO);
-    RpcCall<AccessResponse> call =
-        new RoutedRequest(routes, namespaces, resourceId, /* isWrite= */ false, 0, timer)
-            .sendUntilAnswered(opener, body);
-    recordVersion(resourceId, call.awaitResponse());
-    return new ResponseStream(call);
+    AttemptSender sender =
+        attempt ->
+            attempt.sendMultiplexed(
+                StorageMethods.READ,
+                ReadRequest.newBuilder().setCopy(attempt.copy()).build(),
+                body,
+                timer.getAttemptTimeout());
+    return createRead(resource.getId(), timer)
+        .sendAsync(resource.getRoute(), sender)
+        .thenApply(
+            answer -> {
+              recordVersion(resource.getId(), answer.response());
+              return Optional.ofNullable(answer.body());
+            });
+  }
+
+  /**
+   * Writes to a repository with a multiplexed call, and yields the committed outcome. Neither this
+   * method nor an action that depends on its result may block.
+   */
+  public CompletableFuture<ByteString> writeAsync(ResourceRoute resource, ByteString body)
+      throws IOException {
+    Write write = new Write(resource.getId(), WriteRequest.newBuilder(), Duration.ZERO);
+    AttemptSender sender =
+        attempt -> {
+          Duration timeout = write.timer.getAttemptTimeout();
+          return attempt.sendMultiplexed(
+              StorageMethods.WRITE, write.createRequest(attempt), body, timeout);
+        };
+    return write
+        .routed
+        .sendAsync(resource.getRoute(), sender)
+        .thenApply(answer -> write.acceptAnswer(answer).getOutcome())
+        .whenComplete(
+            (_, failure) -> write.recordOutcome(failure == null ? null : failure.getCause()));
+  }
+
+  private RoutedRequest createRead(String resourceId, HoldTimer timer) {
+    return new RoutedRequest(routes, namespaces, resourceId, /* isWrite= */ false, 0, timer);
   }
 
   private AccessResponse commitWrite(
       String resourceId, WriteRequest.Builder request, RequestBody body, Duration transferAllowance)
       throws IOException {
-    request.setRequestId(generateRequestId());
-    HoldTimer timer = new HoldTimer(holdTimeout, transferAllowance);
-    RoutedRequest.CallOpener opener =
-        (client, address, copy, knownVersion, storageTimeMillis) -> {
-          request
-              .setCredential(credentials.issue(copy, storageTimeMillis))
-              .setKnownVersion(knownVersion);
-          Failpoints.reachUnchecked("gateway.after-credential", resourceId);
-          RpcCall<AccessResponse> call =
-              client.open(
-                  address, StorageMethods.WRITE, request.build(), timer.getAttemptTimeout());
-          Failpoints.reachUnchecked("gateway.before-send", resourceId);
-          return call;
+    Write write = new Write(resourceId, request, transferAllowance);
+    AttemptSender sender =
+        attempt -> {
+          Duration timeout = write.timer.getAttemptTimeout();
+          RequestBody observedBody =
+              output -> {
+                Failpoints.reachUnchecked(BEFORE_SEND_FAILPOINT, resourceId);
+                body.writeTo(output);
+              };
+          return attempt.sendStreaming(
+              StorageMethods.WRITE, write.createRequest(attempt), observedBody, timeout);
         };
-    long initialVersion = knownVersions.getOrDefault(resourceId, 0L);
-    RoutedRequest routed =
-        new RoutedRequest(
-            routes, namespaces, resourceId, /* isWrite= */ true, initialVersion, timer);
-    long startNanos = System.nanoTime();
-    WriteObserver.Outcome outcome = WriteObserver.Outcome.FAILED;
-    try (RpcCall<AccessResponse> call = routed.sendUntilAnswered(opener, body)) {
-      AccessResponse response = call.awaitResponse();
-      Failpoints.reach("gateway.after-write", resourceId);
-      recordVersion(resourceId, response);
-      outcome =
-          routed.hasMetCutover()
-              ? WriteObserver.Outcome.COMMITTED_ACROSS_CUTOVER
-              : WriteObserver.Outcome.COMMITTED;
+    try (Answer answer = write.routed.sendUntilAnswered(sender)) {
+      AccessResponse response = write.acceptAnswer(answer);
+      write.recordOutcome(null);
       return response;
-    } catch (AccessException e) {
-      outcome = e.isTimeout() ? WriteObserver.Outcome.FAILED : WriteObserver.Outcome.REFUSED;
+    } catch (IOException | RuntimeException e) {
+      write.recordOutcome(e);
       throw e;
-    } finally {
+    }
+  }
+
+  /** One write, whose attempts share a request id. */
+  private final class Write {
+    final HoldTimer timer;
+    final RoutedRequest routed;
+    private final long startNanos = System.nanoTime();
+    private final String resourceId;
+    private final WriteRequest.Builder request;
+
+    Write(String resourceId, WriteRequest.Builder request, Duration transferAllowance) {
+      this.resourceId = resourceId;
+      this.request = request.setRequestId(generateRequestId());
+      timer = new HoldTimer(holdTimeout, transferAllowance);
+      long knownVersion = knownVersions.getOrDefault(resourceId, 0L);
+      routed =
+          new RoutedRequest(
+              routes, namespaces, resourceId, /* isWrite= */ true, knownVersion, timer);
+    }
+
+    WriteRequest createRequest(Attempt attempt) {
+      request
+          .setCredential(credentials.issue(attempt.copy(), attempt.storageTimeMillis()))
+          .setKnownVersion(attempt.knownVersion());
+      Failpoints.reachUnchecked("gateway.after-credential", resourceId);
+
+      return request.build();
+    }
+
+    AccessResponse acceptAnswer(Answer answer) {
+      Failpoints.reachUnchecked("gateway.after-write", resourceId);
+      recordVersion(resourceId, answer.response());
+      return answer.response();
+    }
+
+    void recordOutcome(@Nullable Throwable failure) {
+      WriteObserver.Outcome outcome = WriteObserver.Outcome.FAILED;
+      if (failure == null) {
+        outcome =
+            routed.hasMetCutover()
+                ? WriteObserver.Outcome.COMMITTED_ACROSS_CUTOVER
+                : WriteObserver.Outcome.COMMITTED;
+      } else if (failure instanceof AccessException refusal && !refusal.isTimeout()) {
+        outcome = WriteObserver.Outcome.REFUSED;
+      }
       writeObserver.recordWrite(outcome, System.nanoTime() - startNanos);
     }
   }

@@ -1,5 +1,6 @@
 package dev.mover.gateway.smarthttp;
 
+import com.google.protobuf.ByteString;
 import dev.mover.gateway.auth.Authenticator;
 import dev.mover.gateway.auth.Authorizer;
 import dev.mover.gateway.auth.Claims;
@@ -7,6 +8,7 @@ import dev.mover.gateway.auth.Scope;
 import dev.mover.gateway.http.Exchange;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.http.HttpService;
+import dev.mover.gateway.routing.Router;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceRoute;
@@ -14,21 +16,34 @@ import dev.mover.storage.spi.AccessException;
 import dev.mover.storage.spi.ResourceAccess;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.eclipse.jetty.http.HttpHeader;
 
 /** Git's smart HTTP protocol at /NAME.git and /NAME. Storage produces the response bodies. */
 public final class GitService implements HttpService {
   private static final String UPLOAD_PACK = "git-upload-pack";
   private static final String RECEIVE_PACK = "git-receive-pack";
+  private static final String UPLOAD_PACK_RESULT_TYPE = "application/x-git-upload-pack-result";
 
   /** Room for a want and a have line for each of a million refs. */
   private static final long MAX_FETCH_REQUEST_BYTES = 128 << 20;
 
   private static final int SMALL_ADVERTISEMENT_BYTES = 8192;
 
+  /** Git compresses a longer request. */
+  private static final int MAX_LS_REFS_BYTES = 1024;
+
+  private static final int PACKET_LENGTH_BYTES = 4;
+  private static final ByteString LS_REFS_COMMAND = ByteString.copyFromUtf8("command=ls-refs");
+
+  /** A request whose token has the scope that its service needs. */
+  private record GitRequest(GitPath path, String service, Claims claims) {}
+
   private final Authenticator authenticator;
   private final Authorizer authorizer;
-  private final ResourceAccess access;
+  private final Router router;
   private final SpoolFactory spools;
   private final PushHandler pushes;
   private final RequestLimiter limiter;
@@ -36,13 +51,13 @@ public final class GitService implements HttpService {
   public GitService(
       Authenticator authenticator,
       Authorizer authorizer,
-      ResourceAccess access,
+      Router router,
       SpoolFactory spools,
       PushHandler pushes,
       int maxRequestCount) {
     this.authenticator = authenticator;
     this.authorizer = authorizer;
-    this.access = access;
+    this.router = router;
     this.spools = spools;
     this.pushes = pushes;
     this.limiter = new RequestLimiter(maxRequestCount);
@@ -54,53 +69,140 @@ public final class GitService implements HttpService {
   }
 
   @Override
+  public CompletableFuture<Optional<ByteString>> serveAsync(Exchange exchange) throws IOException {
+    GitRequest request = authenticateRequest(exchange);
+    ResourceRoute repository =
+        authorizer
+            .resolveCachedName(request.claims(), ResourceKind.REPOSITORY, request.path().name())
+            .orElse(null);
+    if (repository == null) {
+      return HttpService.declineAsync();
+    }
+    admitRequest(exchange, request, repository);
+    CompletableFuture<Optional<ByteString>> result;
+    try {
+      result =
+          switch (request.path().endpoint()) {
+            case ADVERTISEMENT ->
+                readAsync(repository, prepareAdvertisement(exchange, request.service()));
+            case UPLOAD_PACK -> listRefsAsync(exchange, repository);
+            case RECEIVE_PACK -> pushes.servePushAsync(exchange, repository);
+          };
+    } catch (RuntimeException e) {
+      limiter.releasePermit(repository);
+      throw e;
+    }
+    return result.handle(
+        (body, failure) -> {
+          limiter.releasePermit(repository);
+          if (failure == null) {
+            return body;
+          }
+          if (failure.getCause() instanceof AccessException refusal
+              && mayHaveStaleName(request, refusal)) {
+            return Optional.empty();
+          }
+          throw new CompletionException(failure);
+        });
+  }
+
+  @Override
   public void serveRequest(Exchange exchange) throws IOException {
+    GitRequest request = authenticateRequest(exchange);
+    ResourceRoute repository = resolveRepository(request);
+    try {
+      serveEndpoint(exchange, request, repository);
+    } catch (AccessException e) {
+      if (!mayHaveStaleName(request, e) || !authorizer.isNameReassigned(repository)) {
+        throw e;
+      }
+      serveEndpoint(exchange, request, resolveRepository(request));
+    }
+  }
+
+  private GitRequest authenticateRequest(Exchange exchange) throws HttpError {
     GitPath path = GitPath.parse(exchange.getMethod(), exchange.getPath()).orElseThrow();
     Claims claims = authenticator.authenticateHeader(exchange.getHeader(HttpHeader.AUTHORIZATION));
     String service = parseService(exchange, path.endpoint());
     Authorizer.checkScope(claims, service.equals(RECEIVE_PACK) ? Scope.WRITE : Scope.READ);
-    ResourceRoute repository = authorizer.resolveName(claims, ResourceKind.REPOSITORY, path.name());
+    return new GitRequest(path, service, claims);
+  }
+
+  private ResourceRoute resolveRepository(GitRequest request) throws IOException {
+    return authorizer.resolveName(request.claims(), ResourceKind.REPOSITORY, request.path().name());
+  }
+
+  /** Every git operation starts with an advertisement, so that is where a stale name is retried. */
+  private static boolean mayHaveStaleName(GitRequest request, AccessException refusal) {
+    return refusal.getReason() == AccessException.Reason.NOT_FOUND
+        && request.path().endpoint() == GitPath.Endpoint.ADVERTISEMENT
+        && request.claims().coversAllResources();
+  }
+
+  private void admitRequest(Exchange exchange, GitRequest request, ResourceRoute repository)
+      throws HttpError {
+    if (request.path().endpoint() != GitPath.Endpoint.ADVERTISEMENT) {
+      checkContentType(exchange, request.service());
+    }
+    limiter.acquirePermit(repository, request.path().endpoint());
+  }
+
+  private void serveEndpoint(Exchange exchange, GitRequest request, ResourceRoute repository)
+      throws IOException {
+    admitRequest(exchange, request, repository);
     try {
-      serveEndpoint(exchange, path.endpoint(), service, repository.getId());
-    } catch (AccessException e) {
-      // Every git operation starts with an advertisement, so that is where a stale name is retried.
-      if (e.getReason() != AccessException.Reason.NOT_FOUND
-          || path.endpoint() != GitPath.Endpoint.ADVERTISEMENT
-          || !claims.coversAllResources()
-          || !authorizer.isNameReassigned(repository)) {
-        throw e;
+      switch (request.path().endpoint()) {
+        case ADVERTISEMENT -> serveAdvertisement(exchange, request.service(), repository.getId());
+        case UPLOAD_PACK -> serveFetch(exchange, repository.getId());
+        case RECEIVE_PACK -> pushes.servePush(exchange, repository.getId());
       }
-      repository = authorizer.resolveName(claims, ResourceKind.REPOSITORY, path.name());
-      serveEndpoint(exchange, path.endpoint(), service, repository.getId());
+    } finally {
+      limiter.releasePermit(repository);
     }
   }
 
-  private void serveEndpoint(
-      Exchange exchange, GitPath.Endpoint endpoint, String service, String resourceId)
-      throws IOException {
-    if (endpoint != GitPath.Endpoint.ADVERTISEMENT) {
-      checkContentType(exchange, service);
+  /** Serves version 2's ls-refs. A fetch is streamed, since it may be large or slow. */
+  private CompletableFuture<Optional<ByteString>> listRefsAsync(
+      Exchange exchange, ResourceRoute repository) {
+    long sizeBytes = exchange.getRequestBodyLength();
+    if (getProtocolVersion(exchange) != 2
+        || sizeBytes < PACKET_LENGTH_BYTES
+        || sizeBytes > MAX_LS_REFS_BYTES) {
+      return HttpService.declineAsync();
     }
-    limiter.acquirePermit(resourceId);
+    exchange.setContentType(UPLOAD_PACK_RESULT_TYPE);
+    return exchange
+        .bufferRequestBody()
+        .thenCompose(
+            body ->
+                body.substring(PACKET_LENGTH_BYTES).startsWith(LS_REFS_COMMAND)
+                    ? readAsync(repository, GitRequests.encodeUploadPack(2, body::writeTo))
+                    : HttpService.declineAsync());
+  }
+
+  private CompletableFuture<Optional<ByteString>> readAsync(
+      ResourceRoute repository, ResourceAccess.RequestBody request) {
     try {
-      switch (endpoint) {
-        case ADVERTISEMENT -> serveAdvertisement(exchange, service, resourceId);
-        case UPLOAD_PACK -> serveFetch(exchange, resourceId);
-        case RECEIVE_PACK -> pushes.servePush(exchange, resourceId);
-      }
-    } finally {
-      limiter.releasePermit(resourceId);
+      ByteString.Output body = ByteString.newOutput(0);
+      request.writeTo(body);
+      return router.readAsync(repository, body.toByteString());
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
     }
+  }
+
+  private static ResourceAccess.RequestBody prepareAdvertisement(
+      Exchange exchange, String service) {
+    exchange.setContentType("application/x-" + service + "-advertisement");
+    return service.equals(RECEIVE_PACK)
+        ? GitRequests.encodeReceivePackAdvertisement()
+        : GitRequests.encodeUploadPackAdvertisement(getProtocolVersion(exchange));
   }
 
   private void serveAdvertisement(Exchange exchange, String service, String resourceId)
       throws IOException {
-    ResourceAccess.RequestBody request =
-        service.equals(RECEIVE_PACK)
-            ? GitRequests.encodeReceivePackAdvertisement()
-            : GitRequests.encodeUploadPackAdvertisement(getProtocolVersion(exchange));
-    exchange.setContentType("application/x-" + service + "-advertisement");
-    try (InputStream response = access.read(resourceId, 0, request)) {
+    ResourceAccess.RequestBody request = prepareAdvertisement(exchange, service);
+    try (InputStream response = router.read(resourceId, 0, request)) {
       byte[] head = response.readNBytes(SMALL_ADVERTISEMENT_BYTES);
       if (head.length < SMALL_ADVERTISEMENT_BYTES) {
         exchange.finishResponse(head);
@@ -112,7 +214,7 @@ public final class GitService implements HttpService {
   }
 
   private void serveFetch(Exchange exchange, String resourceId) throws IOException {
-    exchange.setContentType("application/x-git-upload-pack-result");
+    exchange.setContentType(UPLOAD_PACK_RESULT_TYPE);
     try (InputStream response = startFetch(exchange, resourceId)) {
       streamResponse(response, exchange);
     }
@@ -123,7 +225,7 @@ public final class GitService implements HttpService {
       try (InputStream body = exchange.openRequestBody()) {
         spool.readFrom(body, exchange.getRequestBodyLength(), MAX_FETCH_REQUEST_BYTES);
       }
-      return access.read(
+      return router.read(
           resourceId, 0, GitRequests.encodeUploadPack(getProtocolVersion(exchange), spool));
     }
   }

@@ -5,10 +5,14 @@ import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
 import dev.mover.gateway.http.Exchange;
 import dev.mover.gateway.http.HttpError;
+import dev.mover.gateway.http.HttpService;
 import dev.mover.gateway.routing.Router;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.git.wire.PushReport;
 import dev.mover.git.wire.PushRequest;
+import dev.mover.protocol.ResourceRoute;
+import dev.mover.rpc.RpcClient;
+import dev.mover.runtime.Failpoints;
 import dev.mover.storage.spi.AccessException;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
@@ -17,6 +21,8 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +37,11 @@ public final class PushHandler implements Closeable {
 
   /** Git reads the report only after sending everything. Past this, it gets an HTTP error. */
   private static final long MAX_DISCARDED_BYTES = 1L << 30;
+
+  private static final String RESULT_TYPE = "application/x-git-receive-pack-result";
+
+  /** Leaves room for the header that {@link GitRequests#encodePush} adds. */
+  private static final int MAX_MULTIPLEXED_PUSH_BYTES = RpcClient.MAX_MULTIPLEXED_BODY_BYTES - 64;
 
   private static final long LARGE_PUSH_BYTES = 8 << 20;
   private static final long MIN_TRANSFER_BYTES_PER_SECOND = 256 << 10;
@@ -47,7 +58,7 @@ public final class PushHandler implements Closeable {
   }
 
   void servePush(Exchange exchange, String resourceId) throws IOException {
-    exchange.setContentType("application/x-git-receive-pack-result");
+    exchange.setContentType(RESULT_TYPE);
     ByteArrayOutputStream report = new ByteArrayOutputStream();
     try (Spool spool = spools.createSpool()) {
       Optional<HttpError> refusal = receiveBody(exchange, spool);
@@ -58,6 +69,25 @@ public final class PushHandler implements Closeable {
       }
     }
     exchange.finishResponse(report.toByteArray());
+  }
+
+  /** Serves a push that fits in a multiplexed call; see {@link HttpService#serveAsync}. */
+  CompletableFuture<Optional<ByteString>> servePushAsync(
+      Exchange exchange, ResourceRoute repository) {
+    long sizeBytes = exchange.getRequestBodyLength();
+    ByteBudget.Reservation memory = spools.openMemoryReservation();
+    if (sizeBytes < 0
+        || sizeBytes > MAX_MULTIPLEXED_PUSH_BYTES
+        || Failpoints.isConfigured(Router.BEFORE_SEND_FAILPOINT)
+        || !memory.tryReserve(sizeBytes)) {
+      return HttpService.declineAsync();
+    }
+    exchange.setContentType(RESULT_TYPE);
+    return exchange
+        .bufferRequestBody()
+        .thenCompose(body -> forwardPushAsync(exchange, repository, body))
+        .whenComplete((_, _) -> memory.close())
+        .thenApply(Optional::of);
   }
 
   @Override
@@ -111,21 +141,68 @@ public final class PushHandler implements Closeable {
               resourceId,
               GitRequests.encodePush(spool),
               computeTransferAllowance(spool.getSizeBytes()));
-      if (!request.expectsReport() && !outcome.isEmpty()) {
-        throw HttpError.refused("a ref update was rejected; request report-status for the reason");
-      }
-      PushReport.writeOutcome(request, outcome, report);
+      reportOutcome(request, outcome, report);
     } catch (AccessException e) {
-      if (!request.expectsReport()) {
-        throw e;
-      }
-      String message = String.valueOf(e.getMessage());
-      if (e.isTimeout() && TIMEOUT_LOG_RATE.tryAcquire()) {
-        LOGGER.warn("{} resource_id={} failed: {}", exchange.describeForLog(), resourceId, message);
-        message += "; request_id=" + exchange.getRequestId();
-      }
-      PushReport.writeRefusal(request, message, report);
+      reportFailure(exchange, resourceId, request, e, report);
     }
+  }
+
+  private CompletableFuture<ByteString> forwardPushAsync(
+      Exchange exchange, ResourceRoute repository, ByteString body) {
+    PushRequest request;
+    CompletableFuture<ByteString> write;
+    try {
+      request = PushRequest.parse(body.newInput());
+      if (request.commands().isEmpty()) {
+        return CompletableFuture.completedFuture(ByteString.EMPTY);
+      }
+      write = router.writeAsync(repository, GitRequests.encodeBufferedPush(body));
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    return write.handleAsync(
+        (outcome, failure) -> {
+          ByteString.Output report = ByteString.newOutput();
+          try {
+            if (failure == null) {
+              reportOutcome(request, outcome, report);
+            } else if (failure.getCause() instanceof AccessException refusal) {
+              reportFailure(exchange, repository.getId(), request, refusal, report);
+            } else {
+              throw new CompletionException(failure.getCause());
+            }
+          } catch (IOException e) {
+            throw new CompletionException(e);
+          }
+          return report.toByteString();
+        },
+        keepalives.registerPush(request, exchange)::closeAndRun);
+  }
+
+  private static void reportOutcome(PushRequest request, ByteString outcome, OutputStream report)
+      throws IOException {
+    if (!request.expectsReport() && !outcome.isEmpty()) {
+      throw HttpError.refused("a ref update was rejected; request report-status for the reason");
+    }
+    PushReport.writeOutcome(request, outcome, report);
+  }
+
+  private static void reportFailure(
+      Exchange exchange,
+      String resourceId,
+      PushRequest request,
+      AccessException failure,
+      OutputStream report)
+      throws IOException {
+    if (!request.expectsReport()) {
+      throw failure;
+    }
+    String message = String.valueOf(failure.getMessage());
+    if (failure.isTimeout() && TIMEOUT_LOG_RATE.tryAcquire()) {
+      LOGGER.warn("{} resource_id={} failed: {}", exchange.describeForLog(), resourceId, message);
+      message += "; request_id=" + exchange.getRequestId();
+    }
+    PushReport.writeRefusal(request, message, report);
   }
 
   private static Duration computeTransferAllowance(long sizeBytes) {

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 
 /** Sends sideband keepalives on pushes that are waiting, so that proxies keep them connected. */
@@ -26,7 +25,7 @@ final class PushKeepalives implements Closeable {
   }
 
   /** Sends keepalives until the result is closed. The caller writes nothing meanwhile. */
-  Closeable registerPush(PushRequest request, Exchange exchange) {
+  Registration registerPush(PushRequest request, Exchange exchange) {
     Registration registration = new Registration(request, exchange);
     registrations.add(registration);
     return registration;
@@ -37,15 +36,29 @@ final class PushKeepalives implements Closeable {
     task.close();
   }
 
-  private final class Registration implements Closeable {
+  final class Registration implements Closeable {
     private final long startNanos = System.nanoTime();
-    private final Lock responseLock = new ReentrantLock();
+    private final ReentrantLock responseLock = new ReentrantLock();
     private final PushRequest request;
     private final Exchange exchange;
 
     Registration(PushRequest request, Exchange exchange) {
       this.request = request;
       this.exchange = exchange;
+    }
+
+    /** Closes this registration and then runs {@code action}, without blocking the caller. */
+    void closeAndRun(Runnable action) {
+      registrations.remove(this);
+      if (responseLock.isLocked()) {
+        Thread.startVirtualThread(
+            () -> {
+              close();
+              action.run();
+            });
+      } else {
+        action.run();
+      }
     }
 
     /** Uses a new thread, because a client that does not read blocks the write. */

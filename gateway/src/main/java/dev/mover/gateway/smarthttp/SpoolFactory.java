@@ -14,6 +14,10 @@ public final class SpoolFactory {
     this.disk = new ByteBudget(maxDiskBytes);
   }
 
+  ByteBudget.Reservation openMemoryReservation() {
+    return memory.openReservation();
+  }
+
   Spool createSpool() {
     return new Spool(directory, memory.openReservation(), disk.openReservation());
   }

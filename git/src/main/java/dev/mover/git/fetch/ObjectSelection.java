@@ -91,7 +91,7 @@ final class ObjectSelection {
   /** Adds the annotated tags whose targets are in the pack. */
   void addFollowingTags(RefTable refs) throws IOException {
     for (Ref ref : refs.selectPrefix(Constants.R_TAGS)) {
-      ObjectId target = ref.findTagTarget(reader);
+      ObjectId target = ref.findTagTarget(reader::peelTags);
       if (target != null && writer.containsObject(target) && !writer.containsObject(ref.getId())) {
         addTagChain(ref.getId());
       }

@@ -2,9 +2,11 @@ package dev.mover.git.fetch;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.protobuf.ByteString;
 import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.proto.ReadHeader;
 import dev.mover.git.refs.RefState;
+import dev.mover.git.refs.TagPeeler;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
@@ -12,10 +14,18 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.Optional;
 import org.eclipse.jgit.errors.CorruptObjectException;
 
 /** Serves one read, as stateless smart HTTP defines it, from one state of a repository. */
 public final class ReadService {
+  private static final int MAX_NONBLOCKING_REF_COUNT = 1024;
+
+  private static final TagPeeler FAILING_PEELER =
+      id -> {
+        throw new IOException("the target of " + id.name() + " is not memoized");
+      };
+
   private final RefState state;
   private final ObjectReader reader;
 
@@ -30,22 +40,48 @@ public final class ReadService {
     ReadHeader header = GitRequests.parseHeader(input, ReadHeader.parser());
     boolean version2 = header.getProtocolVersion() == 2;
     PacketOutput output = new PacketOutput(response);
-    RefAdvertiser advertiser = new RefAdvertiser(state, reader, output);
+    RefAdvertiser advertiser = new RefAdvertiser(state, reader::peelTags, output);
     switch (header.getOperation()) {
-      case ADVERTISE_RECEIVE_PACK -> advertiser.advertiseReceivePack();
-      case ADVERTISE_UPLOAD_PACK -> {
-        if (version2) {
-          advertiser.advertiseCommands();
-        } else {
-          advertiser.advertiseUploadPack();
-        }
-      }
+      case ADVERTISE_RECEIVE_PACK, ADVERTISE_UPLOAD_PACK -> writeAdvertisement(header, advertiser);
       case UPLOAD_PACK -> serveUploadPack(version2, input, advertiser, output);
       case GET_HEAD -> response.write(state.headTarget().getBytes(ISO_8859_1));
       case OPERATION_UNSPECIFIED, UNRECOGNIZED ->
           throw new InvalidRequestException("unknown read operation " + header.getOperationValue());
     }
     output.drainBuffer();
+  }
+
+  /** Answers {@code request} if it asks for a small advertisement that needs no object. */
+  public static Optional<ByteString> tryAdvertiseFromMemory(RefState state, ByteString request) {
+    if (state.refs().getRefCount() > MAX_NONBLOCKING_REF_COUNT) {
+      return Optional.empty();
+    }
+    try {
+      ReadHeader header = ReadHeader.parseFrom(request.newCodedInput().readByteArray());
+      if (header.getOperation() != ReadHeader.Operation.ADVERTISE_RECEIVE_PACK
+          && header.getOperation() != ReadHeader.Operation.ADVERTISE_UPLOAD_PACK) {
+        return Optional.empty();
+      }
+      ByteString.Output response = ByteString.newOutput(0);
+      PacketOutput output = new PacketOutput(response);
+      writeAdvertisement(header, new RefAdvertiser(state, FAILING_PEELER, output));
+      output.drainBuffer();
+      return Optional.of(response.toByteString());
+    } catch (IOException e) {
+      // serveRead peels the tag, or reports the malformed request.
+      return Optional.empty();
+    }
+  }
+
+  private static void writeAdvertisement(ReadHeader header, RefAdvertiser advertiser)
+      throws IOException {
+    if (header.getOperation() == ReadHeader.Operation.ADVERTISE_RECEIVE_PACK) {
+      advertiser.advertiseReceivePack();
+    } else if (header.getProtocolVersion() == 2) {
+      advertiser.advertiseCommands();
+    } else {
+      advertiser.advertiseUploadPack();
+    }
   }
 
   private void serveUploadPack(

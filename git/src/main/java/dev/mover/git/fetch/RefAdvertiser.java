@@ -1,11 +1,11 @@
 package dev.mover.git.fetch;
 
 import com.google.common.collect.ImmutableList;
-import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.refs.Ref;
 import dev.mover.git.refs.RefBlock;
 import dev.mover.git.refs.RefState;
 import dev.mover.git.refs.RefTable;
+import dev.mover.git.refs.TagPeeler;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
@@ -36,12 +36,12 @@ final class RefAdvertiser {
           "object-format=sha1");
 
   private final RefState state;
-  private final ObjectReader reader;
+  private final TagPeeler peeler;
   private final PacketOutput output;
 
-  RefAdvertiser(RefState state, ObjectReader reader, PacketOutput output) {
+  RefAdvertiser(RefState state, TagPeeler peeler, PacketOutput output) {
     this.state = state;
-    this.reader = reader;
+    this.peeler = peeler;
     this.output = output;
   }
 
@@ -139,7 +139,7 @@ final class RefAdvertiser {
 
     @Override
     public void visitRef(Ref ref) throws IOException {
-      ObjectId target = peeling == Peeling.NONE ? null : ref.findTagTarget(reader);
+      ObjectId target = peeling == Peeling.NONE ? null : ref.findTagTarget(peeler);
       if (target != null && peeling == Peeling.ATTRIBUTE) {
         nextSuffix = " peeled:" + target.name();
       }
@@ -152,7 +152,7 @@ final class RefAdvertiser {
 
     @Override
     public void visitBlock(RefBlock block) throws IOException {
-      if (peeling == Peeling.NONE || !block.hasAnnotatedTags(reader)) {
+      if (peeling == Peeling.NONE || !block.hasAnnotatedTags(peeler)) {
         output.writePackets(block.getPacketLines());
         return;
       }

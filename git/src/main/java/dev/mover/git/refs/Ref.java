@@ -1,6 +1,5 @@
 package dev.mover.git.refs;
 
-import dev.mover.git.pack.ObjectReader;
 import java.io.IOException;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +24,10 @@ public final class Ref {
   }
 
   /** Returns the object behind an annotated tag, or null if the value is not one. Memoized. */
-  public @Nullable ObjectId findTagTarget(ObjectReader reader) throws IOException {
+  public @Nullable ObjectId findTagTarget(TagPeeler peeler) throws IOException {
     ObjectId peeled = peeledId;
     if (peeled == null) {
-      peeled = RefNames.isBranch(name) ? id : reader.peelTags(id);
+      peeled = RefNames.isBranch(name) ? id : peeler.peelTags(id);
       peeledId = peeled;
     }
     return peeled.equals(id) ? null : peeled;

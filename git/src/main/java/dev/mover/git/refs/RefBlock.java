@@ -2,7 +2,6 @@ package dev.mover.git.refs;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.wire.PacketLines;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -35,10 +34,10 @@ public final class RefBlock {
     return packetLines;
   }
 
-  public boolean hasAnnotatedTags(ObjectReader reader) throws IOException {
+  public boolean hasAnnotatedTags(TagPeeler peeler) throws IOException {
     if (!knownWithoutTags) {
       for (Ref ref : refs) {
-        if (ref.findTagTarget(reader) != null) {
+        if (ref.findTagTarget(peeler) != null) {
           return true;
         }
       }

@@ -1,5 +1,6 @@
 package dev.mover.git.store;
 
+import com.google.protobuf.ByteString;
 import dev.mover.git.fetch.ReadService;
 import dev.mover.git.proto.WriteHeader;
 import dev.mover.git.refs.RefState;
@@ -20,6 +21,7 @@ import java.io.OutputStream;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One open replica of a repository. */
@@ -102,6 +104,14 @@ final class GitCopyStore implements CopyStore {
     try (AppliedState.View view = openView()) {
       new ReadService(view.state().refState(), view.reader()).serveRead(request, response);
     }
+  }
+
+  @Override
+  public Optional<ByteString> tryReadFromMemory(long minimumVersion, ByteString request) {
+    RepositoryState state = applied.getState();
+    return mismatch == null && state.versionedDigest().version() >= minimumVersion
+        ? ReadService.tryAdvertiseFromMemory(state.refState(), request)
+        : Optional.empty();
   }
 
   @Override

@@ -1,8 +1,10 @@
 package dev.mover.git.wire;
 
 import com.google.common.base.Splitter;
+import com.google.common.primitives.SignedBytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.mover.git.proto.ReadHeader;
 import dev.mover.git.proto.WriteHeader;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * upload-pack read is the complete smart HTTP response body, including any "# service" line.
  */
 public final class GitRequests {
+  private static final ByteString PUSH_HEADER =
+      encodeDelimited(WriteHeader.newBuilder().setPush(true).build());
+
   private GitRequests() {}
 
   /** Returns the protocol version, 0 or 2, to use for a Git-Protocol header. */
@@ -25,25 +30,24 @@ public final class GitRequests {
   }
 
   public static RequestBody encodeUploadPackAdvertisement(int protocolVersion) {
-    return createHeader(ReadHeader.Operation.ADVERTISE_UPLOAD_PACK, protocolVersion)
-        ::writeDelimitedTo;
+    return createHeader(ReadHeader.Operation.ADVERTISE_UPLOAD_PACK, protocolVersion)::writeTo;
   }
 
   public static RequestBody encodeReceivePackAdvertisement() {
-    return createHeader(ReadHeader.Operation.ADVERTISE_RECEIVE_PACK, 0)::writeDelimitedTo;
+    return createHeader(ReadHeader.Operation.ADVERTISE_RECEIVE_PACK, 0)::writeTo;
   }
 
   /** Returns the read for the decompressed body of a POST to git-upload-pack. */
   public static RequestBody encodeUploadPack(int protocolVersion, RequestBody clientRequest) {
     return output -> {
-      createHeader(ReadHeader.Operation.UPLOAD_PACK, protocolVersion).writeDelimitedTo(output);
+      createHeader(ReadHeader.Operation.UPLOAD_PACK, protocolVersion).writeTo(output);
       clientRequest.writeTo(output);
     };
   }
 
   /** Returns a read whose response is HEAD's target, such as "refs/heads/main". */
   public static RequestBody encodeGetHead() {
-    return createHeader(ReadHeader.Operation.GET_HEAD, 0)::writeDelimitedTo;
+    return createHeader(ReadHeader.Operation.GET_HEAD, 0)::writeTo;
   }
 
   /**
@@ -52,9 +56,14 @@ public final class GitRequests {
    */
   public static RequestBody encodePush(RequestBody clientRequest) {
     return output -> {
-      WriteHeader.newBuilder().setPush(true).build().writeDelimitedTo(output);
+      PUSH_HEADER.writeTo(output);
       clientRequest.writeTo(output);
     };
+  }
+
+  /** Like {@link #encodePush}, for a body in memory. */
+  public static ByteString encodeBufferedPush(ByteString clientRequest) {
+    return PUSH_HEADER.concat(clientRequest);
   }
 
   /**
@@ -83,10 +92,17 @@ public final class GitRequests {
     }
   }
 
-  private static ReadHeader createHeader(ReadHeader.Operation operation, int protocolVersion) {
-    return ReadHeader.newBuilder()
-        .setOperation(operation)
-        .setProtocolVersion(protocolVersion)
-        .build();
+  private static ByteString createHeader(ReadHeader.Operation operation, int protocolVersion) {
+    return encodeDelimited(
+        ReadHeader.newBuilder()
+            .setOperation(operation)
+            .setProtocolVersion(protocolVersion)
+            .build());
+  }
+
+  /** Requires a header whose length is a varint of one byte. */
+  private static ByteString encodeDelimited(MessageLite header) {
+    return ByteString.copyFrom(new byte[] {SignedBytes.checkedCast(header.getSerializedSize())})
+        .concat(header.toByteString());
   }
 }

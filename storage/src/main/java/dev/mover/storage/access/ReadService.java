@@ -38,8 +38,23 @@ public final class ReadService {
   public void handleRead(ReadRequest request, RpcExchange<AccessResponse> exchange)
       throws IOException, InterruptedException {
     Failpoints.reach("storage.admitRead", request.getCopy().getResourceId());
+    awaitReadIndex();
+    serveAfterReadIndex(request, exchange);
+  }
+
+  static boolean hasFailpoint() {
+    return Failpoints.isConfigured("storage.admitRead") || Failpoints.isConfigured("storage.read");
+  }
+
+  /** Returns once this member has applied every write that was committed before the call. */
+  void awaitReadIndex() throws IOException {
     group.getLog().awaitReadIndex();
     group.checkReady();
+  }
+
+  /** Requires a call of {@link #awaitReadIndex} that started after {@code request} arrived. */
+  void serveAfterReadIndex(ReadRequest request, RpcExchange<AccessResponse> exchange)
+      throws IOException, InterruptedException {
     CopyRecord record = CopyLookup.awaitActivation(state, replicas, request.getCopy());
     AccessResponse response =
         AccessResponses.create(Admission.checkRead(record, request.getAttachment()), record, "");

@@ -1,6 +1,7 @@
 package dev.mover.storage.replica;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
@@ -107,6 +108,25 @@ public final class Replica {
     } catch (ReplicaUnavailableException e) {
       permits.release();
       throw e;
+    }
+  }
+
+  /**
+   * Serves a read without blocking, if the store is open, has no fault and has reached {@code
+   * version}.
+   */
+  public Optional<ByteString> tryReadFromMemory(long version, ByteString request) {
+    if (permits.hasQueuedThreads() || !permits.tryAcquire()) {
+      return Optional.empty();
+    }
+    try {
+      lastUseNanos = System.nanoTime();
+      CopyStore store = files.findOpenStore();
+      return store != null && faults.getFault() == null
+          ? store.tryReadFromMemory(version, request)
+          : Optional.empty();
+    } finally {
+      permits.release();
     }
   }
 

@@ -54,6 +54,10 @@ final class ReplicaFiles {
     return store != null;
   }
 
+  @Nullable CopyStore findOpenStore() {
+    return store;
+  }
+
   long getFlushedVersion() {
     return flushedVersion;
   }

@@ -1,11 +1,13 @@
 package dev.mover.storage.spi;
 
+import com.google.protobuf.ByteString;
 import dev.mover.protocol.Change;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One open replica. It knows nothing of copy states, epochs, fencing or replication.
@@ -55,6 +57,14 @@ public interface CopyStore extends Closeable {
    * @throws InvalidRequestException if {@code request} is malformed; only before any output
    */
   void read(InputStream request, OutputStream response) throws IOException;
+
+  /**
+   * Returns what {@link #read} would write, or empty if that could need the disk, a contended lock
+   * or much CPU time, if it would fail, or if the store has not reached {@code minimumVersion}.
+   */
+  default Optional<ByteString> tryReadFromMemory(long minimumVersion, ByteString request) {
+    return Optional.empty();
+  }
 
   /** Opens the source side of {@link ResourceStore#restore}. Changes may be applied meanwhile. */
   CopySnapshot openSnapshot() throws IOException;

@@ -1,0 +1,70 @@
+package dev.mover.gateway.routing;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import dev.mover.protocol.AccessResponse;
+import dev.mover.protocol.CopyId;
+import dev.mover.rpc.GroupClient;
+import dev.mover.rpc.RpcCall;
+import dev.mover.rpc.RpcMethod;
+import dev.mover.storage.spi.ResourceAccess;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one attempt of a request to a presumed leader. */
+@FunctionalInterface
+interface AttemptSender {
+  record Attempt(
+      GroupClient group, String address, CopyId copy, long knownVersion, long storageTimeMillis) {
+    /** Sends a multiplexed call without blocking. */
+    <Q extends MessageLite> CompletableFuture<Answer> sendMultiplexed(
+        RpcMethod<Q, AccessResponse> method, Q request, ByteString body, Duration timeout) {
+      return group
+          .getRpcClient()
+          .callMultiplexed(address, method, request, body, timeout)
+          .thenApply(response -> new Answer(response.message(), response.body(), null));
+    }
+
+    /** Streams {@code body} on a dedicated connection, and blocks until the response arrives. */
+    <Q extends MessageLite> CompletableFuture<Answer> sendStreaming(
+        RpcMethod<Q, AccessResponse> method,
+        Q request,
+        ResourceAccess.RequestBody body,
+        Duration timeout)
+        throws IOException {
+      RpcCall<AccessResponse> call = group.getRpcClient().open(address, method, request, timeout);
+      try {
+        body.writeTo(call.getRequestBody());
+        return CompletableFuture.completedFuture(new Answer(call.awaitResponse(), null, call));
+      } catch (IOException | RuntimeException e) {
+        call.close();
+        throw e;
+      }
+    }
+  }
+
+  /**
+   * A storage node's response.
+   *
+   * @param body the response body of a multiplexed call, unless it was too large
+   * @param call the open call of a streaming attempt
+   */
+  record Answer(
+      AccessResponse response, @Nullable ByteString body, @Nullable RpcCall<AccessResponse> call)
+      implements AutoCloseable {
+    boolean isOk() {
+      return response.getStatus() == AccessResponse.Status.OK;
+    }
+
+    @Override
+    public void close() {
+      if (call != null) {
+        call.close();
+      }
+    }
+  }
+
+  CompletableFuture<Answer> sendAttempt(Attempt attempt) throws IOException;
+}

@@ -1,0 +1,80 @@
+package dev.mover.rpc;
+
+import com.google.common.base.Preconditions;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Presents a multiplexed call to a streaming handler, with both bodies in memory. */
+final class MemoryExchange<R extends MessageLite> implements RpcExchange<R> {
+  private final InputStream requestBody;
+  private final BooleanSupplier cancelled;
+  private final ByteString.Output responseBody = ByteString.newOutput(0);
+  private @Nullable R response;
+  private boolean bodyTooLarge;
+
+  MemoryExchange(ByteString requestBody, BooleanSupplier cancelled) {
+    this.requestBody = requestBody.newInput();
+    this.cancelled = cancelled;
+  }
+
+  <Q> MultiplexedResponse<R> runHandler(Q request, RpcServer.StreamingHandler<Q, R> handler)
+      throws IOException, InterruptedException {
+    try {
+      handler.handle(request, this);
+    } catch (IOException e) {
+      if (!bodyTooLarge) {
+        throw e;
+      }
+    }
+    if (response == null) {
+      throw new IllegalStateException("the handler returned without a response");
+    }
+    return new MultiplexedResponse<>(response, bodyTooLarge ? null : responseBody.toByteString());
+  }
+
+  @Override
+  public InputStream getRequestBody() {
+    return requestBody;
+  }
+
+  @Override
+  public void respond(R message) {
+    Preconditions.checkState(!hasResponded(), "respond was already called");
+    response = message;
+  }
+
+  @Override
+  public boolean hasResponded() {
+    return response != null;
+  }
+
+  @Override
+  public OutputStream getResponseBody() {
+    return new BodyOutputStream(this::appendBody, () -> {});
+  }
+
+  /** Does nothing, because no access to a body blocks. */
+  @Override
+  public void setInactivityTimeout(Duration timeout) {}
+
+  @Override
+  public boolean isCancelled() {
+    return cancelled.getAsBoolean();
+  }
+
+  private void appendBody(byte[] source, int offset, int length) throws IOException {
+    Preconditions.checkState(hasResponded(), "respond must precede the response body");
+    bodyTooLarge |= length > RpcClient.MAX_MULTIPLEXED_BODY_BYTES - responseBody.size();
+    if (bodyTooLarge) {
+      throw new IOException(
+          "the response body exceeds " + RpcClient.MAX_MULTIPLEXED_BODY_BYTES + " bytes");
+    }
+    responseBody.write(source, offset, length);
+  }
+}

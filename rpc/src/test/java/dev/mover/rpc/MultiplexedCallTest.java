@@ -1,0 +1,192 @@
+package dev.mover.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.StringValue;
+import dev.mover.rpc.RpcException.Status;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class MultiplexedCallTest extends RpcFixture {
+  private static final Duration ONE_HOUR = Duration.ofHours(1);
+
+  private final CountDownLatch handlersReleased = new CountDownLatch(1);
+  private final Semaphore startedHandlers = new Semaphore(0);
+
+  @BeforeEach
+  void registerMethods() {
+    registerEcho();
+    server.registerMultiplexed(
+        CUSTOM,
+        (request, exchange) ->
+            exchange.submitHandler(
+                request.getValue(),
+                request,
+                (_, call) -> {
+                  startedHandlers.release();
+                  handlersReleased.await();
+                  call.respond(request);
+                }));
+  }
+
+  @AfterEach
+  void releaseHandlers() {
+    handlersReleased.countDown();
+  }
+
+  @Test
+  void concurrentCallsOfAllSizesShareOneConnection() throws Exception {
+    Random random = new Random(1);
+    try (FaultProxy proxy = new FaultProxy(server.getPort())) {
+      Map<ByteString, CompletableFuture<MultiplexedResponse<StringValue>>> calls = new HashMap<>();
+      for (int index = 0; index < 1000; index++) {
+        byte[] content = new byte[RpcClient.MAX_MULTIPLEXED_BODY_BYTES >> random.nextInt(19)];
+        random.nextBytes(content);
+        calls.put(
+            ByteString.copyFrom(content),
+            startEcho(proxy.getAddress(), ByteString.copyFrom(content)));
+      }
+      calls.forEach(
+          (body, call) ->
+              assertThat(call.join()).isEqualTo(new MultiplexedResponse<>(REQUEST, body)));
+      assertThat(proxy.getConnectionCount()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void oversizedResponseBodyIsReportedAndNeverTruncated() {
+    server.registerMultiplexed(
+        ECHO,
+        (request, exchange) ->
+            exchange.submitHandler(
+                "key",
+                request,
+                (_, call) -> {
+                  call.respond(request);
+                  call.getResponseBody().write(new byte[RpcClient.MAX_MULTIPLEXED_BODY_BYTES]);
+                  call.getResponseBody().write(1);
+                }));
+    assertThat(
+            client
+                .callMultiplexed(server.getAddress(), ECHO, REQUEST, ByteString.EMPTY, TIMEOUT)
+                .join())
+        .isEqualTo(new MultiplexedResponse<>(REQUEST, null));
+  }
+
+  @Test
+  void failureKeepsItsStatusAndLeaderHint() {
+    assertFailure(
+        Status.UNAVAILABLE,
+        client.callMultiplexed(server.getAddress(), ECHO, REQUEST, ByteString.EMPTY, TIMEOUT));
+    server.registerMultiplexed(
+        ECHO, (_, exchange) -> exchange.fail(RpcException.notLeader("leader:1")));
+    RpcException failure =
+        assertFailure(
+            Status.NOT_LEADER,
+            client.callMultiplexed(server.getAddress(), ECHO, REQUEST, ByteString.EMPTY, TIMEOUT));
+    assertThat(failure.getLeaderAddress()).contains("leader:1");
+  }
+
+  @Test
+  void blockedKeyIsRefusedAtItsShareWhileOtherKeysAreServed() {
+    HandlerPool.Limits limits = HandlerPool.Limits.DEFAULT;
+    List<CompletableFuture<MultiplexedResponse<StringValue>>> accepted =
+        Stream.generate(() -> startBlockedCall(server.getAddress(), TIMEOUT))
+            .limit((limits.threadCount() + limits.queuedTaskCount()) / 4)
+            .toList();
+    assertFailure(Status.OVERLOADED, startBlockedCall(server.getAddress(), TIMEOUT));
+    assertThat(startEcho(server.getAddress(), ByteString.EMPTY).join().message())
+        .isEqualTo(REQUEST);
+    assertThat(startedHandlers.availablePermits()).isLessThanOrEqualTo(limits.threadCount() / 4);
+    releaseHandlers();
+    assertThat(accepted).allSatisfy(call -> assertThat(call.join().message()).isEqualTo(REQUEST));
+  }
+
+  @Test
+  void keepalivesSustainSlowHandlerButDoNotExtendDeadline() {
+    CompletableFuture<MultiplexedResponse<StringValue>> slowCall =
+        startBlockedCall(server.getAddress(), TIMEOUT);
+    assertFailure(
+        Status.TIMEOUT,
+        startBlockedCall(server.getAddress(), ConnectionPool.SILENCE_TIMEOUT.plusSeconds(1)));
+    releaseHandlers();
+    assertThat(slowCall.join().message()).isEqualTo(REQUEST);
+  }
+
+  @Test
+  void frozenPeerGivesAnUnknownOutcomeOnlyToSentCalls() throws Exception {
+    try (FaultProxy proxy = new FaultProxy(server.getPort())) {
+      CompletableFuture<?> sentCall = startBlockedCall(proxy.getAddress(), ONE_HOUR);
+      startedHandlers.acquire();
+      proxy.freeze();
+      // These exceed the socket buffers, so a blocking write would never return.
+      ByteString body = ByteString.copyFrom(new byte[RpcClient.MAX_MULTIPLEXED_BODY_BYTES]);
+      List<CompletableFuture<MultiplexedResponse<StringValue>>> bulkCalls =
+          Stream.generate(() -> startEcho(proxy.getAddress(), body)).limit(200).toList();
+      Thread.sleep(ConnectionPool.VALIDATION_AGE.multipliedBy(5));
+      assertFailure(Status.UNREACHABLE, startBlockedCall(proxy.getAddress(), ONE_HOUR));
+      assertFailure(Status.TIMEOUT, sentCall);
+      assertThat(bulkCalls)
+          .allSatisfy(
+              call -> assertThatThrownBy(call::join).hasCauseInstanceOf(RpcException.class));
+    }
+  }
+
+  @Test
+  void closedConnectionFailsItsCallsAndIsReplaced() throws Exception {
+    String address = server.getAddress();
+    CompletableFuture<?> call = startBlockedCall(address, ONE_HOUR);
+    startedHandlers.acquire();
+    server.close();
+    assertFailure(Status.DISCONNECTED, call);
+    server = startServer(address);
+    registerEcho();
+    assertThat(startEcho(address, ByteString.EMPTY).join().message()).isEqualTo(REQUEST);
+  }
+
+  private void registerEcho() {
+    server.registerMultiplexed(
+        ECHO_BODY,
+        (request, exchange) ->
+            exchange.submitHandler(
+                "echo",
+                request,
+                (_, call) -> {
+                  call.respond(request);
+                  call.getRequestBody().transferTo(call.getResponseBody());
+                }));
+  }
+
+  private CompletableFuture<MultiplexedResponse<StringValue>> startEcho(
+      String address, ByteString body) {
+    return client.callMultiplexed(address, ECHO_BODY, REQUEST, body, TIMEOUT);
+  }
+
+  private CompletableFuture<MultiplexedResponse<StringValue>> startBlockedCall(
+      String address, Duration timeout) {
+    return client.callMultiplexed(address, CUSTOM, REQUEST, ByteString.EMPTY, timeout);
+  }
+
+  @CanIgnoreReturnValue
+  private static RpcException assertFailure(Status expected, CompletableFuture<?> call) {
+    assertThatThrownBy(call::join).hasCauseInstanceOf(RpcException.class);
+    RpcException failure = (RpcException) call.exceptionNow();
+    assertThat(failure.getStatus()).as(failure.getMessage()).isEqualTo(expected);
+    return failure;
+  }
+}

@@ -1,31 +1,21 @@
 package dev.mover.gateway;
 
 import static dev.mover.gateway.FakeCluster.NAME;
-import static dev.mover.gateway.FakeCluster.RESOURCE_ID;
-import static dev.mover.gateway.ScriptedNamespace.replyWith;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
-import com.google.protobuf.ByteString;
 import dev.mover.gateway.auth.Authenticator;
 import dev.mover.gateway.auth.Authorizer;
-import dev.mover.gateway.auth.Claims;
-import dev.mover.gateway.auth.Scope;
 import dev.mover.gateway.auth.Tokens;
 import dev.mover.gateway.http.HttpListener;
 import dev.mover.gateway.routing.Router;
 import dev.mover.gateway.smarthttp.GitService;
 import dev.mover.gateway.smarthttp.PushHandler;
 import dev.mover.gateway.smarthttp.SpoolFactory;
-import dev.mover.git.wire.GitRequests;
-import dev.mover.protocol.AccessResponse;
-import dev.mover.protocol.ResourceKind;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -38,17 +28,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.Arrays;
-import java.util.Base64;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** A real listener and router in front of scripted storage. */
 abstract class GitServiceFixture {
@@ -56,8 +40,7 @@ abstract class GitServiceFixture {
   static final String ADVERTISEMENT = "/info/refs?service=git-upload-pack";
 
   final Closer closer = Closer.create();
-  final HttpClient client =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  final HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   FakeCluster cluster;
   Tokens tokens;
   int port;
@@ -76,8 +59,7 @@ abstract class GitServiceFixture {
     cluster.close();
   }
 
-  void startListener(
-      long memoryBytes, long diskBytes, Duration holdTimeout, int maxRequestCount)
+  void startListener(long memoryBytes, long diskBytes, Duration holdTimeout, int maxRequestCount)
       throws IOException {
     Path directory = Files.createTempDirectory("spool");
     closer.register(() -> Files.delete(directory)); // Fails if a spool file remains.

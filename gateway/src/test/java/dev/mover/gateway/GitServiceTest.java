@@ -1,6 +1,5 @@
 package dev.mover.gateway;
 
-import dev.mover.rpc.RpcClient;
 import static dev.mover.gateway.FakeCluster.NAME;
 import static dev.mover.gateway.FakeCluster.RESOURCE_ID;
 import static dev.mover.gateway.ScriptedNamespace.replyWith;
@@ -8,52 +7,29 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.io.Closer;
-import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
-import dev.mover.gateway.auth.Authenticator;
-import dev.mover.gateway.auth.Authorizer;
 import dev.mover.gateway.auth.Claims;
 import dev.mover.gateway.auth.Scope;
-import dev.mover.gateway.auth.Tokens;
-import dev.mover.gateway.http.HttpListener;
-import dev.mover.gateway.routing.Router;
-import dev.mover.gateway.smarthttp.GitService;
-import dev.mover.gateway.smarthttp.PushHandler;
-import dev.mover.gateway.smarthttp.SpoolFactory;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.ResourceKind;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
+import dev.mover.rpc.RpcClient;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
-import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.zip.GZIPOutputStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Smart HTTP through a real listener and router, against scripted storage. */
-class GitServiceTest {
+class GitServiceTest extends GitServiceFixture {
   @Test
   void servesANameWithOrWithoutSuffixInAnyLetterCase() throws Exception {
     cluster.source.readResponse = output -> output.write("refs".getBytes(UTF_8));
@@ -219,12 +195,11 @@ class GitServiceTest {
     cluster.source.readResponse =
         output -> {
           output.write(new byte[RpcClient.MAX_MULTIPLEXED_BODY_BYTES + 100_000]);
- output.flush();
+          output.flush();
           throw new IOException("scripted failure");
         };
 
     assertThatThrownBy(() -> sendRequest(createRequest(NAME + ADVERTISEMENT)))
         .isInstanceOf(IOException.class);
   }
-
 }

@@ -1,71 +1,33 @@
 package dev.mover.gateway;
 
-import dev.mover.rpc.RpcClient;
-import org.junit.jupiter.api.Timeout;
-import java.net.InetAddress;
-import java.net.Socket;
 import static dev.mover.gateway.FakeCluster.NAME;
-import static dev.mover.gateway.FakeCluster.RESOURCE_ID;
-import static dev.mover.gateway.ScriptedNamespace.replyWith;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import com.google.common.io.Closer;
-import com.google.common.net.HostAndPort;
+
 import com.google.protobuf.ByteString;
-import dev.mover.gateway.auth.Authenticator;
-import dev.mover.gateway.auth.Authorizer;
-import dev.mover.gateway.auth.Claims;
-import dev.mover.gateway.auth.Scope;
-import dev.mover.gateway.auth.Tokens;
-import dev.mover.gateway.http.HttpListener;
-import dev.mover.gateway.routing.Router;
-import dev.mover.gateway.smarthttp.GitService;
-import dev.mover.gateway.smarthttp.PushHandler;
-import dev.mover.gateway.smarthttp.SpoolFactory;
-import dev.mover.git.wire.GitRequests;
-import dev.mover.protocol.AccessResponse;
-import dev.mover.protocol.ResourceKind;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
+import dev.mover.rpc.RpcClient;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.net.URI;
-import java.net.http.HttpClient;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.time.InstantSource;
-import java.util.Arrays;
-import java.util.Base64;
 import java.util.List;
-import java.util.Random;
-import java.util.concurrent.CompletableFuture;
-import java.util.zip.GZIPOutputStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Timeout;
 
-import java.util.concurrent.CountDownLatch;
 /** The requests that selector threads serve with multiplexed calls. */
 @Timeout(120)
 class NonblockingGitServiceTest extends GitServiceFixture {
   @Test
   void repeatsASmallReadThatFailsAfterPartOfItsResponse() throws Exception {
-    cluster.source.readResponse = output -> {
-      cluster.source.readResponse = retryOutput -> retryOutput.write("complete".getBytes(UTF_8));
-      output.write("partial".getBytes(UTF_8));
-      output.flush();
-      throw new IOException("scripted failure");
-    };
+    cluster.source.readResponse =
+        output -> {
+          cluster.source.readResponse =
+              retryOutput -> retryOutput.write("complete".getBytes(UTF_8));
+          output.write("partial".getBytes(UTF_8));
+          output.flush();
+          throw new IOException("scripted failure");
+        };
 
     assertThat(sendRequest(createRequest(NAME + ADVERTISEMENT)).body()).isEqualTo("complete");
   }
@@ -79,10 +41,15 @@ class NonblockingGitServiceTest extends GitServiceFixture {
       assertThat(sendRequest(createRequest(NAME + ADVERTISEMENT)).body()).isEqualTo(expected);
 
       cluster.source.bodies.clear();
-      HttpRequest.Builder listing = createRequest(NAME + "/git-upload-pack").header("Git-Protocol", "version=2")
-          .header("Content-Type", "application/x-git-upload-pack-request").POST(BodyPublishers.ofString(command));
+      HttpRequest.Builder listing =
+          createRequest(NAME + "/git-upload-pack")
+              .header("Git-Protocol", "version=2")
+              .header("Content-Type", "application/x-git-upload-pack-request")
+              .POST(BodyPublishers.ofString(command));
       assertThat(sendRequest(listing).body()).isEqualTo(expected);
-      assertThat(cluster.source.bodies).hasSize(1 + excessBytes).allMatch(body -> body.toStringUtf8().endsWith(command));
+      assertThat(cluster.source.bodies)
+          .hasSize(1 + excessBytes)
+          .allMatch(body -> body.toStringUtf8().endsWith(command));
     }
   }
 
@@ -90,9 +57,15 @@ class NonblockingGitServiceTest extends GitServiceFixture {
   void answersEveryPipelinedRequest() throws Exception {
     cluster.source.readResponse = output -> output.write("<refs>".getBytes(UTF_8));
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
-      socket.getOutputStream().write((formatHead("GET", ADVERTISEMENT, "").repeat(49) + formatHead("GET", ADVERTISEMENT, "Connection: close\r\n")).getBytes(UTF_8));
+      socket
+          .getOutputStream()
+          .write(
+              (formatHead("GET", ADVERTISEMENT, "").repeat(49)
+                      + formatHead("GET", ADVERTISEMENT, "Connection: close\r\n"))
+                  .getBytes(UTF_8));
 
-      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8).split("<refs>", -1)).hasSize(51);
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8).split("<refs>", -1))
+          .hasSize(51);
     }
   }
 
@@ -104,15 +77,21 @@ class NonblockingGitServiceTest extends GitServiceFixture {
         Socket slowReader = new Socket(InetAddress.getLoopbackAddress(), port)) {
       slowWriter.getOutputStream().write(formatPushHead(body.length).getBytes(UTF_8));
       slowWriter.getOutputStream().write(body, 0, 5000);
-      slowReader.getOutputStream().write(formatHead("GET", ADVERTISEMENT, "").repeat(100).getBytes(UTF_8));
+      slowReader
+          .getOutputStream()
+          .write(formatHead("GET", ADVERTISEMENT, "").repeat(100).getBytes(UTF_8));
 
       for (int index = 0; index < 100; index++) {
         assertThat(sendRequest(createPush(body)).body()).contains("ok refs/heads/main");
       }
 
       slowWriter.getOutputStream().write(body, 5000, 5000);
-      assertThat(slowWriter.getInputStream().readAllBytes()).asString(UTF_8).contains("ok refs/heads/main");
-      assertThat(cluster.source.bodies).filteredOn(received -> received.endsWith(ByteString.copyFrom(body))).hasSize(101);
+      assertThat(slowWriter.getInputStream().readAllBytes())
+          .asString(UTF_8)
+          .contains("ok refs/heads/main");
+      assertThat(cluster.source.bodies)
+          .filteredOn(received -> received.endsWith(ByteString.copyFrom(body)))
+          .hasSize(101);
     }
   }
 
@@ -129,11 +108,16 @@ class NonblockingGitServiceTest extends GitServiceFixture {
   }
 
   private String formatPushHead(int bodyBytes) {
-    return formatHead("POST", "/git-receive-pack",
-        "Connection: close\r\nContent-Type: application/x-git-receive-pack-request\r\nContent-Length: " + bodyBytes + "\r\n");
+    return formatHead(
+        "POST",
+        "/git-receive-pack",
+        "Connection: close\r\nContent-Type: application/x-git-receive-pack-request\r\nContent-Length: "
+            + bodyBytes
+            + "\r\n");
   }
 
   private String formatHead(String method, String endpoint, String headers) {
-    return "%s /%s%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n%s\r\n".formatted(method, NAME, endpoint, tokens.issueAdmin(), headers);
+    return "%s /%s%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n%s\r\n"
+        .formatted(method, NAME, endpoint, tokens.issueAdmin(), headers);
   }
 }

@@ -7,20 +7,18 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Presents a multiplexed call to a streaming handler, with both bodies in memory. */
 final class MemoryExchange<R extends MessageLite> implements RpcExchange<R> {
   private final InputStream requestBody;
-  private final BooleanSupplier cancelled;
+
   private final ByteString.Output responseBody = ByteString.newOutput(0);
   private @Nullable R response;
   private boolean bodyTooLarge;
 
-  MemoryExchange(ByteString requestBody, BooleanSupplier cancelled) {
+  MemoryExchange(ByteString requestBody) {
     this.requestBody = requestBody.newInput();
-    this.cancelled = cancelled;
   }
 
   <Q> MultiplexedResponse<R> runHandler(Q request, RpcServer.StreamingHandler<Q, R> handler)
@@ -62,11 +60,6 @@ final class MemoryExchange<R extends MessageLite> implements RpcExchange<R> {
   /** Does nothing, because no access to a body blocks. */
   @Override
   public void setInactivityTimeout(Duration timeout) {}
-
-  @Override
-  public boolean isCancelled() {
-    return cancelled.getAsBoolean();
-  }
 
   private void appendBody(byte[] source, int offset, int length) throws IOException {
     Preconditions.checkState(hasResponded(), "respond must precede the response body");

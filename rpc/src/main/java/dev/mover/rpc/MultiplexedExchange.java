@@ -68,9 +68,9 @@ public final class MultiplexedExchange<Q, R extends MessageLite> {
   }
 
   private void runHandler(Q request, RpcServer.StreamingHandler<Q, R> handler) {
-    MemoryExchange<R> exchange = new MemoryExchange<>(call.body(), session::isClosed);
+    MemoryExchange<R> exchange = new MemoryExchange<>(call.body());
     try {
-      if (exchange.isCancelled()) {
+      if (session.isClosed()) {
         throw new RpcException(RpcException.Status.UNAVAILABLE, "the client has disconnected");
       }
       MultiplexedResponse<R> response = exchange.runHandler(request, handler);

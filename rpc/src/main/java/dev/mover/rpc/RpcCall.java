@@ -73,11 +73,6 @@ public final class RpcCall<R extends MessageLite> implements Closeable {
         () -> sendBody(connection.writer::flush));
   }
 
-  /** Returns whether a write to the request body has found that the response already arrived. */
-  public boolean hasResponse() {
-    return response != null;
-  }
-
   /** Ends the request body and blocks until the response arrives. */
   @CanIgnoreReturnValue
   public R awaitResponse() throws RpcException {

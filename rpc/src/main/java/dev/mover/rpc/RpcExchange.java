@@ -30,7 +30,4 @@ public sealed interface RpcExchange<R extends MessageLite> permits StreamExchang
 
   /** Limits each blocking read or write of a body. The default is two minutes. */
   void setInactivityTimeout(Duration timeout);
-
-  /** Returns whether the client is known to have disconnected, or the server is closed. */
-  boolean isCancelled();
 }

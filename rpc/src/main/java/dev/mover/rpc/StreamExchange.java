@@ -62,11 +62,6 @@ final class StreamExchange<R extends MessageLite> implements RpcExchange<R> {
     inactivityTimeoutNanos = Connection.toBoundedNanos(timeout);
   }
 
-  @Override
-  public boolean isCancelled() {
-    return connection.isClosed();
-  }
-
   /** Sends the last frame, then discards the rest of the request body. */
   void finish(@Nullable RpcException error) throws IOException {
     finished = true;

@@ -1,9 +1,12 @@
 package dev.mover.gateway.http;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -12,6 +15,7 @@ import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
@@ -29,6 +33,8 @@ public final class HttpListener implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpListener.class);
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration CONNECTION_CLOSE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration IDLE_TIMEOUT_AT_LIMIT = Duration.ofSeconds(10);
+  private static final long HEAP_BYTES_PER_CONNECTION = 16 << 10;
   private static final int ACCEPT_QUEUE_SIZE = 4096;
 
   private final Server server;
@@ -48,8 +54,7 @@ public final class HttpListener implements Closeable {
       throws IOException {
     // Fewer selectors handle more requests per wake-up. With TLS they also run the handshakes.
     int processorCount = Runtime.getRuntime().availableProcessors();
-    int selectorCount =
-        tlsContext == null ? Math.ceilDiv(processorCount, 16) : processorCount;
+    int selectorCount = tlsContext == null ? Math.ceilDiv(processorCount, 16) : processorCount;
     QueuedThreadPool threads = new HttpThreadPool(selectorCount);
 
     Server server = new Server(threads);
@@ -67,6 +72,7 @@ public final class HttpListener implements Closeable {
     connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
     connector.setAcceptQueueSize(ACCEPT_QUEUE_SIZE);
     server.addConnector(connector);
+    server.addBean(createConnectionLimit(connector));
 
     ErrorHandler errorHandler = new ErrorHandler();
     errorHandler.setDefaultResponseMimeType("text/plain");
@@ -79,6 +85,18 @@ public final class HttpListener implements Closeable {
       throw new IOException("cannot listen on httpAddress " + address + ": " + e.getMessage(), e);
     }
     return new HttpListener(server, connector);
+  }
+
+  /** Leaves half of the file descriptors for storage connections and spool files. */
+  private static NetworkConnectionLimit createConnectionLimit(ServerConnector connector) {
+    long maxCount = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION;
+    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system) {
+      maxCount = Math.min(maxCount, system.getMaxFileDescriptorCount() / 2);
+    }
+    NetworkConnectionLimit limit =
+        new NetworkConnectionLimit(Ints.saturatedCast(maxCount), connector);
+    limit.setEndPointIdleTimeout(IDLE_TIMEOUT_AT_LIMIT.toMillis());
+    return limit;
   }
 
   private static ConnectionFactory[] createConnectionFactories(

@@ -1,11 +1,13 @@
 package dev.mover.gateway.smarthttp;
 
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.ResourceRoute;
-import java.util.stream.Stream;
 import dev.mover.protocol.Route;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
 class RequestLimiterTest {
   private final RequestLimiter limiter = new RequestLimiter(32);
 
@@ -17,12 +19,22 @@ class RequestLimiterTest {
 
   @Test
   void oneNamespaceGetsHalfOfTheLimit() {
-    assertThat(Stream.of("a", "b", "c").map(id -> countAdmitted(id, "ns-1", GitPath.Endpoint.RECEIVE_PACK))).containsExactly(8, 8, 0);
-    assertThat(Stream.of("d", "e", "f").map(id -> countAdmitted(id, "ns-" + id, GitPath.Endpoint.RECEIVE_PACK))).containsExactly(8, 8, 0);
+    assertThat(
+            Stream.of("a", "b", "c")
+                .map(id -> countAdmitted(id, "ns-1", GitPath.Endpoint.RECEIVE_PACK)))
+        .containsExactly(8, 8, 0);
+    assertThat(
+            Stream.of("d", "e", "f")
+                .map(id -> countAdmitted(id, "ns-" + id, GitPath.Endpoint.RECEIVE_PACK)))
+        .containsExactly(8, 8, 0);
   }
 
   private int countAdmitted(String resourceId, String namespace, GitPath.Endpoint endpoint) {
-    ResourceRoute repository = ResourceRoute.newBuilder().setId(resourceId).setRoute(Route.newBuilder().setNamespace(namespace)).build();
+    ResourceRoute repository =
+        ResourceRoute.newBuilder()
+            .setId(resourceId)
+            .setRoute(Route.newBuilder().setNamespace(namespace))
+            .build();
     for (int admittedCount = 0; ; admittedCount++) {
       try {
         limiter.acquirePermit(repository, endpoint);

@@ -35,8 +35,7 @@ public final class ReadBatcher implements Closeable {
    * The minimum time between batches while reads are concurrent. A batch costs four thread
    * wake-ups, which is several times the cost of a read. A single client is never delayed.
    */
-  private static final Duration BATCH_INTERVAL =
-      Duration.ofMillis(1);
+  private static final Duration BATCH_INTERVAL = Duration.ofMillis(1);
 
   private record QueuedRead(
       ReadRequest request, MultiplexedExchange<ReadRequest, AccessResponse> exchange) {

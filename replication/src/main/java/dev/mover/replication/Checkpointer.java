@@ -4,12 +4,15 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.runtime.Settings;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Starts one background checkpoint at a time, by size, by time or on request. Driven by the apply
  * thread.
  */
 final class Checkpointer {
+  private static final double MAX_OFFSET_FRACTION = 0.75;
+
   private final ReplicatedStateMachine<?> stateMachine;
   private final Lifecycle lifecycle;
   private final Runnable completionListener;
@@ -29,6 +32,7 @@ final class Checkpointer {
     triggerBytes = context.getSetting(Settings.LOG_CHECKPOINT_SIZE);
     intervalNanos = context.getSetting(Settings.LOG_CHECKPOINT_INTERVAL).toNanos();
     durableIndex = stateMachine.getDurableIndex();
+    appliedBytes = drawOffsetBytes();
   }
 
   void requestCheckpoint() {
@@ -56,7 +60,7 @@ final class Checkpointer {
       return;
     }
     requested = false;
-    appliedBytes = 0;
+    appliedBytes = appliedBytes > triggerBytes ? 0 : drawOffsetBytes();
     intervalStartNanos = System.nanoTime();
     ReplicatedStateMachine.Checkpoint checkpoint = stateMachine.beginCheckpoint(appliedIndex);
     lifecycle.startThread(
@@ -75,5 +79,10 @@ final class Checkpointer {
   void awaitCompletion() {
     idle.acquireUninterruptibly();
     idle.release();
+  }
+
+  /** Members apply the same bytes, so without an offset they would all checkpoint at once. */
+  private long drawOffsetBytes() {
+    return (long) (triggerBytes * ThreadLocalRandom.current().nextDouble(MAX_OFFSET_FRACTION));
   }
 }

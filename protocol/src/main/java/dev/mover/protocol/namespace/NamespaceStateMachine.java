@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
 
 /**
  * The replicated state of a namespace: a record for each copy, and the receipts of recent writes.
@@ -75,16 +76,27 @@ public final class NamespaceStateMachine {
   }
 
   public List<CopyCheckpoint> createCheckpoint() {
-    List<CopyCheckpoint> copies = new ArrayList<>();
+    return captureCheckpoint().get();
+  }
+
+  /**
+   * Captures the state without copying the receipts. The supplier may run during later calls to
+   * {@link #apply}: it omits later receipts, and records any eviction since the capture.
+   */
+  public Supplier<List<CopyCheckpoint>> captureCheckpoint() {
+    List<Supplier<CopyCheckpoint>> copies = new ArrayList<>();
     for (CopyRecord record : records.values()) {
-      CopyCheckpoint.Builder copy = CopyCheckpoint.newBuilder().setRecord(record);
       ReceiptLog receipts = receiptLogs.get(record.getId());
-      if (receipts != null) {
-        copy.setReceipts(receipts.getHistory(record.getVersion()));
-      }
-      copies.add(copy.build());
+      copies.add(
+          () -> {
+            CopyCheckpoint.Builder copy = CopyCheckpoint.newBuilder().setRecord(record);
+            if (receipts != null) {
+              copy.setReceipts(receipts.getHistory(record.getVersion()));
+            }
+            return copy.build();
+          });
     }
-    return copies;
+    return () -> copies.stream().map(Supplier::get).toList();
   }
 
   private void updateReceipts(NamespaceCommand command, CopyRecord record) {

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.AccessResponse.Status;
 import dev.mover.protocol.Attributes;
+import dev.mover.protocol.CopyCheckpoint;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.WriteRequest.Operation;
 import dev.mover.protocol.WriterFence;
+import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +42,20 @@ final class AdmissionTest {
     assertThat(restored.getReceipts(copy.id).findReceipt(ByteString.copyFromUtf8("request-1")))
         .isPresent();
     assertThat(restored.getRecord(copy.id)).isEqualTo(copy.getRecord());
+  }
+
+  @Test
+  void capturedCheckpointOmitsLaterWritesAndRecordsLaterEvictions() {
+    Supplier<List<CopyCheckpoint>> checkpoint = copy.state.captureCheckpoint();
+    List<CopyCheckpoint> expected = copy.state.createCheckpoint();
+    copy.expectAccepted(formatWrite(2));
+    assertThat(checkpoint.get()).isEqualTo(expected);
+
+    copy.state.evictOldReceipts();
+    copy.state.evictOldReceipts();
+    NamespaceStateMachine restored = NamespaceStateMachine.fromCheckpoint(checkpoint.get());
+    assertThat(restored.getReceipts(copy.id).isCompleteAfter(0)).isFalse();
+    assertThat(restored.getReceipts(copy.id).isCompleteAfter(1)).isTrue();
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.mover.protocol.CopyState;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.Payload;
+import dev.mover.protocol.Receipt;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.namespace.NamespaceStateMachine;
 import dev.mover.replication.ReplicatedStateMachine;
@@ -38,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /**
  * Connects the namespace's log to its records and to this member's replicas.
@@ -46,6 +48,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * crash the records restart from that file, and each replica skips the changes that it has.
  */
 public final class NamespaceState implements ReplicatedStateMachine<CommandResult> {
+  private static final int MIN_SHARED_COMMAND_BYTES = 1 << 20;
+
   private final Path checkpointFile;
   private final NamespaceGroup group;
   private final ReplicaSet replicas;
@@ -119,7 +123,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
 
   @Override
   public CommandResult apply(long index, ByteString bytes) throws IOException {
-    NamespaceCommand command = NamespaceCommand.parseFrom(bytes);
+    NamespaceCommand command = parseCommand(bytes);
     Failpoints.reach("storage.apply." + command.getOperationCase().name());
     List<Change> changes = Copies.getChanges(command);
     changes.forEach(
@@ -138,11 +142,9 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
 
   @Override
   public boolean ensurePayloads(long index, ByteString bytes) {
-    CodedInputStream input = bytes.newCodedInput();
-    input.enableAliasing(true);
     boolean isComplete = true;
     try {
-      for (Change change : Copies.getChanges(NamespaceCommand.parseFrom(input))) {
+      for (Change change : Copies.getChanges(parseWithoutCopying(bytes))) {
         for (Payload payload : change.getPayloadsList()) {
           isComplete &= payloadReplicator.ensurePayload(payload, index);
         }
@@ -155,11 +157,11 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
 
   @Override
   public Checkpoint beginCheckpoint(long index) {
-    List<CopyCheckpoint> copies = records.createCheckpoint();
+    Supplier<List<CopyCheckpoint>> copies = records.captureCheckpoint();
     Map<Replica, Long> versions = unflushedReplicas.captureVersions();
     return () -> {
       if (unflushedReplicas.flushReplicas(versions)) {
-        writeCheckpoint(index, copies);
+        writeCheckpoint(index, copies.get());
       }
     };
   }
@@ -184,6 +186,26 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
         checkpoint.copies().stream().map(CopyCheckpoint::getRecord).toList(), peer);
     Failpoints.reach("storage.installCheckpoint");
     installCheckpoint(writeCheckpoint(checkpoint.index(), checkpoint.copies()));
+  }
+
+  /** The bodies of a large write share the entry's memory. Its receipts, which are kept, do not. */
+  private static NamespaceCommand parseCommand(ByteString bytes) throws IOException {
+    if (bytes.size() >= MIN_SHARED_COMMAND_BYTES) {
+      NamespaceCommand.Builder command = parseWithoutCopying(bytes).toBuilder();
+      if (command.hasWrite()) {
+        for (Change.Builder change : command.getWriteBuilder().getChangesBuilderList()) {
+          change.setReceipt(Receipt.parseFrom(change.getReceipt().toByteArray()));
+        }
+        return command.build();
+      }
+    }
+    return NamespaceCommand.parseFrom(bytes);
+  }
+
+  private static NamespaceCommand parseWithoutCopying(ByteString bytes) throws IOException {
+    CodedInputStream input = bytes.newCodedInput();
+    input.enableAliasing(true);
+    return NamespaceCommand.parseFrom(input);
   }
 
   @CanIgnoreReturnValue

@@ -40,8 +40,8 @@ final class PeerLink implements Closeable {
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(20);
   private static final Duration CLOSE_TIMEOUT = Duration.ofMillis(200);
 
-  /** Unread bytes that fit the socket buffers at Linux's default sizes. */
-  private static final int MAX_NONBLOCKING_BYTES = 48 << 10;
+  /** Unread bytes that fit the default send buffer of a new Linux connection. */
+  private static final int MAX_NONBLOCKING_BYTES = 32 << 10;
 
   private static final int ENVELOPE_OVERHEAD_BYTES = 64;
 

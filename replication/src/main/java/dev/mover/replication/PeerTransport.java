@@ -148,27 +148,31 @@ final class PeerTransport implements Closeable {
   private void readMessages(StreamHeader header, InputStream input) throws IOException {
     Semaphore budgetBytes = new Semaphore(MAX_MESSAGE_BYTES);
     for (int firstByte = input.read(); firstByte >= 0; firstByte = input.read()) {
-      context.lifecycle().checkRunning();
-      int length = CodedInputStream.readRawVarint32(firstByte, input);
-      if (length < 0 || length > MAX_MESSAGE_BYTES) {
-        throw new IOException("invalid message length " + length);
-      }
-      Envelope envelope = readEnvelope(input, length);
-      Receiver current = findReceiver(header.getGroupId(), header.getTargetDiskId());
-      if (current != null) {
-        PeerLink link = linksByDiskId.get(header.getSender().getDiskId());
-        if (link != null) {
-          link.recordOffsets(envelope);
-        }
-        int weightBytes = Math.max(length, MIN_MESSAGE_WEIGHT_BYTES);
-        if (!Uninterruptibles.tryAcquireUninterruptibly(
-            budgetBytes, weightBytes, RECEIVE_TIMEOUT)) {
-          throw new IOException("the Raft thread does not accept messages");
-        }
-        current.receiveMessage(
-            header.getSender(), envelope, () -> budgetBytes.release(weightBytes));
-      }
+      readMessage(header, input, CodedInputStream.readRawVarint32(firstByte, input), budgetBytes);
     }
+  }
+
+  private void readMessage(
+      StreamHeader header, InputStream input, int length, Semaphore budgetBytes)
+      throws IOException {
+    context.lifecycle().checkRunning();
+    if (length < 0 || length > MAX_MESSAGE_BYTES) {
+      throw new IOException("invalid message length " + length);
+    }
+    Envelope envelope = readEnvelope(input, length);
+    Receiver current = findReceiver(header.getGroupId(), header.getTargetDiskId());
+    if (current == null) {
+      return;
+    }
+    PeerLink link = linksByDiskId.get(header.getSender().getDiskId());
+    if (link != null) {
+      link.recordOffsets(envelope);
+    }
+    int weightBytes = Math.max(length, MIN_MESSAGE_WEIGHT_BYTES);
+    if (!Uninterruptibles.tryAcquireUninterruptibly(budgetBytes, weightBytes, RECEIVE_TIMEOUT)) {
+      throw new IOException("the Raft thread does not accept messages");
+    }
+    current.receiveMessage(header.getSender(), envelope, () -> budgetBytes.release(weightBytes));
   }
 
   /** Returns null during recovery, for another group, and for this node's previous disk. */

@@ -25,7 +25,7 @@ final class ProposalQueue<R> {
   private static final int MAX_PENDING_BYTES = 96 << 20;
 
   /** Commands are combined up to this size. A larger entry holds a single command. */
-  private static final int MAX_COMBINED_BYTES = 8 << 20;
+  private static final int MAX_COMBINED_BYTES = 4 << 20;
 
   /** Added to each command's size, so that the byte limit also bounds their number. */
   private static final int OVERHEAD_BYTES = 1024;

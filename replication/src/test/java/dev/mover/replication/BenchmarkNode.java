@@ -100,7 +100,7 @@ final class BenchmarkNode implements ReplicatedStateMachine<Long> {
           for (long nowNanos = System.nanoTime();
               nowNanos - startNanos < durationMillis * 1_000_000;
               nowNanos = System.nanoTime()) {
-            var _ = sizeBytes == 0 ? log.awaitReadIndex() : log.propose(command);
+            var _ = sizeBytes == 0 ? log.awaitReadIndex() : log.proposeDeferrable(command);
             latencies.add(System.nanoTime() - nowNanos);
           }
           samples.add(latencies.build().toArray());

@@ -3,6 +3,7 @@ package dev.mover.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import dev.mover.rpc.RpcException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -133,7 +134,9 @@ class RandomFaultTest {
       try {
         int count;
         if (random.nextBoolean()) {
-          int index = node.log().propose(TestGroup.encodeCommand(name, 1000));
+          ByteString command = TestGroup.encodeCommand(name, 1000);
+          int index =
+              clientId == 0 ? node.log().propose(command) : node.log().proposeDeferrable(command);
           assertThat(index).isGreaterThanOrEqualTo(minimumCount);
           acknowledgedIndexes.put(name, index);
           count = index + 1;

@@ -3,6 +3,7 @@ package dev.mover.git.store;
 import com.google.common.collect.Sets;
 import com.google.common.io.ByteStreams;
 import dev.mover.git.store.ChunkedFile.Chunk;
+import dev.mover.runtime.DirectIo;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -25,8 +26,7 @@ import java.util.zip.CRC32C;
  */
 final class ChunkChannel implements Closeable {
   private static final int MIN_DIRECT_FILE_BYTES = 4 << 20;
-  private static final OpenOption DIRECT = loadDirectOption();
-  private static final int ALIGNMENT_BYTES = 4096;
+
   private static final int DIRECT_BUFFER_BYTES = 2 << 20;
   private static final Semaphore DIRECT_BUFFER_PERMITS = new Semaphore(24, true);
   private static final Queue<ByteBuffer> IDLE_DIRECT_BUFFERS = new ConcurrentLinkedQueue<>();
@@ -38,7 +38,9 @@ final class ChunkChannel implements Closeable {
   private ChunkChannel(Path path, Chunk chunk, Set<OpenOption> options) throws IOException {
     boolean direct = chunk.file().getSizeBytes() >= MIN_DIRECT_FILE_BYTES;
     this.chunk = chunk;
-    this.channel = FileChannel.open(path, direct ? Sets.union(options, Set.of(DIRECT)) : options);
+    this.channel =
+        FileChannel.open(
+            path, direct ? Sets.union(options, Set.of(DirectIo.OPEN_OPTION)) : options);
     this.buffer = direct ? acquireDirectBuffer() : ByteBuffer.wrap(chunk.allocateCopyBuffer());
   }
 
@@ -87,7 +89,7 @@ final class ChunkChannel implements Closeable {
   }
 
   private int writeBuffer(long position) throws IOException {
-    while (buffer.isDirect() && buffer.position() % ALIGNMENT_BYTES != 0) {
+    while (buffer.isDirect() && buffer.position() % DirectIo.ALIGNMENT_BYTES != 0) {
       buffer.put((byte) 0);
     }
     int length = buffer.flip().limit();
@@ -114,24 +116,12 @@ final class ChunkChannel implements Closeable {
     return checksum;
   }
 
-  /** The class is exported, but naming it causes a compiler warning that cannot be suppressed. */
-  private static OpenOption loadDirectOption() {
-    try {
-      return (OpenOption)
-          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("the JDK lacks the jdk.unsupported module", e);
-    }
-  }
-
   private static ByteBuffer acquireDirectBuffer() {
     DIRECT_BUFFER_PERMITS.acquireUninterruptibly();
     ByteBuffer idle = IDLE_DIRECT_BUFFERS.poll();
     if (idle != null) {
       return idle.clear();
     }
-    return ByteBuffer.allocateDirect(DIRECT_BUFFER_BYTES + ALIGNMENT_BYTES)
-        .alignedSlice(ALIGNMENT_BYTES)
-        .slice(0, DIRECT_BUFFER_BYTES);
+    return DirectIo.allocateBuffer(DIRECT_BUFFER_BYTES);
   }
 }

@@ -97,7 +97,7 @@ final class Segment {
 
   /** Returns the highest commit index in the valid records that follow the first invalid one. */
   long findCommitIndexBeyondEnd() throws IOException {
-    byte[] rest = new byte[Math.toIntExact(file.channel().size() - length)];
+    byte[] rest = new byte[Math.toIntExact(file.getSizeBytes() - length)];
     long commitIndex = 0;
     if (file.readFully(rest, length)) {
       ByteBuffer view = ByteBuffer.wrap(rest);

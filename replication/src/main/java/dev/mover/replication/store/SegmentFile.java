@@ -1,22 +1,45 @@
 package dev.mover.replication.store;
 
+import dev.mover.runtime.DirectIo;
 import dev.mover.runtime.DurableFiles;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** An open file that holds a {@link Segment} or is spare. Its name carries no meaning. */
-record SegmentFile(Path path, FileChannel channel) {
+/**
+ * An open file that holds a {@link Segment} or is spare. Its name carries no meaning. Writes bypass
+ * the page cache if the file system permits, so that a sync never waits behind its writeback.
+ */
+record SegmentFile(Path path, FileChannel readChannel, FileChannel writeChannel)
+    implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentFile.class);
+
   /** Bounds the direct buffer that the JDK caches for each thread that reads into the heap. */
   private static final int MAX_READ_BYTES = 256 << 10;
 
   static SegmentFile open(Path path) throws IOException {
-    return new SegmentFile(
-        path,
+    FileChannel channel =
         FileChannel.open(
-            path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE));
+            path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    try {
+      if (DirectIo.ALIGNMENT_BYTES % Files.getFileStore(path).getBlockSize() == 0) {
+        return new SegmentFile(
+            path, channel, FileChannel.open(path, StandardOpenOption.WRITE, DirectIo.OPEN_OPTION));
+      }
+    } catch (IOException | UnsupportedOperationException e) {
+      LOG.debug("Direct I/O is unavailable for {}", path, e);
+    }
+    return new SegmentFile(path, channel, channel);
+  }
+
+  long getSizeBytes() throws IOException {
+    return readChannel.size();
   }
 
   /** Returns false if the file ends before {@code target} is full. */
@@ -24,7 +47,7 @@ record SegmentFile(Path path, FileChannel channel) {
     int position = 0;
     while (position < target.length) {
       int length = Math.min(MAX_READ_BYTES, target.length - position);
-      int count = channel.read(ByteBuffer.wrap(target, position, length), offset + position);
+      int count = readChannel.read(ByteBuffer.wrap(target, position, length), offset + position);
       if (count < 0) {
         return false;
       }
@@ -33,14 +56,22 @@ record SegmentFile(Path path, FileChannel channel) {
     return true;
   }
 
-  void writeFully(ByteBuffer source, long offset) throws IOException {
+  /** {@code source} and {@code offset} are aligned for {@link DirectIo}. */
+  void writeBlocks(ByteBuffer source, long offset) throws IOException {
     long position = offset;
     while (source.hasRemaining()) {
-      position += channel.write(source, position);
+      position += writeChannel.write(source, position);
     }
   }
 
   void sync() throws IOException {
-    DurableFiles.syncFile(channel);
+    DurableFiles.syncFile(writeChannel);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (readChannel) {
+      writeChannel.close();
+    }
   }
 }

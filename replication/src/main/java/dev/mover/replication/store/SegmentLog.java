@@ -130,7 +130,7 @@ final class SegmentLog implements Closeable {
       sync();
     }
     SegmentFile file = pool.acquireFile();
-    allocatedBytes = file.channel().size();
+    allocatedBytes = file.getSizeBytes();
     Segment segment =
         previous == null
             ? Segment.create(file, 1, 0, buffer)

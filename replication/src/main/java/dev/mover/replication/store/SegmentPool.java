@@ -1,5 +1,6 @@
 package dev.mover.replication.store;
 
+import dev.mover.runtime.DirectIo;
 import dev.mover.runtime.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -22,7 +23,8 @@ import java.util.concurrent.ConcurrentLinkedDeque;
  */
 final class SegmentPool implements Closeable {
   private static final int MAX_SPARE_COUNT = 12;
-  private static final int ZERO_CHUNK_BYTES = 16 << 10;
+  private static final int ZERO_CHUNK_BYTES = 256 << 10;
+  private static final ByteBuffer ZEROS = DirectIo.allocateBuffer(ZERO_CHUNK_BYTES);
   private static final String SUFFIX = ".segment";
 
   private final Path directory;
@@ -61,9 +63,9 @@ final class SegmentPool implements Closeable {
   void preallocateSpare(long sizeBytes) throws IOException {
     SegmentFile file = createFile();
     try {
-      ByteBuffer zeros = ByteBuffer.allocate(ZERO_CHUNK_BYTES);
+
       for (long offset = 0; offset < sizeBytes; offset += ZERO_CHUNK_BYTES) {
-        file.writeFully(zeros.clear(), offset);
+        file.writeBlocks(ZEROS.duplicate(), offset);
       }
       file.sync();
     } catch (IOException e) {
@@ -75,7 +77,7 @@ final class SegmentPool implements Closeable {
 
   /** Durably invalidates the header, so that segments released in order leave no gap. */
   void releaseFile(SegmentFile file) throws IOException {
-    file.writeFully(ByteBuffer.allocate(Segment.HEADER_BYTES), 0);
+    file.writeBlocks(ZEROS.slice(0, DirectIo.ALIGNMENT_BYTES), 0);
     file.sync();
     if (spareFiles.size() < MAX_SPARE_COUNT) {
       spareFiles.add(file);
@@ -95,7 +97,7 @@ final class SegmentPool implements Closeable {
   @Override
   public void close() throws IOException {
     for (SegmentFile file : openFiles) {
-      file.channel().close();
+      file.close();
     }
   }
 
@@ -113,7 +115,7 @@ final class SegmentPool implements Closeable {
 
   private void deleteFile(SegmentFile file) throws IOException {
     openFiles.remove(file);
-    file.channel().close();
+    file.close();
     Files.delete(file.path());
   }
 }

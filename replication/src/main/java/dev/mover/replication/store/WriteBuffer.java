@@ -1,21 +1,36 @@
 package dev.mover.replication.store;
 
+import static dev.mover.runtime.DirectIo.ALIGNMENT_BYTES;
+
+import dev.mover.runtime.DirectIo;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Combines sequential writes to a segment file into few system calls. Not thread-safe. */
+/**
+ * Combines sequential writes to a segment file into whole blocks. A partial last block is padded
+ * with zeros and written again, with an unchanged prefix, once more bytes follow. Not thread-safe.
+ */
 final class WriteBuffer {
-  private final ByteBuffer buffer = ByteBuffer.allocateDirect(256 << 10);
+  private static final byte[] PADDING = new byte[ALIGNMENT_BYTES];
+
+  private final ByteBuffer buffer = DirectIo.allocateBuffer(1 << 20);
   private @Nullable SegmentFile file;
+
+  /** The file offset of the buffer's first byte. */
   private long offset;
+
+  /** The length of the buffer's prefix that the file already has. */
+  private int writtenBytes;
 
   /** Directs later writes to the start of {@code nextFile}. */
   void startFile(SegmentFile nextFile) throws IOException {
     drain();
     file = nextFile;
     offset = 0;
+    writtenBytes = 0;
+    buffer.clear();
   }
 
   void write(ByteBuffer source) throws IOException {
@@ -31,10 +46,13 @@ final class WriteBuffer {
 
   void drain() throws IOException {
     int count = buffer.position();
-    if (count > 0) {
-      Objects.requireNonNull(file).writeFully(buffer.flip(), offset);
-      offset += count;
-      buffer.clear();
+    if (count == writtenBytes) {
+      return;
     }
+    buffer.put(PADDING, 0, Math.floorMod(-count, ALIGNMENT_BYTES));
+    Objects.requireNonNull(file).writeBlocks(buffer.flip(), offset);
+    writtenBytes = count % ALIGNMENT_BYTES;
+    offset += count - writtenBytes;
+    buffer.limit(count).position(count - writtenBytes).compact();
   }
 }

@@ -10,6 +10,7 @@ import dev.mover.replication.proto.Member;
 import dev.mover.replication.proto.MemberState;
 import dev.mover.replication.proto.SnapshotMarker;
 import dev.mover.replication.proto.WireEntry;
+import dev.mover.runtime.DirectIo;
 import dev.mover.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -136,7 +137,7 @@ class LogStoreTest {
     }
     damageFile(
         file,
-        random.nextLong(random.nextInt(4) == 0 ? Segment.HEADER_BYTES : Files.size(file)),
+        random.nextLong(random.nextInt(4) == 0 ? Segment.HEADER_BYTES : readValidLength(file)),
         random);
     if (lastSegment) {
       try (LogStore store = LogStore.open(directory, SEGMENT_BYTES)) {
@@ -153,8 +154,10 @@ class LogStoreTest {
   @Example
   void recordsOfAReusedFileDoNotReappear() throws IOException {
     SegmentFile file = SegmentFile.open(directory.resolve("reused"));
-    LogRecord record =
-        new LogRecord(LogRecord.Type.COMMANDS, 1, 1, 0, ByteString.copyFromUtf8("body"));
+    // The first record ends at a block boundary, so no padding overwrites the stale second one.
+    byte[] body =
+        new byte[DirectIo.ALIGNMENT_BYTES - Segment.HEADER_BYTES - Segment.RECORD_HEADER_BYTES];
+    LogRecord record = new LogRecord(LogRecord.Type.COMMANDS, 1, 1, 0, ByteString.copyFrom(body));
     WriteBuffer buffer = new WriteBuffer();
     Segment firstUse = Segment.create(file, 1, 0, buffer);
     firstUse.appendRecord(record, buffer);
@@ -163,7 +166,7 @@ class LogStoreTest {
     buffer.drain();
     List<LogRecord> found = new ArrayList<>();
     Segment.open(file).orElseThrow().scanRecords((scanned, _) -> found.add(scanned));
-    file.channel().close();
+    file.close();
     assertThat(found).containsExactly(record);
   }
 
@@ -261,7 +264,16 @@ class LogStoreTest {
 
   private long flushAndGetSize(LogStore store) throws IOException {
     store.flush();
-    return Files.size(listFiles().getFirst());
+    return readValidLength(listFiles().getFirst());
+  }
+
+  /** Returns the size of a segment file without its padding. */
+  private static long readValidLength(Path path) throws IOException {
+    try (SegmentFile file = SegmentFile.open(path)) {
+      Segment segment = Segment.open(file).orElseThrow();
+      segment.scanRecords((_, _) -> {});
+      return segment.getLength();
+    }
   }
 
   private List<Path> listFiles() throws IOException {

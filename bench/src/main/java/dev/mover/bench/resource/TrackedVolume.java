@@ -44,7 +44,7 @@ public final class TrackedVolume implements TrackedResource, Closeable {
   private final RetryPolicy retryPolicy;
   private final VolumeModel model;
   private final Random random;
-  private final VolumeConnections connections;
+  private final VolumeConnection connection;
   private final Semaphore queuePermits = new Semaphore(QUEUE_DEPTH, true);
   private final Striped<Lock> blockLocks = Striped.lazyWeakLock(1 << 20);
   private final AtomicLong lastGeneration = new AtomicLong();
@@ -66,7 +66,7 @@ public final class TrackedVolume implements TrackedResource, Closeable {
     extentCount = Math.ceilDiv(initialBlockCount, EXTENT_BLOCKS);
     model = new VolumeModel(seed);
     random = new Random(seed);
-    connections = new VolumeConnections(attacher, trust);
+    connection = new VolumeConnection(attacher, trust);
   }
 
   @Override
@@ -80,7 +80,7 @@ public final class TrackedVolume implements TrackedResource, Closeable {
   }
 
   long getErrorCount() {
-    return connections.getErrorCount();
+    return connection.getErrorCount();
   }
 
   public long getLogicalBytes() {
@@ -92,7 +92,7 @@ public final class TrackedVolume implements TrackedResource, Closeable {
     for (long extentIndex = 0; extentIndex < extentCount; extentIndex++) {
       writeBlocks(getFirstBlock(extentIndex), getExtentBlockCount(extentIndex));
     }
-    connections.close();
+    connection.close();
   }
 
   /** Records the writes of {@link #importContent} without sending them. */
@@ -156,7 +156,7 @@ public final class TrackedVolume implements TrackedResource, Closeable {
 
   @Override
   public void close() throws IOException {
-    connections.close();
+    connection.close();
   }
 
   private int getExtentBlockCount(long extentIndex) {
@@ -175,7 +175,7 @@ public final class TrackedVolume implements TrackedResource, Closeable {
       model.recordAttempt(block, generation);
     }
     byte[] bytes = data.array();
-    retryPolicy.runWithRetries(() -> connections.write(firstBlock * BLOCK_BYTES, bytes));
+    retryPolicy.runWithRetries(() -> connection.write(firstBlock * BLOCK_BYTES, bytes));
     for (long block = firstBlock; block < firstBlock + count; block++) {
       model.recordAcknowledgement(block, generation);
     }

@@ -42,14 +42,20 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
- * A blocking client of {@link NbdServer} with one request in flight. Thread-safe; open several for
- * concurrency. An error reply leaves the connection usable, and any other failure closes it.
+ * A blocking client of {@link NbdServer}. Thread-safe; the requests of concurrent callers are in
+ * flight together. An error reply leaves the connection usable, and any other failure closes it.
  */
 public final class NbdClient implements Closeable {
   private static final int DEFAULT_PORT = 10809;
@@ -76,7 +82,15 @@ public final class NbdClient implements Closeable {
     }
   }
 
+  private record PendingRequest(NbdRequest request, CompletableFuture<byte[]> reply) {}
+
   private final Socket socket;
+  private final Map<Long, PendingRequest> pendingRequests = new ConcurrentHashMap<>();
+  private final Lock sendLock = new ReentrantLock();
+
+  /** One caller at a time reads replies, for all callers. */
+  private boolean receiving;
+
   private DataInputStream input;
   private DataOutputStream output;
   private long sizeBytes;
@@ -222,61 +236,114 @@ public final class NbdClient implements Closeable {
     }
   }
 
-  private synchronized byte[] executeCommand(int command, long offset, long length, byte[] payload)
+  private byte[] executeCommand(int command, long offset, long length, byte[] payload)
       throws IOException {
-    NbdRequest request = new NbdRequest(0, command, nextCookie++, offset, length);
+    CompletableFuture<byte[]> reply = new CompletableFuture<>();
     try {
-      request.writeTo(output);
-      output.write(payload);
-      output.flush();
-      int magic = input.readInt();
-      return switch (magic) {
-        case SIMPLE_REPLY_MAGIC -> readSimpleReply(request);
-        case STRUCTURED_REPLY_MAGIC -> readStructuredReply(request);
-        default -> throw new ProtocolException("invalid reply magic 0x%08x".formatted(magic));
-      };
-    } catch (ErrorReplyException e) {
-      throw e;
+      sendRequest(command, offset, length, payload, reply);
+      while (acquireInput(reply)) {
+        receiveReply();
+      }
     } catch (IOException e) {
       socket.close();
       throw new IOException("the NBD connection failed: " + e, e);
     }
-  }
-
-  private byte[] readSimpleReply(NbdRequest request) throws IOException {
-    int error = input.readInt();
-    checkCookie(request);
-    if (error != 0) {
-      throw new ErrorReplyException(request, error);
+    if (reply.isCompletedExceptionally()) {
+      throw (ErrorReplyException) reply.exceptionNow();
     }
-    return NO_BYTES;
+    return reply.resultNow();
   }
 
-  private byte[] readStructuredReply(NbdRequest request) throws IOException {
+  private void sendRequest(
+      int command, long offset, long length, byte[] payload, CompletableFuture<byte[]> reply)
+      throws IOException {
+    sendLock.lock();
+    try {
+      NbdRequest request = new NbdRequest(0, command, nextCookie++, offset, length);
+      pendingRequests.put(request.cookie(), new PendingRequest(request, reply));
+      request.writeTo(output);
+      output.write(payload);
+      output.flush();
+    } finally {
+      sendLock.unlock();
+    }
+  }
+
+  /** Returns false once {@code reply} is complete, or true if the caller is to read a reply. */
+  private synchronized boolean acquireInput(CompletableFuture<byte[]> reply) throws IOException {
+    try {
+      while (receiving && !reply.isDone()) {
+        wait();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("interrupted while waiting for a reply", e);
+    }
+    if (reply.isDone()) {
+      return false;
+    }
+    if (socket.isClosed()) {
+      throw new SocketException("the socket is closed");
+    }
+    receiving = true;
+    return true;
+  }
+
+  private void receiveReply() throws IOException {
+    try {
+      int magic = input.readInt();
+      switch (magic) {
+        case SIMPLE_REPLY_MAGIC -> readSimpleReply();
+        case STRUCTURED_REPLY_MAGIC -> readStructuredReply();
+        default -> throw new ProtocolException("invalid reply magic 0x%08x".formatted(magic));
+      }
+    } catch (IOException e) {
+      socket.close();
+      throw e;
+    } finally {
+      synchronized (this) {
+        receiving = false;
+        notifyAll();
+      }
+    }
+  }
+
+  private void readSimpleReply() throws IOException {
+    int error = input.readInt();
+    completeRequest(input.readLong(), error, NO_BYTES);
+  }
+
+  private void readStructuredReply() throws IOException {
     if (input.readShort() != REPLY_FLAG_DONE) {
       throw new ProtocolException("replies with several chunks are not supported");
     }
     short type = input.readShort();
-    checkCookie(request);
+    long cookie = input.readLong();
     int length = input.readInt();
+    if (type == REPLY_TYPE_ERROR) {
+      completeRequest(cookie, ByteBuffer.wrap(readBytes(length)).getInt(), NO_BYTES);
+      return;
+    }
     int prefixBytes =
         switch (type) {
           case REPLY_TYPE_NONE -> 0;
           case REPLY_TYPE_OFFSET_DATA -> Long.BYTES;
           case REPLY_TYPE_BLOCK_STATUS -> Integer.BYTES;
-          case REPLY_TYPE_ERROR ->
-              throw new ErrorReplyException(request, ByteBuffer.wrap(readBytes(length)).getInt());
           default -> throw new ProtocolException("unsupported reply type " + type);
         };
     input.skipNBytes(prefixBytes);
-    return readBytes(length - prefixBytes);
+    completeRequest(cookie, 0, readBytes(length - prefixBytes));
   }
 
-  private void checkCookie(NbdRequest request) throws IOException {
-    long cookie = input.readLong();
-    if (cookie != request.cookie()) {
-      throw new ProtocolException(
-          "reply has cookie %d, expected %d".formatted(cookie, request.cookie()));
+  private void completeRequest(long cookie, int error, byte[] data) throws IOException {
+    PendingRequest pending = pendingRequests.remove(cookie);
+    if (pending == null) {
+      throw new ProtocolException("no request in flight has cookie " + cookie);
+    }
+    if (error == 0) {
+      pending.reply.complete(data);
+    } else {
+      pending.reply.completeExceptionally(new ErrorReplyException(pending.request, error));
     }
   }
 

@@ -29,7 +29,7 @@ final class NbdConnection {
   private final CountDownLatch finished = new CountDownLatch(1);
   private volatile @Nullable NbdExport openedExport;
   private volatile @Nullable String exportName;
-  private volatile @Nullable WriteBatcher batcher;
+  private volatile SessionRegistry.@Nullable Writer writer;
 
   NbdConnection(
       NbdTransport transport,
@@ -53,7 +53,7 @@ final class NbdConnection {
           new NbdHandshake(transport, authenticator, this::openExport).negotiateExport();
       exportName = negotiation.exportName();
       VolumeReader reader = new VolumeReader(access, negotiation.export());
-      new NbdTransmission(transport, negotiation, replies, barrier, reader, batcher)
+      new NbdTransmission(transport, negotiation, replies, barrier, reader, writer)
           .serveRequests();
       transport.shutdownTls();
     } finally {
@@ -68,7 +68,7 @@ final class NbdConnection {
       return;
     }
     try {
-      batcher = sessions.joinSession(export, barrier);
+      writer = sessions.joinSession(export, barrier);
       barrier.setDispatchedPosition(transport.getConsumedPosition());
     } catch (IOException e) {
       closeExport();
@@ -78,6 +78,10 @@ final class NbdConnection {
 
   private void closeExport() {
     barrier.setDispatchedPosition(Long.MAX_VALUE);
+    SessionRegistry.Writer currentWriter = writer;
+    if (currentWriter != null) {
+      currentWriter.member().removeMember();
+    }
     NbdExport export = openedExport;
     if (export != null) {
       sessions.leaveSession(export, barrier);
@@ -87,10 +91,10 @@ final class NbdConnection {
 
   private void monitorConnection() {
     while (!Uninterruptibles.awaitUninterruptibly(finished, CHECK_INTERVAL)) {
-      WriteBatcher currentBatcher = batcher;
+      SessionRegistry.Writer currentWriter = writer;
       if (hasTimedOut() || isAccessRevoked()) {
         transport.close();
-      } else if (currentBatcher != null && currentBatcher.getSession().hasEnded()) {
+      } else if (currentWriter != null && currentWriter.batcher().getSession().hasEnded()) {
         transport.shutdownInput();
       }
     }

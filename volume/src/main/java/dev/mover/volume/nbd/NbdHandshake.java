@@ -256,8 +256,9 @@ final class NbdHandshake {
 
   private short getTransmissionFlags(NbdExport export) {
     int writeFlags = FLAG_SEND_TRIM | FLAG_SEND_WRITE_ZEROES | FLAG_SEND_FAST_ZERO;
-    int flags = FLAG_HAS_FLAGS | FLAG_SEND_FLUSH | FLAG_SEND_FUA | FLAG_CAN_MULTI_CONN;
-    flags |= export.readOnly() ? FLAG_READ_ONLY : writeFlags;
+    int flags = FLAG_HAS_FLAGS | FLAG_SEND_FLUSH | FLAG_SEND_FUA;
+    // ConnectionOrder refuses some writes of a client that multiplexes them over connections.
+    flags |= export.readOnly() ? FLAG_READ_ONLY | FLAG_CAN_MULTI_CONN : writeFlags;
     return (short) (structuredReplies ? flags | FLAG_SEND_DF : flags);
   }
 

@@ -13,6 +13,7 @@ import dev.mover.volume.BlockWrite;
 import dev.mover.volume.ByteStrings;
 import dev.mover.volume.Extent;
 import java.io.IOException;
+import java.net.ProtocolException;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,7 @@ final class NbdTransmission {
   private final VolumeReader reader;
 
   /** Null for a read-only export. */
-  private final @Nullable WriteBatcher batcher;
+  private final SessionRegistry.@Nullable Writer writer;
 
   private final AtomicBoolean failureLogged = new AtomicBoolean();
 
@@ -44,13 +45,13 @@ final class NbdTransmission {
       ReplyQueue replies,
       WriteBarrier barrier,
       VolumeReader reader,
-      @Nullable WriteBatcher batcher) {
+      SessionRegistry.@Nullable Writer writer) {
     this.transport = transport;
     this.negotiation = negotiation;
     this.replies = replies;
     this.barrier = barrier;
     this.reader = reader;
-    this.batcher = batcher;
+    this.writer = writer;
   }
 
   /** Serves requests until the input ends, and then waits for those in progress. */
@@ -83,7 +84,8 @@ final class NbdTransmission {
     }
   }
 
-  private void dispatchRequest(NbdRequest request, ByteString payload, long position) {
+  private void dispatchRequest(NbdRequest request, ByteString payload, long position)
+      throws ProtocolException {
     int error = request.findError(negotiation);
     if (error != 0) {
       sendReply(request, NbdReply.ofError(request, error, negotiation.structuredReplies()));
@@ -96,11 +98,21 @@ final class NbdTransmission {
     }
   }
 
-  private void startWrite(NbdRequest request, ByteString payload, long position) {
-    barrier.addWrite(position);
+  private void startWrite(NbdRequest request, ByteString payload, long position)
+      throws ProtocolException {
     BlockWrite write = new BlockWrite(request.offset(), request.length(), payload);
+    Runnable completion;
+    try {
+      completion = Objects.requireNonNull(writer).member().admitWrite(write);
+    } catch (ProtocolException e) {
+      logger.warn("closing a connection to {}: {}", negotiation.export(), e.getMessage());
+      replies.releaseMemory(getMemoryBytes(request));
+      throw e;
+    }
+    barrier.addWrite(position);
     var _ =
-        Objects.requireNonNull(batcher)
+        writer
+            .batcher()
             .submitWrite(write, transport::isClosed)
             .whenComplete(
                 (_, failure) -> {
@@ -110,13 +122,14 @@ final class NbdTransmission {
                     sendFailure(request, failure);
                   }
                   barrier.removeWrite(position);
+                  completion.run();
                 });
   }
 
   private void serveRead(NbdRequest request) {
     try {
-      if (batcher != null) {
-        batcher.getSession().awaitFence();
+      if (writer != null) {
+        writer.batcher().getSession().awaitFence();
       }
       sendReply(
           request,

@@ -16,13 +16,11 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 
 /**
- * Copies raw disk images to and from volumes over several NBD connections, skipping holes.
+ * Copies raw disk images to and from volumes with several NBD requests in flight, skipping holes.
  *
  * <p>Each {@code progress} callback receives the total number of bytes processed so far, holes
  * included, from one thread at a time.
@@ -34,10 +32,9 @@ public final class RawImages {
   /** Copies a prefix of a range and returns its extents. */
   @FunctionalInterface
   private interface PrefixCopier {
-    List<Extent> copyPrefix(NbdClient client, long startOffset, long endOffset) throws IOException;
+    List<Extent> copyPrefix(long startOffset, long endOffset) throws IOException;
   }
 
-  private final Queue<NbdClient> idleClients = new ConcurrentLinkedQueue<>();
   private final LongConsumer progress;
   private long processedBytes;
   private long dataBytes;
@@ -60,17 +57,16 @@ public final class RawImages {
       throws IOException {
     long requiredBytes = getVolumeSizeBytes(image);
     RawImages copy = new RawImages(progress);
-    try (SparseFile file = SparseFile.open(image, SparseFile.Mode.READ_ONLY)) {
-      long volumeBytes = copy.connectClients(nbdUri, trust);
+    try (SparseFile file = SparseFile.open(image, SparseFile.Mode.READ_ONLY);
+        NbdClient client = NbdClient.connect(nbdUri, trust)) {
+      long volumeBytes = client.getSizeBytes();
       if (requiredBytes > volumeBytes) {
         throw new IOException(
             "image %s needs %d bytes, but the volume has %d"
                 .formatted(image, requiredBytes, volumeBytes));
       }
       return copy.copySegments(
-          file.getSizeBytes(), (client, start, end) -> importPrefix(file, client, start, end));
-    } finally {
-      copy.closeClients();
+          file.getSizeBytes(), (start, end) -> importPrefix(file, client, start, end));
     }
   }
 
@@ -95,19 +91,18 @@ public final class RawImages {
     Path directory = DurableFiles.getParent(image);
     Path temporaryFile = Files.createTempFile(directory, "export-", ".partial");
     RawImages copy = new RawImages(progress);
-    try (SparseFile file = SparseFile.open(temporaryFile, SparseFile.Mode.READ_WRITE)) {
-      long volumeBytes = copy.connectClients(nbdUri, trust);
+    try (SparseFile file = SparseFile.open(temporaryFile, SparseFile.Mode.READ_WRITE);
+        NbdClient client = NbdClient.connect(nbdUri, trust)) {
+      long volumeBytes = client.getSizeBytes();
       file.setSizeBytes(volumeBytes);
       long receivedBytes =
-          copy.copySegments(
-              volumeBytes, (client, start, end) -> exportPrefix(file, client, start, end));
+          copy.copySegments(volumeBytes, (start, end) -> exportPrefix(file, client, start, end));
       DurableFiles.sync(List.of(temporaryFile));
       Files.move(temporaryFile, image);
       DurableFiles.sync(List.of(directory));
       return receivedBytes;
     } finally {
       Files.deleteIfExists(temporaryFile);
-      copy.closeClients();
     }
   }
 
@@ -140,14 +135,6 @@ public final class RawImages {
     return extents;
   }
 
-  /** Opens one connection for each thread and returns the size of the volume. */
-  private long connectClients(URI nbdUri, TlsTrust trust) throws IOException {
-    for (int index = 0; index < BulkTasks.THREAD_COUNT; index++) {
-      idleClients.add(NbdClient.connect(nbdUri, trust));
-    }
-    return idleClients.element().getSizeBytes();
-  }
-
   private long copySegments(long sizeBytes, PrefixCopier copier) throws IOException {
     BulkTasks.runAll(
         LongStream.iterate(0, start -> start < sizeBytes, start -> start + SEGMENT_BYTES)
@@ -158,16 +145,11 @@ public final class RawImages {
 
   private void copySegment(long startOffset, long endOffset, PrefixCopier copier)
       throws IOException {
-    NbdClient client = idleClients.remove();
-    try {
-      for (long offset = startOffset; offset < endOffset; ) {
-        for (Extent extent : copier.copyPrefix(client, offset, endOffset)) {
-          offset += extent.lengthBytes();
-          recordProgress(extent);
-        }
+    for (long offset = startOffset; offset < endOffset; ) {
+      for (Extent extent : copier.copyPrefix(offset, endOffset)) {
+        offset += extent.lengthBytes();
+        recordProgress(extent);
       }
-    } finally {
-      idleClients.add(client);
     }
   }
 
@@ -175,11 +157,5 @@ public final class RawImages {
     processedBytes += extent.lengthBytes();
     dataBytes += extent.allocated() ? extent.lengthBytes() : 0;
     progress.accept(processedBytes);
-  }
-
-  private void closeClients() throws IOException {
-    for (NbdClient client : idleClients) {
-      client.close();
-    }
   }
 }

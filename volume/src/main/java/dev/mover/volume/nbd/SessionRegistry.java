@@ -17,8 +17,15 @@ final class SessionRegistry {
     final Set<WriteBarrier> connections = ConcurrentHashMap.newKeySet();
 
     final Lock joinLock = new ReentrantLock();
+
+    /** The connections of the current session. Storage fences those of earlier sessions. */
+    ConnectionOrder order = new ConnectionOrder();
+
     @Nullable WriteBatcher batcher;
   }
+
+  /** What a connection needs in order to write. */
+  record Writer(WriteBatcher batcher, ConnectionOrder.Member member) {}
 
   private final ResourceAccess access;
   private final ConcurrentMap<NbdExport, Attachment> attachments = new ConcurrentHashMap<>();
@@ -28,10 +35,10 @@ final class SessionRegistry {
   }
 
   /**
-   * Returns the batcher of a current session, once no write that an earlier connection delivered
-   * can still apply. The caller calls {@link #leaveSession} even if this throws.
+   * Returns a writer in a current session, once no write that an earlier connection delivered can
+   * still apply. The caller calls {@link #leaveSession} even if this throws.
    */
-  WriteBatcher joinSession(NbdExport export, WriteBarrier connection) throws IOException {
+  Writer joinSession(NbdExport export, WriteBarrier connection) throws IOException {
     Attachment attachment =
         attachments.compute(
             export,
@@ -46,11 +53,12 @@ final class SessionRegistry {
       if (batcher != null && !batcher.getSession().hasEnded()) {
         attachment.connections.forEach(WriteBarrier::awaitDeliveredWrites);
         if (isCurrent(batcher.getSession())) {
-          return batcher;
+          return new Writer(batcher, attachment.order.addMember());
         }
       }
       attachment.batcher = new WriteBatcher(new WriteSession(access, export));
-      return attachment.batcher;
+      attachment.order = new ConnectionOrder();
+      return new Writer(attachment.batcher, attachment.order.addMember());
     } finally {
       attachment.joinLock.unlock();
     }

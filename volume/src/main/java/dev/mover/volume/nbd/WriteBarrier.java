@@ -7,8 +7,8 @@ import java.util.concurrent.ConcurrentSkipListSet;
 
 /**
  * Tracks one connection's writes by their position in its input, so that a new connection to the
- * same attachment can wait for them. A gateway cannot tell a reconnect from an additional
- * connection, and after a reconnect an old write must not overwrite a new one.
+ * same attachment can wait for them. A client that reconnects then reads the effect of every write
+ * that had reached the gateway.
  */
 final class WriteBarrier {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(1);

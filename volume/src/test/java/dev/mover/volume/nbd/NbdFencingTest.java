@@ -102,6 +102,56 @@ class NbdFencingTest extends AbstractNbdTest {
     assertThat(volume.read(0, 16)).isEqualTo(NEW_DATA);
   }
 
+  @Test
+  void writeDelayedInNetworkDoesNotOverwriteWriteAfterReconnect() throws IOException {
+    Socket abandoned = connectLegacyClient();
+    try (NbdClient client = connectClient(server)) {
+      client.write(0, NEW_DATA);
+    }
+
+    sendRequest(abandoned.getOutputStream(), CMD_WRITE, 15, 16, OLD_DATA);
+
+    assertThat(abandoned.getInputStream().read()).isEqualTo(-1);
+    assertThat(volume.read(0, 16)).isEqualTo(NEW_DATA);
+  }
+
+  @Test
+  void writeAfterReconnectWaitsForDelayedWriteThatArrivedFirst() throws Exception {
+    Socket abandoned = connectLegacyClient();
+    Socket current = connectLegacyClient();
+    FakeResourceAccess.HeldWrite hold = sendHeldWrite(abandoned, OLD_DATA);
+
+    sendRequest(current.getOutputStream(), CMD_WRITE, 0, 16, NEW_DATA);
+    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<Integer> error = executor.submit(() -> readError(current));
+      try {
+        assertThatThrownBy(() -> error.get(300, TimeUnit.MILLISECONDS))
+            .isInstanceOf(TimeoutException.class);
+      } finally {
+        hold.release.complete(true);
+      }
+      assertThat(error.get()).isZero();
+    }
+
+    assertThat(readError(abandoned)).isZero();
+    assertThat(volume.read(0, 16)).isEqualTo(NEW_DATA);
+  }
+
+  @Test
+  void connectionsKeepWritingToSeparateRegionsPastTheRangeLimit() throws IOException {
+    NbdClient earlier = connectClient(server);
+    NbdClient later = connectClient(server);
+    for (int index = 0; index <= ConnectionOrder.MAX_RANGE_COUNT; index++) {
+      later.write(index % 2 * (2L << 20) + index * 32L, NEW_DATA);
+    }
+
+    earlier.write(1 << 20, OLD_DATA);
+
+    assertThat(later.read(1 << 20, 16)).isEqualTo(OLD_DATA);
+    assertThatThrownBy(() -> earlier.write(0, OLD_DATA)).isInstanceOf(IOException.class);
+    assertThat(later.read(0, 16)).isEqualTo(NEW_DATA);
+  }
+
   private void assertAbandonedGatewayIsFenced(boolean deliverHeldWrite) throws Exception {
     Socket abandoned = connectLegacyClient();
     FakeResourceAccess.HeldWrite hold = sendHeldWrite(abandoned, OLD_DATA);

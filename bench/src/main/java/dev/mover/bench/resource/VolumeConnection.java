@@ -1,0 +1,62 @@
+package dev.mover.bench.resource;
+
+import com.google.common.io.Closeables;
+import dev.mover.runtime.tls.TlsTrust;
+import dev.mover.volume.nbd.NbdClient;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.URI;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** The NBD connection that a volume's concurrent writes share. Thread-safe. */
+final class VolumeConnection implements Closeable {
+  private final TrackedVolume.Attacher attacher;
+  private final TlsTrust trust;
+  private final LongAdder errorCount = new LongAdder();
+  private @Nullable NbdClient currentClient;
+
+  VolumeConnection(TrackedVolume.Attacher attacher, TlsTrust trust) {
+    this.attacher = attacher;
+    this.trust = trust;
+  }
+
+  /** After a failure the next write attaches again, which fences the failed one. */
+  void write(long offset, byte[] data) throws IOException {
+    NbdClient client = getClient();
+    try {
+      client.write(offset, data);
+    } catch (IOException e) {
+      errorCount.increment();
+      discardClient(client);
+      throw e;
+    }
+  }
+
+  long getErrorCount() {
+    return errorCount.sum();
+  }
+
+  /** Closes the connection. A later write attaches again. */
+  @Override
+  public synchronized void close() throws IOException {
+    NbdClient client = currentClient;
+    currentClient = null;
+    Closeables.close(client, /* swallowIOException= */ true);
+  }
+
+  private synchronized NbdClient getClient() throws IOException {
+    if (currentClient == null) {
+      currentClient = NbdClient.connect(attacher.attachVolume(), trust);
+    }
+    return currentClient;
+  }
+
+  private synchronized void discardClient(NbdClient client) throws IOException {
+    if (client.equals(currentClient)) {
+      close();
+    }
+  }
+}

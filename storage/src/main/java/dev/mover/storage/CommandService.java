@@ -1,5 +1,6 @@
 package dev.mover.storage;
 
+import dev.mover.protocol.Digest;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
@@ -108,6 +109,7 @@ final class CommandService {
         spec.getKind() == ResourceKind.REPOSITORY
             || (spec.getKind() == ResourceKind.VOLUME && spec.getVolumeSizeBytes() > 0),
         "invalid resource kind " + spec.getKind() + " or size " + spec.getVolumeSizeBytes());
+checkValid(spec.getKind() != ResourceKind.VOLUME || spec.getVolumeHashKey().size() == Digest.HASH_KEY_BYTES, "a volume needs a hash key of " + Digest.HASH_KEY_BYTES + " bytes");
   }
 
   private static void checkValid(boolean condition, String message) throws RpcException {

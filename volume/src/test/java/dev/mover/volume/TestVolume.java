@@ -1,5 +1,6 @@
 package dev.mover.volume;
 
+import dev.mover.protocol.Digest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -42,7 +43,7 @@ public final class TestVolume implements Closeable {
   public static ResourceSpec createSpec(long sizeBytes) {
     return ResourceSpec.newBuilder()
         .setKind(ResourceKind.VOLUME)
-        .setVolumeSizeBytes(sizeBytes)
+        .setVolumeSizeBytes(sizeBytes).setVolumeHashKey(ByteString.copyFrom(createBytes(Digest.HASH_KEY_BYTES, 7)))
         .build();
   }
 

@@ -1,5 +1,8 @@
 package dev.mover.gateway.api;
 
+import java.security.SecureRandom;
+import dev.mover.protocol.Digest;
+import com.google.protobuf.ByteString;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.gateway.http.HttpError;
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Creation of repositories and volumes, singly and in bulk. */
 final class CreateRoutes {
+private static final SecureRandom RANDOM = new SecureRandom();
   private static final int MAX_BULK_COUNT = 10_000;
   private static final List<String> ITEM_FIELDS = List.of("kind", "name", "sizeBytes", "namespace");
 
@@ -84,7 +88,7 @@ final class CreateRoutes {
     }
     ResourceSpec.Builder spec = ResourceSpec.newBuilder().setKind(kind);
     if (kind == ResourceKind.VOLUME) {
-      spec.setVolumeSizeBytes(parseVolumeSize(parameters));
+      spec.setVolumeSizeBytes(parseVolumeSize(parameters)).setVolumeHashKey(generateHashKey());
     } else if (parameters.getLongOrDefault("sizeBytes", 0, Long.MAX_VALUE, 0) != 0) {
       throw HttpError.invalidArgument("field 'sizeBytes' is valid only for a volume");
     }
@@ -105,4 +109,6 @@ final class CreateRoutes {
     }
     return sizeBytes;
   }
+
+private static ByteString generateHashKey() { byte[] key = new byte[Digest.HASH_KEY_BYTES]; RANDOM.nextBytes(key); return ByteString.copyFrom(key); }
 }

@@ -119,7 +119,7 @@ final class ChangePlanner {
     byte[] data = readChunk(chunk);
     Arrays.fill(data, offset, offset + (int) write.length(), (byte) 0);
     write.data().copyTo(data, offset);
-    return ChunkContent.ofData(chunk, UnsafeByteOperations.unsafeWrap(data)).toRuns().getFirst();
+    return ChunkContent.ofData(files.getHasher(), chunk, UnsafeByteOperations.unsafeWrap(data)).toRuns().getFirst();
   }
 
   private byte[] readChunk(long chunk) throws IOException {
@@ -135,7 +135,7 @@ final class ChangePlanner {
     }
     return files
         .readContent(new ChunkRange(chunk, chunk + 1), VolumeFiles.Caching.BUFFERED)
-        .getVerifiedData(files.getDirectory())
+        .getVerifiedData(files.getHasher(), files.getDirectory())
         .toByteArray();
   }
 }

@@ -25,9 +25,9 @@ final class ChunkContent {
   }
 
   /** Hashes {@code data}, whose length is a multiple of the chunk size. */
-  static ChunkContent ofData(long startChunk, ByteString data) {
+  static ChunkContent ofData(ChunkHasher hasher, long startChunk, ByteString data) {
     ChunkRange range = new ChunkRange(startChunk, startChunk + data.size() / CHUNK_BYTES);
-    return new ChunkContent(range, ChunkHashes.computeHashes(startChunk, data), data);
+    return new ChunkContent(range, hasher.computeHashes(startChunk, data), data);
   }
 
   /** Parses the output of {@link #writeTo}. */
@@ -56,14 +56,14 @@ final class ChunkContent {
   }
 
   /** Returns the chunks whose data does not have the expected hash. */
-  List<ChunkRange> findMismatches() {
-    byte[] actualHashes = ChunkHashes.computeHashes(range.start(), data);
+  List<ChunkRange> findMismatches(ChunkHasher hasher) {
+    byte[] actualHashes = hasher.computeHashes(range.start(), data);
     return range.selectChunks(index -> ChunkHashes.differsAt(hashes, actualHashes, index));
   }
 
   /** Returns the data if it has the expected hashes; {@code origin} is for the error message. */
-  ByteString getVerifiedData(Object origin) throws CorruptCopyException {
-    List<ChunkRange> mismatches = findMismatches();
+  ByteString getVerifiedData(ChunkHasher hasher, Object origin) throws CorruptCopyException {
+    List<ChunkRange> mismatches = findMismatches(hasher);
     if (!mismatches.isEmpty()) {
       throw new CorruptCopyException(
           "%s: data does not match its hash at %s".formatted(origin, mismatches.getFirst()));

@@ -11,37 +11,14 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 
-/**
- * Operations on arrays of chunk hashes. The hash of a chunk is the SHA-256 of its data followed by
- * its index as 8 big-endian bytes; the hash of a chunk of zeros is zero.
- */
+/** Operations on arrays of the hashes that {@link ChunkHasher} computes. */
 final class ChunkHashes {
   static final int HASH_BYTES = 32;
   static final int PAGE_BYTES = GROUP_CHUNKS * HASH_BYTES;
 
-  private static final byte[] ZEROS = new byte[CHUNK_BYTES];
+  private static final byte[] ZEROS = new byte[HASH_BYTES];
 
   private ChunkHashes() {}
-
-  static byte[] computeHashes(long startChunk, ByteString data) {
-    int count = data.size() / CHUNK_BYTES;
-    byte[] hashes = new byte[count * HASH_BYTES];
-    ByteBuffer input = ByteBuffer.allocate(CHUNK_BYTES + Long.BYTES);
-    try {
-      MessageDigest sha256 = MessageDigest.getInstance("SHA-256");
-      for (int index = 0; index < count; index++) {
-        data.substring(index * CHUNK_BYTES, (index + 1) * CHUNK_BYTES).copyTo(input.array(), 0);
-        if (!Arrays.equals(input.array(), 0, CHUNK_BYTES, ZEROS, 0, CHUNK_BYTES)) {
-          input.putLong(CHUNK_BYTES, startChunk + index);
-          sha256.update(input.array());
-          sha256.digest(hashes, index * HASH_BYTES, HASH_BYTES);
-        }
-      }
-    } catch (NoSuchAlgorithmException | DigestException e) {
-      throw new IllegalStateException("every Java runtime provides SHA-256", e);
-    }
-    return hashes;
-  }
 
   static boolean isAllocated(byte[] hashes, int index) {
     int offset = index * HASH_BYTES;

@@ -25,7 +25,7 @@ import java.util.Arrays;
  * <p>An export is the image's size (0 if there is no image), then an offset, a length and the bytes
  * of each group that is not all zeros, then the offset -1.
  */
-record DivergedVolume(Path directory, VolumeGeometry geometry) implements DivergedReplica {
+record DivergedVolume(Path directory, VolumeGeometry geometry, ChunkHasher hasher) implements DivergedReplica {
   private static final byte[] ZERO_GROUP = new byte[GROUP_BYTES];
 
   @FunctionalInterface
@@ -82,7 +82,7 @@ record DivergedVolume(Path directory, VolumeGeometry geometry) implements Diverg
         group = findGroup(data, hashes, group + 1)) {
       byte[] expected = readPadded(hashes, group * PAGE_BYTES, PAGE_BYTES);
       byte[] actual =
-          ChunkHashes.computeHashes(
+          hasher.computeHashes(
               group * GROUP_CHUNKS,
               UnsafeByteOperations.unsafeWrap(readPadded(data, group * GROUP_BYTES, GROUP_BYTES)));
       for (int index = 0; index < GROUP_CHUNKS; index++) {

@@ -20,11 +20,11 @@ record PreparedBatch(List<PreparedBatch.Step> steps, int maxBodyBytes) implement
   /** A write within one chunk, to be merged with the chunk's current data. */
   record PartialChunk(BlockWrite write) implements Step {}
 
-  static PreparedBatch readFrom(InputStream body, VolumeGeometry geometry) throws IOException {
+  static PreparedBatch readFrom(InputStream body, VolumeGeometry geometry, ChunkHasher hasher) throws IOException {
     BlockWrite.BatchSize size = new BlockWrite.BatchSize();
     List<Step> steps = new ArrayList<>();
     for (BlockWrite write : BlockWrite.readBatch(body, geometry, size)) {
-      addSteps(write, steps);
+      addSteps(write, hasher, steps);
     }
     return new PreparedBatch(steps, size.getMaxChangeBytes());
   }
@@ -42,7 +42,7 @@ record PreparedBatch(List<PreparedBatch.Step> steps, int maxBodyBytes) implement
   @Override
   public void close() {}
 
-  private static void addSteps(BlockWrite write, List<Step> steps) {
+  private static void addSteps(BlockWrite write, ChunkHasher hasher, List<Step> steps) {
     long end = write.getEndOffset();
     long alignedStart = Math.min(end, Math.ceilDiv(write.offset(), CHUNK_BYTES) * CHUNK_BYTES);
     long alignedEnd = Math.max(alignedStart, end - end % CHUNK_BYTES);
@@ -54,7 +54,7 @@ record PreparedBatch(List<PreparedBatch.Step> steps, int maxBodyBytes) implement
       List<ChunkRun> runs =
           write.isZeroing()
               ? List.of(range.toZeroRun())
-              : ChunkContent.ofData(range.start(), write.getSlice(alignedStart, alignedEnd).data())
+              : ChunkContent.ofData(hasher, range.start(), write.getSlice(alignedStart, alignedEnd).data())
                   .toRuns();
       runs.forEach(run -> steps.add(new WholeChunks(run)));
     }

@@ -43,7 +43,7 @@ final class ReplicaReader {
       ByteString data =
           replica
               .readContent(files, range, VolumeFiles.Caching.BUFFERED)
-              .getVerifiedData(files.getDirectory());
+              .getVerifiedData(files.getHasher(), files.getDirectory());
       ByteString requested =
           data.substring(
               (int) (offset - range.getOffsetBytes()),

@@ -94,7 +94,7 @@ final class ReplicaVerifier {
     ChunkRange range = ChunkRange.ofGroup(group, files.getGeometry());
     replica
         .readContent(files, range, VolumeFiles.Caching.DIRECT)
-        .findMismatches()
+        .findMismatches(files.getHasher())
         .forEach(this::recordMismatch);
   }
 

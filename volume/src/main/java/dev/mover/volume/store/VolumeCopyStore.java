@@ -103,7 +103,7 @@ final class VolumeCopyStore implements CopyStore {
 
   @Override
   public PreparedWrite prepareWrite(InputStream body, PayloadFiles payloads) throws IOException {
-    PreparedBatch batch = PreparedBatch.readFrom(body, files.getGeometry());
+    PreparedBatch batch = PreparedBatch.readFrom(body, files.getGeometry(), files.getHasher());
     verifySumsOnce();
     return batch;
   }
@@ -135,14 +135,13 @@ final class VolumeCopyStore implements CopyStore {
   }
 
   /**
-   * Reads all data whatever {@code checkContent} is, because the digest covers it. The files are
-   * opened again to detect one that was deleted or replaced.
-   */
+   * Reads all data whatever {@code checkContent} is, because the digest covers it. 
+*/
   @Override
   public void verify(boolean checkContent) throws IOException {
     verifyStateFile();
     try (VolumeFiles reopened =
-        new VolumeFiles(files.getDirectory(), files.getGeometry(), SparseFile.Mode.READ_ONLY)) {
+        files.reopenReadOnly()) {
       new ReplicaVerifier(replica, reopened).verifyContent();
     }
     dirtyMarker.recordVerification();

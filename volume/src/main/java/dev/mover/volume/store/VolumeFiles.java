@@ -50,7 +50,7 @@ final class VolumeFiles implements Closeable {
   }
 
   private final Path directory;
-  private final VolumeGeometry geometry;
+  private final VolumeGeometry geometry; private final ChunkHasher hasher;
   private final List<SparseFile> openFiles = new ArrayList<>();
   private final SparseFile data;
   private final SparseFile directData;
@@ -58,9 +58,9 @@ final class VolumeFiles implements Closeable {
   private final SparseFile sums;
 
   /** Opens the files. With {@code Mode.CREATE}, it also creates them and corrects their sizes. */
-  VolumeFiles(Path directory, VolumeGeometry geometry, SparseFile.Mode mode) throws IOException {
+  VolumeFiles(Path directory, VolumeGeometry geometry, ChunkHasher hasher, SparseFile.Mode mode) throws IOException {
     this.directory = directory;
-    this.geometry = geometry;
+    this.geometry = geometry; this.hasher = hasher;
     long dataBytes = geometry.getChunkCount() * CHUNK_BYTES;
     long groupCount = geometry.getGroupCount();
     try {
@@ -82,7 +82,18 @@ final class VolumeFiles implements Closeable {
     return geometry;
   }
 
-  ByteString readData(ChunkRange range, Caching caching) throws IOException {
+  ChunkHasher getHasher() { return hasher; }
+
+/** Opens the files again, which detects one that was deleted or replaced. */
+VolumeFiles reopenReadOnly() throws IOException { return new VolumeFiles(directory, geometry, hasher, SparseFile.Mode.READ_ONLY); }
+
+/** Reads a group whose hashes may not match its sum. Nothing is verified. */
+ChunkContent readUnverifiedGroup(int group) throws IOException {
+  ChunkRange range = ChunkRange.ofGroup(group, geometry);
+  return new ChunkContent(range, readBytes(hashes, (long) group * PAGE_BYTES, PAGE_BYTES), readData(range, Caching.DIRECT));
+}
+
+ByteString readData(ChunkRange range, Caching caching) throws IOException {
     return UnsafeByteOperations.unsafeWrap(
         readBytes(getDataFile(caching), range.getOffsetBytes(), (int) range.getLengthBytes()));
   }
@@ -201,7 +212,7 @@ final class VolumeFiles implements Closeable {
   private void recomputeGroupHashes(int group) throws IOException {
     ChunkRange range = ChunkRange.ofGroup(group, geometry);
     for (ChunkRun run :
-        ChunkContent.ofData(range.start(), readData(range, Caching.DIRECT)).toRuns()) {
+        ChunkContent.ofData(hasher, range.start(), readData(range, Caching.DIRECT)).toRuns()) {
       if (run.getData().isEmpty()) {
         writeRun(run, Caching.BUFFERED);
       } else {

@@ -37,12 +37,11 @@ public final class VolumeResourceStore implements ResourceStore {
 
   @Override
   public CopyStore create(Path directory, ResourceSpec spec) throws IOException {
-    VolumeGeometry geometry = new VolumeGeometry(spec.getVolumeSizeBytes());
     if (Files.exists(directory)) {
       DurableFiles.deleteRecursively(directory);
     }
     return new VolumeCopyStore(
-        new VolumeReplica(createFiles(directory, geometry), VolumeState.EMPTY, trackerCapacity),
+        new VolumeReplica(createFiles(directory, spec), VolumeState.EMPTY, trackerCapacity),
         null);
   }
 
@@ -53,7 +52,7 @@ public final class VolumeResourceStore implements ResourceStore {
     if (state.isEmpty()) {
       return Optional.empty();
     }
-    VolumeFiles files = new VolumeFiles(directory, geometry, SparseFile.Mode.READ_WRITE);
+    VolumeFiles files = openFiles(directory, spec, SparseFile.Mode.READ_WRITE);
     return Optional.of(
         new VolumeCopyStore(new VolumeReplica(files, state.get(), trackerCapacity), state.get()));
   }
@@ -62,13 +61,12 @@ public final class VolumeResourceStore implements ResourceStore {
   public CopyStore restore(
       Path directory, ResourceSpec spec, SnapshotSource source, boolean recheckExisting)
       throws IOException {
-    VolumeGeometry geometry = new VolumeGeometry(spec.getVolumeSizeBytes());
     boolean trustHashes = holdsCleanReplica(directory, spec) && !recheckExisting;
     if (Files.deleteIfExists(directory.resolve(VolumeState.FILE_NAME))) {
       DurableFiles.syncDirectory(directory);
     }
     Files.deleteIfExists(directory.resolve(DirtyMarker.FILE_NAME));
-    VolumeFiles files = createFiles(directory, geometry);
+    VolumeFiles files = createFiles(directory, spec);
     try {
       if (!trustHashes) {
         files.recomputeHashes();
@@ -87,7 +85,7 @@ public final class VolumeResourceStore implements ResourceStore {
 
   @Override
   public DivergedReplica openDiverged(Path directory, ResourceSpec spec) {
-    return new DivergedVolume(directory, new VolumeGeometry(spec.getVolumeSizeBytes()));
+    return new DivergedVolume(directory, new VolumeGeometry(spec.getVolumeSizeBytes()), new ChunkHasher(spec.getVolumeHashKey()));
   }
 
   private boolean holdsCleanReplica(Path directory, ResourceSpec spec) throws IOException {
@@ -101,13 +99,16 @@ public final class VolumeResourceStore implements ResourceStore {
   }
 
   /** The first flush makes the entries of {@code directory} and of its files durable. */
-  private static VolumeFiles createFiles(Path directory, VolumeGeometry geometry)
+  private static VolumeFiles createFiles(Path directory, ResourceSpec spec)
       throws IOException {
     Path parent = DurableFiles.getParent(directory);
     if (!Files.isDirectory(parent)) {
       DurableFiles.createDirectories(parent);
     }
     Files.createDirectories(directory);
-    return new VolumeFiles(directory, geometry, SparseFile.Mode.CREATE);
+    return openFiles(directory, spec, SparseFile.Mode.CREATE);
   }
+
+private static VolumeFiles openFiles(Path directory, ResourceSpec spec, SparseFile.Mode mode) throws IOException {
+return new VolumeFiles(directory, new VolumeGeometry(spec.getVolumeSizeBytes()), new ChunkHasher(spec.getVolumeHashKey()), mode); }
 }

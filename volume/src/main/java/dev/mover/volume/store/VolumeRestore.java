@@ -146,8 +146,8 @@ final class VolumeRestore {
         files.writeRun(run, VolumeFiles.Caching.forBulkTransfer(ChunkRange.ofRun(run)));
       }
       ByteString stored = files.readData(range, VolumeFiles.Caching.forBulkTransfer(range));
-      if (!received.withData(stored).findMismatches().isEmpty()) {
-        received.getVerifiedData("the source replica");
+      if (!received.withData(stored).findMismatches(files.getHasher()).isEmpty()) {
+        received.getVerifiedData(files.getHasher(), "the source replica");
         throw new IOException(
             "%s: %s differ from the data just written".formatted(files.getDirectory(), range));
       }

@@ -1,5 +1,6 @@
 package dev.mover.volume.store;
 
+import com.google.protobuf.ByteString;
 import static dev.mover.volume.TestVolume.createBytes;
 import static dev.mover.volume.TestVolume.createWrite;
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
@@ -226,7 +227,22 @@ class VolumeCopyStoreTest extends TemporaryDirectoryTest {
     assertThat(refusedCount).isBetween(1, 3999);
   }
 
-  private void injectDamage(Damage damage) throws IOException {
+  /** A collision search needs the hashes of chosen chunks. */
+@Example
+void digestCannotBeComputedFromContentAlone() throws IOException {
+  List<Digest> digests = new ArrayList<>();
+  for (int keyByte : List.of(1, 1, 2)) {
+    ResourceSpec spec = TestVolume.createSpec(SIZE_BYTES).toBuilder().setVolumeHashKey(ByteString.copyFrom(createBytes(Digest.HASH_KEY_BYTES, keyByte))).build();
+    try (TestVolume volume = new TestVolume(new VolumeResourceStore().create(directory, spec))) {
+      volume.write(createWrite(0, CHUNK_BYTES, 1));
+      digests.add(volume.getStore().getVersionedDigest().digest());
+    }
+  }
+
+  assertThat(digests.get(0)).isEqualTo(digests.get(1)).isNotEqualTo(digests.get(2));
+}
+
+private void injectDamage(Damage damage) throws IOException {
     switch (damage) {
       case DATA_MODIFIED -> overwriteBytes(directory.resolve("data"), 100, createBytes(1, 9));
       case HOLE_FILLED ->

@@ -51,11 +51,22 @@ states of *that resource* with the same digest. This is acceptable because the d
   already allows deleting it.
 - No digest is compared across resources, so a collision cannot affect another user's data.
 
-One use is not backed by the version. A volume restore skips a group whose sum equals the source's. A
-writer who spends 2^39 operations on a group whose sum is zero, or equal to that of its earlier content,
-can make replicas of their own volume lose or keep stale data in that group, and can make its moves
-fail verification, which an operator then has to handle. If that becomes a concern, key the element
-hash with a secret of the cluster. The encoding starts with a format version for that purpose.
+One use is not backed by the version. A volume restore skips a group whose sum equals the source's. With
+public hashes, a writer who spent 2^39 operations on a group whose sum is zero, or equal to that of its
+earlier content, could make replicas of their own volume lose or keep stale data in that group.
+
+## Keyed hashes for volumes
+
+| Option | Cost |
+|---|---|
+| LtHash for group sums | 2 KiB instead of 32 bytes for each group, in the file and in every change |
+| SHA-256 of each page of hashes instead of its sum | Doubles the hashing of a 4 KiB read or write. The digest of the whole volume stays forgeable |
+| A key derived from the cluster secret | Replacing the secret would invalidate every stored hash |
+| **A random key for each volume, as a prefix of the hash input** | 32 bytes in its record. The input still fills 65 SHA-256 blocks, so hashing takes no longer |
+
+The search needs the hashes of candidate chunks, and a writer has neither the key nor any hash, sum or digest.
+Every input has the same length, so the prefix does not need HMAC's second pass. Repositories keep unkeyed hashes,
+because their restore compares refs and not sums.
 
 ## Sources
 

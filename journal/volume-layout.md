@@ -70,6 +70,33 @@ session back and replay its queue over the client's newer data. Renewal is there
 old number, and a fenced session never resumes. A write with an unknown outcome fails with `EIO` and is not
 sent again, because a second application could overwrite a concurrent write that was acknowledged.
 
+### A reconnect to the same gateway
+
+All connections to one gateway share a session, so a write that was still in the network when its client
+reconnected could overwrite a later one. NBD has no client identity and no message with which a server could
+probe a connection. Its specification orders nothing between connections, except for flushes under
+`CAN_MULTI_CONN`, and says that without that flag clients should not use several.
+
+| Option | Result |
+|---|---|
+| Wait for the requests that have reached the host (`WriteBarrier`) | Kept, so that the new connection reads their effect. It cannot see the network |
+| Trust a connection again after a reply did not reset it | Unsound behind a proxy, or if the client leaves the old socket open |
+| Each connection fences all earlier ones | Sound, but `nbdinfo` or a backup on the same URI would disconnect a running VM |
+| **Refuse only a write to bytes that a later connection has written (`ConnectionOrder`)** | Sound, and free with one connection. A client that spreads overwrites over connections is disconnected, so the flag is withdrawn |
+
+## Torn write or outside modification
+
+Catch-up verifies an old copy before it restores over it, but skipped that for a volume with a `dirty` marker. The
+member redoes its own log first, yet its last entries are not known to be committed, so the files can be ahead of
+every version that it can name. Options, of which only the last was built:
+
+| Option | Why not |
+|---|---|
+| Compare data with the local hashes only | A kill between the two writes of a chunk looks like a modification |
+| Also compare with the peer's hashes | "New hash, old data" and "modified, never rewritten" look the same |
+| A synced bitmap of regions, as in RAID | An fsync on the apply path for each new region, and random writes soon mark all regions |
+| **An unsynced ring buffer of the exact runs** | One more buffered write for each change. Exact after a process crash. A power loss can drop an intent and keep its write, which errs toward DIVERGED |
+
 ## Batches in flight
 
 The gateway keeps four batches in flight, so transfer and hashing overlap the previous commit. That

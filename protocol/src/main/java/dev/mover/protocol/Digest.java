@@ -8,15 +8,16 @@ import java.util.HexFormat;
  * An order-independent hash of a set: the sum, modulo 2^256, of the SHA-256 hashes of its elements.
  * Adding or removing an element takes constant time. {@code word0} is the most significant word.
  *
- * <p>Whoever can compute the hashes of chosen elements can find sets with equal sums, so volumes key theirs.
+ * <p>Whoever can compute the hashes of chosen elements can find sets with equal sums, so volumes
+ * key theirs.
  */
 public record Digest(long word0, long word1, long word2, long word3) {
   public static final Digest EMPTY = new Digest(0, 0, 0, 0);
 
   /** The length of the secret that keys the element hashes of a volume. */
-public static final int HASH_KEY_BYTES = 32;
+  public static final int HASH_KEY_BYTES = 32;
 
-private static final byte FORMAT_VERSION = 1;
+  private static final byte FORMAT_VERSION = 1;
   private static final int ENCODED_BYTES = 33;
 
   /** Returns the digest of the one element whose SHA-256 hash starts at {@code offset}. */

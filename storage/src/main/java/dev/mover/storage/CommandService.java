@@ -1,10 +1,10 @@
 package dev.mover.storage;
 
-import dev.mover.protocol.Digest;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.Digest;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.NamespaceCommand;
@@ -109,7 +109,10 @@ final class CommandService {
         spec.getKind() == ResourceKind.REPOSITORY
             || (spec.getKind() == ResourceKind.VOLUME && spec.getVolumeSizeBytes() > 0),
         "invalid resource kind " + spec.getKind() + " or size " + spec.getVolumeSizeBytes());
-checkValid(spec.getKind() != ResourceKind.VOLUME || spec.getVolumeHashKey().size() == Digest.HASH_KEY_BYTES, "a volume needs a hash key of " + Digest.HASH_KEY_BYTES + " bytes");
+    checkValid(
+        spec.getKind() != ResourceKind.VOLUME
+            || spec.getVolumeHashKey().size() == Digest.HASH_KEY_BYTES,
+        "a volume needs a hash key of " + Digest.HASH_KEY_BYTES + " bytes");
   }
 
   private static void checkValid(boolean condition, String message) throws RpcException {

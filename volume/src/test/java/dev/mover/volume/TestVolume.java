@@ -1,10 +1,10 @@
 package dev.mover.volume;
 
-import dev.mover.protocol.Digest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Change;
+import dev.mover.protocol.Digest;
 import dev.mover.protocol.Receipt;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
@@ -43,7 +43,8 @@ public final class TestVolume implements Closeable {
   public static ResourceSpec createSpec(long sizeBytes) {
     return ResourceSpec.newBuilder()
         .setKind(ResourceKind.VOLUME)
-        .setVolumeSizeBytes(sizeBytes).setVolumeHashKey(ByteString.copyFrom(createBytes(Digest.HASH_KEY_BYTES, 7)))
+        .setVolumeSizeBytes(sizeBytes)
+        .setVolumeHashKey(ByteString.copyFrom(createBytes(Digest.HASH_KEY_BYTES, 7)))
         .build();
   }
 

@@ -5,9 +5,6 @@ import dev.mover.runtime.tls.TlsTrust;
 import dev.mover.volume.nbd.NbdClient;
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.URI;
-import java.util.Deque;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 

@@ -180,6 +180,28 @@ final class OldCopyRecoveryTest extends RecoveryTestBase {
         () -> Files.notExists(replica) && MoreFiles.listFiles(trash).isEmpty());
   }
 
+  @Test
+  void catchUpKeepsModifiedOldVolumeOfMemberKilledWithUnflushedWrites() throws IOException {
+    String nodeId = source.awaitFollower();
+    TestResource volume = createResource(Kind.VOLUME, source, 2 * MEBIBYTE);
+    Path replica = locateReplica(volume, nodeId);
+    cluster.getFailpoints(nodeId).setAction("storage.flush", Action.BLOCK);
+    volume.writeData(2 * MEBIBYTE);
+    awaitFailpoint(nodeId, "storage.flush");
+    waitUntil("the data file is ahead of the state file", () -> volume.isReplicaComplete(replica));
+    cluster.killNode(nodeId);
+    cluster.getFailpoints(nodeId).clearAction("storage.flush");
+    String movePath = moveUnderLoad(volume);
+    source.awaitTruncation(nodeId);
+    volume.addForeignWrite(replica);
+
+    source.startMembers();
+
+    assertThat(readLog(nodeId)).contains(STATE_TRANSFER_MESSAGE);
+    sweepOldCopy(movePath, "DIVERGED");
+    assertThat(volume.hasForeignWrite(replica)).isTrue();
+  }
+
   /** After this call, a restart of {@code nodeId} redoes every later entry. */
   private void blockCheckpoints(String nodeId) throws IOException {
     cluster.getFailpoints(nodeId).setAction("storage.writeCheckpoint", Action.BLOCK);

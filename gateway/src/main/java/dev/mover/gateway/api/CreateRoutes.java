@@ -1,17 +1,17 @@
 package dev.mover.gateway.api;
 
-import java.security.SecureRandom;
-import dev.mover.protocol.Digest;
-import com.google.protobuf.ByteString;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.gateway.http.HttpError;
+import dev.mover.protocol.Digest;
 import dev.mover.protocol.DirectoryCommand.ReserveName;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.directory.ResourceNames;
 import dev.mover.volume.VolumeGeometry;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Creation of repositories and volumes, singly and in bulk. */
 final class CreateRoutes {
-private static final SecureRandom RANDOM = new SecureRandom();
+  private static final SecureRandom RANDOM = new SecureRandom();
   private static final int MAX_BULK_COUNT = 10_000;
   private static final List<String> ITEM_FIELDS = List.of("kind", "name", "sizeBytes", "namespace");
 
@@ -110,5 +110,9 @@ private static final SecureRandom RANDOM = new SecureRandom();
     return sizeBytes;
   }
 
-private static ByteString generateHashKey() { byte[] key = new byte[Digest.HASH_KEY_BYTES]; RANDOM.nextBytes(key); return ByteString.copyFrom(key); }
+  private static ByteString generateHashKey() {
+    byte[] key = new byte[Digest.HASH_KEY_BYTES];
+    RANDOM.nextBytes(key);
+    return ByteString.copyFrom(key);
+  }
 }

@@ -163,7 +163,7 @@ public final class Replica {
 
   /**
    * Verifies a lagging replica of an old copy at its own flushed version, and records a fault if
-   * the files differ. Files that a crash left ahead of that version cannot be checked.
+   * the files differ. What a crash left ahead of that version cannot be checked.
    */
   public void verifyFlushedVersion() throws IOException {
     acquirePermits(ALL_PERMITS, "it is in use");

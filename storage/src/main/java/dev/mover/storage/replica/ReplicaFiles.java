@@ -131,8 +131,8 @@ final class ReplicaFiles {
   void verifyFlushedVersion() throws IOException {
     closeStore();
     try (CopyStore stored = openDirectory().orElse(null)) {
-      if (stored != null && !stored.needsRedo()) {
-        stored.verify(false);
+      if (stored != null) {
+        stored.verifyBeforeRedo();
       }
     } catch (CorruptCopyException e) {
       faults.recordDivergence(String.valueOf(e.getMessage()));

@@ -87,6 +87,14 @@ public interface CopyStore extends Closeable {
   }
 
   /**
+   * Verifies a store that was just opened, except for what changes above its version were writing
+   * at a crash.
+   */
+  default void verifyBeforeRedo() throws IOException {
+    verify(false);
+  }
+
+  /**
    * Compacts the files if they need it. Calls are serialized with each other.
    *
    * @param pinned a move is copying the replica, so large files should keep their identity

@@ -142,6 +142,10 @@ public final class SparseFile implements Closeable {
         path);
   }
 
+  public void sync() throws IOException {
+    checkResult(callWithDescriptor(SystemCalls::fsync), "fsync", path);
+  }
+
   @Override
   public void close() {
     long stamp = descriptorLock.writeLock();

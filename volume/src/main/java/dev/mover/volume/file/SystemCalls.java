@@ -57,6 +57,8 @@ final class SystemCalls {
           "fallocate",
           FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG),
           ERRNO);
+  private static final MethodHandle FSYNC =
+      linkFunction("fsync", FunctionDescriptor.of(JAVA_INT, JAVA_INT), ERRNO);
   private static final MethodHandle STRERROR =
       linkFunction("strerror", FunctionDescriptor.of(JAVA_LONG, JAVA_INT));
 
@@ -103,6 +105,10 @@ final class SystemCalls {
     return invokeFunction(
         state ->
             (int) FALLOCATE.invokeExact(state, descriptor, PUNCH_HOLE_KEEP_SIZE, offset, length));
+  }
+
+  static long fsync(int descriptor) {
+    return invokeFunction(state -> (int) FSYNC.invokeExact(state, descriptor));
   }
 
   static String describeError(int errno) {

@@ -7,9 +7,8 @@ import dev.mover.volume.BlockWrite;
 import java.net.ProtocolException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -38,7 +37,8 @@ final class ConnectionOrder {
     /** A superset of the bytes that later connections have written. */
     private final RangeSet<Long> supersededBytes = TreeRangeSet.create();
 
-    private final Map<CompletableFuture<Void>, Range<Long>> pendingWrites = new HashMap<>();
+    private final IdentityHashMap<CompletableFuture<Void>, Range<Long>> pendingWrites =
+        new IdentityHashMap<>();
 
     /**
      * Returns once no earlier connection can overwrite {@code write}. The caller runs the result

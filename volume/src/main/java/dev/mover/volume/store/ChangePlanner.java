@@ -119,7 +119,9 @@ final class ChangePlanner {
     byte[] data = readChunk(chunk);
     Arrays.fill(data, offset, offset + (int) write.length(), (byte) 0);
     write.data().copyTo(data, offset);
-    return ChunkContent.ofData(files.getHasher(), chunk, UnsafeByteOperations.unsafeWrap(data)).toRuns().getFirst();
+    return ChunkContent.ofData(files.getHasher(), chunk, UnsafeByteOperations.unsafeWrap(data))
+        .toRuns()
+        .getFirst();
   }
 
   private byte[] readChunk(long chunk) throws IOException {

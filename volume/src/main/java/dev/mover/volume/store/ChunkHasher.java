@@ -27,7 +27,10 @@ final class ChunkHasher {
 
   ChunkHasher(ByteString key) {
     Preconditions.checkArgument(
-        key.size() == Digest.HASH_KEY_BYTES, "hash key has %s bytes, expected %s", key.size(), Digest.HASH_KEY_BYTES);
+        key.size() == Digest.HASH_KEY_BYTES,
+        "hash key has %s bytes, expected %s",
+        key.size(),
+        Digest.HASH_KEY_BYTES);
     this.key = key.toByteArray();
   }
 

@@ -1,14 +1,10 @@
 package dev.mover.volume.store;
 
-import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 import static dev.mover.volume.VolumeGeometry.GROUP_CHUNKS;
 
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Digest;
 import java.nio.ByteBuffer;
-import java.security.DigestException;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 
 /** Operations on arrays of the hashes that {@link ChunkHasher} computes. */

@@ -25,7 +25,8 @@ import java.util.Arrays;
  * <p>An export is the image's size (0 if there is no image), then an offset, a length and the bytes
  * of each group that is not all zeros, then the offset -1.
  */
-record DivergedVolume(Path directory, VolumeGeometry geometry, ChunkHasher hasher) implements DivergedReplica {
+record DivergedVolume(Path directory, VolumeGeometry geometry, ChunkHasher chunkHasher)
+    implements DivergedReplica {
   private static final byte[] ZERO_GROUP = new byte[GROUP_BYTES];
 
   @FunctionalInterface
@@ -73,7 +74,7 @@ record DivergedVolume(Path directory, VolumeGeometry geometry, ChunkHasher hashe
     fields.writeLong(-1);
   }
 
-  private static void listModifiedRanges(SparseFile data, SparseFile hashes, EntryConsumer consumer)
+  private void listModifiedRanges(SparseFile data, SparseFile hashes, EntryConsumer consumer)
       throws IOException {
     long startChunk = 0;
     long endChunk = 0;
@@ -82,7 +83,7 @@ record DivergedVolume(Path directory, VolumeGeometry geometry, ChunkHasher hashe
         group = findGroup(data, hashes, group + 1)) {
       byte[] expected = readPadded(hashes, group * PAGE_BYTES, PAGE_BYTES);
       byte[] actual =
-          hasher.computeHashes(
+          chunkHasher.computeHashes(
               group * GROUP_CHUNKS,
               UnsafeByteOperations.unsafeWrap(readPadded(data, group * GROUP_BYTES, GROUP_BYTES)));
       for (int index = 0; index < GROUP_CHUNKS; index++) {

@@ -20,7 +20,8 @@ record PreparedBatch(List<PreparedBatch.Step> steps, int maxBodyBytes) implement
   /** A write within one chunk, to be merged with the chunk's current data. */
   record PartialChunk(BlockWrite write) implements Step {}
 
-  static PreparedBatch readFrom(InputStream body, VolumeGeometry geometry, ChunkHasher hasher) throws IOException {
+  static PreparedBatch readFrom(InputStream body, VolumeGeometry geometry, ChunkHasher hasher)
+      throws IOException {
     BlockWrite.BatchSize size = new BlockWrite.BatchSize();
     List<Step> steps = new ArrayList<>();
     for (BlockWrite write : BlockWrite.readBatch(body, geometry, size)) {
@@ -54,7 +55,8 @@ record PreparedBatch(List<PreparedBatch.Step> steps, int maxBodyBytes) implement
       List<ChunkRun> runs =
           write.isZeroing()
               ? List.of(range.toZeroRun())
-              : ChunkContent.ofData(hasher, range.start(), write.getSlice(alignedStart, alignedEnd).data())
+              : ChunkContent.ofData(
+                      hasher, range.start(), write.getSlice(alignedStart, alignedEnd).data())
                   .toRuns();
       runs.forEach(run -> steps.add(new WholeChunks(run)));
     }

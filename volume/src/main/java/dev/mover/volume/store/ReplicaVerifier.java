@@ -1,5 +1,8 @@
 package dev.mover.volume.store;
 
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import dev.mover.protocol.Digest;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.volume.BulkTasks;
@@ -35,13 +38,19 @@ final class ReplicaVerifier {
   }
 
   void verifyContent() throws IOException {
-    BulkTasks.runAll(files.findOccupiedGroups().stream().iterator(), this::verifyGroup);
+    verifyChunksOutside(ImmutableRangeSet.of());
+    verifySums();
+  }
+
+  /** Skips {@code tornChunks}, the sums of their groups, and the digest. */
+  void verifyChunksOutside(RangeSet<Long> tornChunks) throws IOException {
+    BulkTasks.runAll(
+        files.findOccupiedGroups().stream().iterator(), group -> verifyGroup(group, tornChunks));
     if (!mismatches.isEmpty()) {
       throw new CorruptCopyException(
           "%s: the data of %d chunks does not match their hashes, first at %s"
               .formatted(files.getDirectory(), mismatchedChunkCount, mismatches));
     }
-    verifySums();
   }
 
   /**
@@ -90,12 +99,17 @@ final class ReplicaVerifier {
     return pages;
   }
 
-  private void verifyGroup(int group) throws IOException {
+  private void verifyGroup(int group, RangeSet<Long> tornChunks) throws IOException {
     ChunkRange range = ChunkRange.ofGroup(group, files.getGeometry());
-    replica
-        .readContent(files, range, VolumeFiles.Caching.DIRECT)
-        .findMismatches(files.getHasher())
-        .forEach(this::recordMismatch);
+    ChunkContent content =
+        tornChunks.intersects(Range.closedOpen(range.start(), range.end()))
+            ? files.readUnverifiedGroup(group)
+            : replica.readContent(files, range, VolumeFiles.Caching.DIRECT);
+    for (ChunkRange mismatch : content.findMismatches(files.getHasher())) {
+      mismatch
+          .selectChunks(index -> !tornChunks.contains(mismatch.start() + index))
+          .forEach(this::recordMismatch);
+    }
   }
 
   private synchronized void recordMismatch(ChunkRange range) {

@@ -3,7 +3,10 @@ package dev.mover.volume.store;
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 
 import com.google.common.base.Preconditions;
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.RangeSet;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import dev.mover.protocol.Change;
 import dev.mover.runtime.DurableFiles;
 import dev.mover.storage.spi.CopySnapshot;
@@ -14,7 +17,6 @@ import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.storage.spi.WriteDecision;
 import dev.mover.volume.BlockRead;
-import dev.mover.volume.file.SparseFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -75,10 +77,11 @@ final class VolumeCopyStore implements CopyStore {
     long expectedVersion = replica.getState().version() + 1;
     Preconditions.checkArgument(
         version == expectedVersion, "change has version %s, expected %s", version, expectedVersion);
-    if (!change.getBody().isEmpty()) {
-      dirtyMarker.recordModification(version);
+    VolumeChange parsed = change.getBody().isEmpty() ? null : parseChange(change.getBody());
+    if (parsed != null) {
+      dirtyMarker.recordModification(version, parsed.getRunsList());
     }
-    replica.applyChange(version, change.getBody());
+    replica.applyChange(version, parsed);
   }
 
   @Override
@@ -134,17 +137,27 @@ final class VolumeCopyStore implements CopyStore {
     return new VolumeSnapshot(replica);
   }
 
-  /**
-   * Reads all data whatever {@code checkContent} is, because the digest covers it. 
-*/
+  /** Reads all data whatever {@code checkContent} is, because the digest covers it. */
   @Override
   public void verify(boolean checkContent) throws IOException {
     verifyStateFile();
-    try (VolumeFiles reopened =
-        files.reopenReadOnly()) {
+    try (VolumeFiles reopened = files.reopenReadOnly()) {
       new ReplicaVerifier(replica, reopened).verifyContent();
     }
     dirtyMarker.recordVerification();
+  }
+
+  @Override
+  public void verifyBeforeRedo() throws IOException {
+    RangeSet<Long> tornChunks =
+        needsRedo()
+            ? dirtyMarker.findChunksWrittenAfter(replica.getState().version())
+            : ImmutableRangeSet.of();
+    if (tornChunks.isEmpty()) {
+      new ReplicaVerifier(replica, files).verifyContent();
+    } else {
+      new ReplicaVerifier(replica, files).verifyChunksOutside(tornChunks);
+    }
   }
 
   @Override
@@ -163,6 +176,7 @@ final class VolumeCopyStore implements CopyStore {
   @Override
   public void close() {
     files.close();
+    dirtyMarker.close();
     deleteMarkerIfClean();
   }
 
@@ -211,5 +225,13 @@ final class VolumeCopyStore implements CopyStore {
     } finally {
       flushLock.unlock();
     }
+  }
+
+  private static VolumeChange parseChange(ByteString body) throws IOException {
+    CodedInputStream input = body.newCodedInput();
+    input.enableAliasing(true);
+    VolumeChange change = VolumeChange.parseFrom(input);
+    VolumeState.checkFormatVersion(change.getFormatVersion(), "the volume change");
+    return change;
   }
 }

@@ -50,7 +50,8 @@ final class VolumeFiles implements Closeable {
   }
 
   private final Path directory;
-  private final VolumeGeometry geometry; private final ChunkHasher hasher;
+  private final VolumeGeometry geometry;
+  private final ChunkHasher hasher;
   private final List<SparseFile> openFiles = new ArrayList<>();
   private final SparseFile data;
   private final SparseFile directData;
@@ -58,9 +59,11 @@ final class VolumeFiles implements Closeable {
   private final SparseFile sums;
 
   /** Opens the files. With {@code Mode.CREATE}, it also creates them and corrects their sizes. */
-  VolumeFiles(Path directory, VolumeGeometry geometry, ChunkHasher hasher, SparseFile.Mode mode) throws IOException {
+  VolumeFiles(Path directory, VolumeGeometry geometry, ChunkHasher hasher, SparseFile.Mode mode)
+      throws IOException {
     this.directory = directory;
-    this.geometry = geometry; this.hasher = hasher;
+    this.geometry = geometry;
+    this.hasher = hasher;
     long dataBytes = geometry.getChunkCount() * CHUNK_BYTES;
     long groupCount = geometry.getGroupCount();
     try {
@@ -82,18 +85,25 @@ final class VolumeFiles implements Closeable {
     return geometry;
   }
 
-  ChunkHasher getHasher() { return hasher; }
+  ChunkHasher getHasher() {
+    return hasher;
+  }
 
-/** Opens the files again, which detects one that was deleted or replaced. */
-VolumeFiles reopenReadOnly() throws IOException { return new VolumeFiles(directory, geometry, hasher, SparseFile.Mode.READ_ONLY); }
+  /** Opens the files again, which detects one that was deleted or replaced. */
+  VolumeFiles reopenReadOnly() throws IOException {
+    return new VolumeFiles(directory, geometry, hasher, SparseFile.Mode.READ_ONLY);
+  }
 
-/** Reads a group whose hashes may not match its sum. Nothing is verified. */
-ChunkContent readUnverifiedGroup(int group) throws IOException {
-  ChunkRange range = ChunkRange.ofGroup(group, geometry);
-  return new ChunkContent(range, readBytes(hashes, (long) group * PAGE_BYTES, PAGE_BYTES), readData(range, Caching.DIRECT));
-}
+  /** Reads a group whose hashes may not match its sum. Nothing is verified. */
+  ChunkContent readUnverifiedGroup(int group) throws IOException {
+    ChunkRange range = ChunkRange.ofGroup(group, geometry);
+    return new ChunkContent(
+        range,
+        readBytes(hashes, (long) group * PAGE_BYTES, PAGE_BYTES),
+        readData(range, Caching.DIRECT));
+  }
 
-ByteString readData(ChunkRange range, Caching caching) throws IOException {
+  ByteString readData(ChunkRange range, Caching caching) throws IOException {
     return UnsafeByteOperations.unsafeWrap(
         readBytes(getDataFile(caching), range.getOffsetBytes(), (int) range.getLengthBytes()));
   }

@@ -1,11 +1,11 @@
 package dev.mover.volume.store;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
 import dev.mover.protocol.Digest;
 import java.io.IOException;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files and current state of an open replica, and the lock that makes a change atomic for
@@ -52,13 +52,14 @@ final class VolumeReplica {
     return readLocked(tracker::addSubscriber);
   }
 
-  void applyChange(long version, ByteString body) throws IOException {
+  /** {@code change} is null if its body is empty. */
+  void applyChange(long version, @Nullable VolumeChange change) throws IOException {
     lock.writeLock().lock();
     try {
       state =
-          body.isEmpty()
+          change == null
               ? new VolumeState(version, state.digest(), state.allocatedChunkCount())
-              : writeChange(version, parseChange(body));
+              : writeChange(version, change);
     } finally {
       lock.writeLock().unlock();
     }
@@ -103,13 +104,5 @@ final class VolumeReplica {
     }
     return new VolumeState(
         version, Digest.fromBytes(change.getDigest()), change.getAllocatedChunkCount());
-  }
-
-  private static VolumeChange parseChange(ByteString body) throws IOException {
-    CodedInputStream input = body.newCodedInput();
-    input.enableAliasing(true);
-    VolumeChange change = VolumeChange.parseFrom(input);
-    VolumeState.checkFormatVersion(change.getFormatVersion(), "the volume change");
-    return change;
   }
 }

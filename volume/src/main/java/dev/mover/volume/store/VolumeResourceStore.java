@@ -41,8 +41,7 @@ public final class VolumeResourceStore implements ResourceStore {
       DurableFiles.deleteRecursively(directory);
     }
     return new VolumeCopyStore(
-        new VolumeReplica(createFiles(directory, spec), VolumeState.EMPTY, trackerCapacity),
-        null);
+        new VolumeReplica(createFiles(directory, spec), VolumeState.EMPTY, trackerCapacity), null);
   }
 
   @Override
@@ -85,7 +84,10 @@ public final class VolumeResourceStore implements ResourceStore {
 
   @Override
   public DivergedReplica openDiverged(Path directory, ResourceSpec spec) {
-    return new DivergedVolume(directory, new VolumeGeometry(spec.getVolumeSizeBytes()), new ChunkHasher(spec.getVolumeHashKey()));
+    return new DivergedVolume(
+        directory,
+        new VolumeGeometry(spec.getVolumeSizeBytes()),
+        new ChunkHasher(spec.getVolumeHashKey()));
   }
 
   private boolean holdsCleanReplica(Path directory, ResourceSpec spec) throws IOException {
@@ -99,8 +101,7 @@ public final class VolumeResourceStore implements ResourceStore {
   }
 
   /** The first flush makes the entries of {@code directory} and of its files durable. */
-  private static VolumeFiles createFiles(Path directory, ResourceSpec spec)
-      throws IOException {
+  private static VolumeFiles createFiles(Path directory, ResourceSpec spec) throws IOException {
     Path parent = DurableFiles.getParent(directory);
     if (!Files.isDirectory(parent)) {
       DurableFiles.createDirectories(parent);
@@ -109,6 +110,12 @@ public final class VolumeResourceStore implements ResourceStore {
     return openFiles(directory, spec, SparseFile.Mode.CREATE);
   }
 
-private static VolumeFiles openFiles(Path directory, ResourceSpec spec, SparseFile.Mode mode) throws IOException {
-return new VolumeFiles(directory, new VolumeGeometry(spec.getVolumeSizeBytes()), new ChunkHasher(spec.getVolumeHashKey()), mode); }
+  private static VolumeFiles openFiles(Path directory, ResourceSpec spec, SparseFile.Mode mode)
+      throws IOException {
+    return new VolumeFiles(
+        directory,
+        new VolumeGeometry(spec.getVolumeSizeBytes()),
+        new ChunkHasher(spec.getVolumeHashKey()),
+        mode);
+  }
 }

@@ -1,6 +1,5 @@
 package dev.mover.volume.store;
 
-import com.google.protobuf.ByteString;
 import static dev.mover.volume.TestVolume.createBytes;
 import static dev.mover.volume.TestVolume.createWrite;
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
@@ -11,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.Digest;
 import dev.mover.protocol.ResourceSpec;
@@ -228,21 +228,49 @@ class VolumeCopyStoreTest extends TemporaryDirectoryTest {
   }
 
   /** A collision search needs the hashes of chosen chunks. */
-@Example
-void digestCannotBeComputedFromContentAlone() throws IOException {
-  List<Digest> digests = new ArrayList<>();
-  for (int keyByte : List.of(1, 1, 2)) {
-    ResourceSpec spec = TestVolume.createSpec(SIZE_BYTES).toBuilder().setVolumeHashKey(ByteString.copyFrom(createBytes(Digest.HASH_KEY_BYTES, keyByte))).build();
-    try (TestVolume volume = new TestVolume(new VolumeResourceStore().create(directory, spec))) {
-      volume.write(createWrite(0, CHUNK_BYTES, 1));
-      digests.add(volume.getStore().getVersionedDigest().digest());
+  @Example
+  void digestCannotBeComputedFromContentAlone() throws IOException {
+    List<Digest> digests = new ArrayList<>();
+    for (int keyByte : List.of(1, 1, 2)) {
+      ResourceSpec spec =
+          TestVolume.createSpec(SIZE_BYTES).toBuilder()
+              .setVolumeHashKey(ByteString.copyFrom(createBytes(Digest.HASH_KEY_BYTES, keyByte)))
+              .build();
+      try (TestVolume volume = new TestVolume(new VolumeResourceStore().create(directory, spec))) {
+        volume.write(createWrite(0, CHUNK_BYTES, 1));
+        digests.add(volume.getStore().getVersionedDigest().digest());
+      }
+    }
+
+    assertThat(digests.get(0)).isEqualTo(digests.get(1)).isNotEqualTo(digests.get(2));
+  }
+
+  @Property
+  void verifyBeforeRedoTellsTornWritesFromModifications(@ForAll boolean fillsHole)
+      throws IOException {
+    Change firstUnflushed;
+    try (TestVolume volume = TestVolume.create(directory, SIZE_BYTES)) {
+      volume.write(createWrite(0, 4 * CHUNK_BYTES, 1));
+      volume.getStore().flush();
+      firstUnflushed = volume.write(createWrite(CHUNK_BYTES, 10, 2));
+      volume.write(
+          createWrite(2 * CHUNK_BYTES, 10, 3), BlockWrite.ofZeros(3 * CHUNK_BYTES, GROUP_BYTES));
+    }
+    overwriteBytes(directory.resolve("data"), 2 * CHUNK_BYTES, createBytes(2 * CHUNK_BYTES, 1));
+    try (TestVolume volume = TestVolume.open(directory, SIZE_BYTES)) {
+      volume.applyChange(firstUnflushed);
+      volume.getStore().flush();
+    }
+
+    try (TestVolume volume = TestVolume.open(directory, SIZE_BYTES)) {
+      volume.getStore().verifyBeforeRedo();
+      injectDamage(fillsHole ? Damage.HOLE_FILLED : Damage.DATA_MODIFIED);
+      assertThatThrownBy(() -> volume.getStore().verifyBeforeRedo())
+          .isInstanceOf(CorruptCopyException.class);
     }
   }
 
-  assertThat(digests.get(0)).isEqualTo(digests.get(1)).isNotEqualTo(digests.get(2));
-}
-
-private void injectDamage(Damage damage) throws IOException {
+  private void injectDamage(Damage damage) throws IOException {
     switch (damage) {
       case DATA_MODIFIED -> overwriteBytes(directory.resolve("data"), 100, createBytes(1, 9));
       case HOLE_FILLED ->

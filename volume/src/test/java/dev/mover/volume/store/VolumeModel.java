@@ -6,6 +6,8 @@ import static dev.mover.volume.VolumeGeometry.SECTOR_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.Digest;
@@ -13,7 +15,6 @@ import dev.mover.volume.BlockWrite;
 import dev.mover.volume.Extent;
 import dev.mover.volume.TestVolume;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -55,7 +56,10 @@ final class VolumeModel {
     BitSet allocated = findAllocatedChunks();
     for (int chunk : allocated.stream().toArray()) {
       byte[] input =
-          ByteBuffer.allocate(CHUNK_BYTES + 8).put(getChunk(chunk)).putLong(chunk).array();
+          Bytes.concat(
+              TestVolume.createSpec(content.length).getVolumeHashKey().toByteArray(),
+              Longs.toByteArray(chunk),
+              getChunk(chunk));
       expectedDigest =
           expectedDigest.plus(Digest.fromHash(Hashing.sha256().hashBytes(input).asBytes(), 0));
     }

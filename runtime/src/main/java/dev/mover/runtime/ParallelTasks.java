@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Applies a blocking action to many items on a bounded number of threads. */
@@ -37,13 +36,12 @@ public final class ParallelTasks {
 
   /**
    * Like {@link #runAll(Collection, int, Action)}, but takes {@code items} lazily and runs every
-   * action on a thread from {@code threadFactory}.
+   * action on a {@link WorkerThreads} thread.
    */
-  public static <T> void runAll(
-      Iterator<T> items, int concurrency, ThreadFactory threadFactory, Action<T> action)
+  public static <T> void runAll(Iterator<T> items, int concurrency, Action<T> action)
       throws IOException {
     Workers<T> workers = new Workers<>(items, action);
-    workers.startThreads(concurrency, task -> threadFactory.newThread(task).start());
+    workers.startThreads(concurrency, WorkerThreads::startTask);
     workers.awaitThreads();
   }
 

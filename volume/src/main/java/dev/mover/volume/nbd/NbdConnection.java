@@ -53,8 +53,7 @@ final class NbdConnection {
           new NbdHandshake(transport, authenticator, this::openExport).negotiateExport();
       exportName = negotiation.exportName();
       VolumeReader reader = new VolumeReader(access, negotiation.export());
-      new NbdTransmission(transport, negotiation, replies, barrier, reader, writer)
-          .serveRequests();
+      new NbdTransmission(transport, negotiation, replies, barrier, reader, writer).serveRequests();
       transport.shutdownTls();
     } finally {
       finished.countDown();

@@ -1,6 +1,7 @@
 package dev.mover.volume.store;
 
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
+import static dev.mover.volume.VolumeGeometry.GROUP_BYTES;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -14,6 +15,14 @@ import java.util.List;
 
 /** The data of a range of chunks, and the hashes that the data is expected to have. */
 final class ChunkContent {
+  private static final ByteString ZERO_GROUP =
+      UnsafeByteOperations.unsafeWrap(new byte[GROUP_BYTES]);
+
+  @FunctionalInterface
+  interface RunReader {
+    ByteString readRun(ChunkRange run) throws IOException;
+  }
+
   private final ChunkRange range;
   private final byte[] hashes;
   private final ByteString data;
@@ -34,12 +43,28 @@ final class ChunkContent {
   static ChunkContent readFrom(DataInputStream input, ChunkRange range) throws IOException {
     byte[] hashes = new byte[(int) range.getCount() * ChunkHashes.HASH_BYTES];
     input.readFully(hashes);
-    byte[] data = new byte[(int) range.getLengthBytes()];
-    for (ChunkRange run : findAllocated(range, hashes)) {
-      input.readFully(
-          data, (int) (run.getOffsetBytes() - range.getOffsetBytes()), (int) run.getLengthBytes());
+    return new ChunkContent(
+        range,
+        hashes,
+        readSparseData(
+            range,
+            findAllocated(range, hashes),
+            run -> ByteStrings.readExactly(input, (int) run.getLengthBytes())));
+  }
+
+  /**
+   * Reads the ascending {@code runs} of a range within one group. The rest is zeros, which take no
+   * memory.
+   */
+  static ByteString readSparseData(ChunkRange range, List<ChunkRange> runs, RunReader reader)
+      throws IOException {
+    ByteString data = ByteString.EMPTY;
+    for (ChunkRange run : runs) {
+      data =
+          padWithZeros(data, run.getOffsetBytes() - range.getOffsetBytes())
+              .concat(reader.readRun(run));
     }
-    return new ChunkContent(range, hashes, UnsafeByteOperations.unsafeWrap(data));
+    return padWithZeros(data, range.getLengthBytes());
   }
 
   /** Writes every hash, then the data of the non-zero chunks. */
@@ -98,5 +123,9 @@ final class ChunkContent {
 
   private static List<ChunkRange> findAllocated(ChunkRange range, byte[] hashes) {
     return range.selectChunks(index -> ChunkHashes.isAllocated(hashes, index));
+  }
+
+  private static ByteString padWithZeros(ByteString data, long lengthBytes) {
+    return data.concat(ZERO_GROUP.substring(data.size(), (int) lengthBytes));
   }
 }

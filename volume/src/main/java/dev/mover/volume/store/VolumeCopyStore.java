@@ -17,9 +17,11 @@ import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.storage.spi.WriteDecision;
 import dev.mover.volume.BlockRead;
+import dev.mover.volume.file.SparseFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -92,12 +94,16 @@ final class VolumeCopyStore implements CopyStore {
       if (state.equals(flushedState)) {
         return;
       }
-      syncFiles();
-      if (flushedState == null) {
-        DurableFiles.createDirectories(files.getDirectory());
-        DurableFiles.syncDirectory(files.getDirectory());
+      Path directory = files.getDirectory();
+      Path nextFile = directory.resolve(VolumeState.FILE_NAME + ".tmp");
+      try (SparseFile output = SparseFile.open(nextFile, SparseFile.Mode.CREATE)) {
+        output.write(0, ByteString.copyFrom(state.toBytes(files.getGeometry())));
       }
-      state.writeFile(files.getDirectory(), files.getGeometry());
+      syncFiles(
+          flushedState == null
+              ? List.of(nextFile, directory, DurableFiles.getParent(directory))
+              : List.of(nextFile));
+      DurableFiles.rename(nextFile, directory.resolve(VolumeState.FILE_NAME));
       flushedState = state;
     } finally {
       flushLock.unlock();
@@ -199,13 +205,13 @@ final class VolumeCopyStore implements CopyStore {
     }
   }
 
-  private void syncFiles() throws IOException {
+  private void syncFiles(List<Path> otherPaths) throws IOException {
     if (syncFailure != null) {
       throw new CorruptCopyException(
           files.getDirectory() + ": an earlier fsync failed", syncFailure);
     }
     try {
-      files.syncFiles();
+      files.syncFiles(otherPaths);
     } catch (IOException e) {
       syncFailure = e;
       throw e;

@@ -36,6 +36,9 @@ final class VolumeFiles implements Closeable {
   static final String HASH_FILE = "hashes";
   private static final String SUM_FILE = "sums";
 
+  /** Reading a shorter hole costs less than a second request to the device. */
+  private static final int MIN_SKIPPED_CHUNKS = 16;
+
   /** Whether data passes through the page cache. */
   enum Caching {
     BUFFERED,
@@ -103,9 +106,14 @@ final class VolumeFiles implements Closeable {
         readData(range, Caching.DIRECT));
   }
 
+  /** Reads a range within one group, except for its long holes. */
   ByteString readData(ChunkRange range, Caching caching) throws IOException {
-    return UnsafeByteOperations.unsafeWrap(
-        readBytes(getDataFile(caching), range.getOffsetBytes(), (int) range.getLengthBytes()));
+    return ChunkContent.readSparseData(
+        range,
+        findStoredRuns(range),
+        run ->
+            UnsafeByteOperations.unsafeWrap(
+                readBytes(getDataFile(caching), run.getOffsetBytes(), (int) run.getLengthBytes())));
   }
 
   /** Reads a range within one group. The hashes are verified, and the data is not. */
@@ -210,13 +218,39 @@ final class VolumeFiles implements Closeable {
     BulkTasks.runAll(findOccupiedGroups().stream().iterator(), this::recomputeGroupHashes);
   }
 
-  void syncFiles() throws IOException {
-    DurableFiles.sync(Stream.of(DATA_FILE, HASH_FILE, SUM_FILE).map(directory::resolve).toList());
+  /** Makes the files durable in one round with {@code otherPaths}. */
+  void syncFiles(List<Path> otherPaths) throws IOException {
+    DurableFiles.sync(
+        Stream.concat(
+                Stream.of(DATA_FILE, HASH_FILE, SUM_FILE).map(directory::resolve),
+                otherPaths.stream())
+            .toList());
   }
 
   @Override
   public void close() {
     openFiles.forEach(SparseFile::close);
+  }
+
+  /** The hashes only suggest where holes are. The file system confirms each one. */
+  private List<ChunkRange> findStoredRuns(ChunkRange range) throws IOException {
+    if (range.getCount() < MIN_SKIPPED_CHUNKS) {
+      return List.of(range);
+    }
+    byte[] hints =
+        readBytes(hashes, range.start() * HASH_BYTES, (int) range.getCount() * HASH_BYTES);
+    List<ChunkRange> runs = new ArrayList<>();
+    long start = range.start();
+    for (ChunkRange hole : range.selectChunks(index -> !ChunkHashes.isAllocated(hints, index))) {
+      if (hole.getCount() >= MIN_SKIPPED_CHUNKS
+          && data.findData(hole.getOffsetBytes()) >= hole.end() * CHUNK_BYTES) {
+        runs.add(new ChunkRange(start, hole.start()));
+        start = hole.end();
+      }
+    }
+    runs.add(new ChunkRange(start, range.end()));
+    runs.removeIf(run -> run.getCount() == 0);
+    return runs;
   }
 
   private void recomputeGroupHashes(int group) throws IOException {

@@ -5,7 +5,6 @@ import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Digest;
-import dev.mover.runtime.DurableFiles;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.volume.VolumeGeometry;
 import java.io.IOException;
@@ -73,13 +72,13 @@ record VolumeState(long version, Digest digest, long allocatedChunkCount) {
     }
   }
 
-  /** Replaces the state file atomically and durably. */
-  void writeFile(Path directory, VolumeGeometry geometry) throws IOException {
+  /** Returns the content of the state file. */
+  byte[] toBytes(VolumeGeometry geometry) {
     ByteBuffer buffer = ByteBuffer.allocate(FILE_BYTES);
     buffer.putLong(MAGIC).putInt(FORMAT_VERSION).putLong(geometry.sizeBytes());
     buffer.putLong(version).putLong(allocatedChunkCount).put(digest.toBytes().toByteArray());
     buffer.putInt(computeChecksum(buffer.array()));
-    DurableFiles.replace(directory.resolve(FILE_NAME), buffer.array());
+    return buffer.array();
   }
 
   private static int computeChecksum(byte[] file) {

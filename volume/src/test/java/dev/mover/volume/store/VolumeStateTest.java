@@ -24,7 +24,7 @@ class VolumeStateTest {
   void mutationWithValidChecksumIsRefusedOrReadExactly() throws IOException {
     VolumeGeometry geometry = new VolumeGeometry(1 << 20);
     Path file = directory.resolve(VolumeState.FILE_NAME);
-    new VolumeState(7, Digest.EMPTY, 3).writeFile(directory, geometry);
+    Files.write(file, new VolumeState(7, Digest.EMPTY, 3).toBytes(geometry));
     byte[] valid = Files.readAllBytes(file);
     byte[] validBody = Arrays.copyOf(valid, valid.length - Integer.BYTES);
     Random random = new Random(1);

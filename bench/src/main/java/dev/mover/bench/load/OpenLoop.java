@@ -16,6 +16,12 @@ public final class OpenLoop implements AutoCloseable {
   /** An arrival beyond this limit is counted as failed. */
   private static final int MAX_OUTSTANDING_OPERATIONS = 10_000;
 
+  /**
+   * All loops start their due operations at multiples of this, which saves thread wake-ups. The
+   * delay counts toward the measured latency.
+   */
+  private static final long TICK_NANOS = Duration.ofMillis(1).toNanos();
+
   private static final long MAX_PARK_NANOS = Duration.ofMillis(50).toNanos();
 
   /** An operation and the categories that it is recorded under. */
@@ -61,7 +67,8 @@ public final class OpenLoop implements AutoCloseable {
     while (!stopped && ratePerSecond > 0) {
       long delayNanos = startNanos + offsetNanos - System.nanoTime();
       if (delayNanos > 0) {
-        LockSupport.parkNanos(Math.min(delayNanos, MAX_PARK_NANOS));
+        long tickDelayNanos = Math.floorMod(-(startNanos + offsetNanos), TICK_NANOS);
+        LockSupport.parkNanos(Math.min(delayNanos + tickDelayNanos, MAX_PARK_NANOS));
       } else {
         startOperation(startNanos + offsetNanos, factory.createArrival(random, offsetNanos));
         offsetNanos += Math.round(random.nextExponential() * 1e9 / ratePerSecond);

@@ -35,6 +35,7 @@ public final class HttpListener implements Closeable {
   private static final Duration CONNECTION_CLOSE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration IDLE_TIMEOUT_AT_LIMIT = Duration.ofSeconds(10);
   private static final long HEAP_BYTES_PER_CONNECTION = 16 << 10;
+  private static final int BUSY_REQUESTS_PER_SELECTOR = 4;
   private static final int ACCEPT_QUEUE_SIZE = 4096;
 
   private final Server server;
@@ -64,9 +65,15 @@ public final class HttpListener implements Closeable {
     // Jetty's per-connection header cache costs about 100 KB and ignores the case of tokens.
     configuration.setHeaderCacheSize(0);
 
+    GracefulHandler requests = new GracefulHandler(new ServiceDispatcher(services));
     ServerConnector connector =
-        new ServerConnector(
-            server, 1, selectorCount, createConnectionFactories(configuration, tlsContext));
+        new BatchingConnector(
+            server,
+            selectorCount,
+            () ->
+                requests.getCurrentRequestCount()
+                    >= (long) BUSY_REQUESTS_PER_SELECTOR * selectorCount,
+            createConnectionFactories(configuration, tlsContext));
     connector.setHost(address.getHost());
     connector.setPort(address.getPort());
     connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
@@ -77,7 +84,7 @@ public final class HttpListener implements Closeable {
     ErrorHandler errorHandler = new ErrorHandler();
     errorHandler.setDefaultResponseMimeType("text/plain");
     server.setErrorHandler(errorHandler);
-    server.setHandler(new GracefulHandler(new ServiceDispatcher(services)));
+    server.setHandler(requests);
     server.setStopTimeout(CONNECTION_CLOSE_TIMEOUT.toMillis());
     try {
       server.start();

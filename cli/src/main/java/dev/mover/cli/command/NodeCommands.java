@@ -23,7 +23,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "node", description = "Run, replace and remove nodes.")
+@Command(
+    name = "node",
+    subcommands = RebuildGroupCommand.class,
+    description = "Run, replace and remove nodes.")
 final class NodeCommands extends CommandSupport {
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
 

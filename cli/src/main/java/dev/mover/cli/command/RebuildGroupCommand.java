@@ -1,0 +1,79 @@
+package dev.mover.cli.command;
+
+import dev.mover.cli.CommandSupport;
+import dev.mover.cli.UsageException;
+import dev.mover.cli.cluster.LocalCluster;
+import dev.mover.replication.GroupRebuilder;
+import dev.mover.replication.RaftOptions;
+import dev.mover.rpc.RpcClient;
+import dev.mover.runtime.DataDirectory;
+import dev.mover.runtime.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "rebuild-group",
+    description =
+        "Make a stopped node the only voter of a group whose other members are permanently lost.")
+final class RebuildGroupCommand extends CommandSupport implements Callable<Integer> {
+  @Parameters(paramLabel = "ID")
+  private String id = "";
+
+  @Option(
+      names = "--accept-data-loss",
+      description = "Confirm that acknowledged writes may be lost.")
+  private boolean acceptDataLoss;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "The node's configuration. Run the command on its host, as its user.")
+  private @Nullable Path configFile;
+
+  @Override
+  public Integer call() throws IOException {
+    NodeConfig config = loadConfig();
+    if (!config.id().equals(id)) {
+      throw new UsageException("--config describes node " + config.id() + ", not " + id);
+    }
+    RaftOptions options = RaftOptions.fromConfig(config);
+    if (!Files.isDirectory(options.directory())) {
+      throw new IOException("node " + id + " has no log in " + options.directory());
+    }
+    if (!acceptDataLoss) {
+      throw new UsageException(
+          "rebuild-group permanently loses every acknowledged write, move step and token revocation that node "
+              + id
+              + " had not received, and if the other members still run behind a partition, both sides accept writes; pass --accept-data-loss to proceed");
+    }
+    try (var _ = DataDirectory.open(config);
+        RpcClient client = RpcClient.createWithCredentials(config)) {
+      GroupRebuilder.Result result = GroupRebuilder.rebuildGroup(options, client);
+      getOutput()
+          .printResult(
+              Map.of(
+                  "id", id, "lastIndex", result.lastIndex(), "lostNodeIds", result.lostNodeIds()),
+              "Node %s is the only voter of %s, with its log up to index %d. Start it. Then start %s with empty data directories, or use 'mover node replace'."
+                  .formatted(id, options.groupName(), result.lastIndex(), result.lostNodeIds()));
+    }
+    return 0;
+  }
+
+  private NodeConfig loadConfig() throws IOException {
+    if (configFile != null) {
+      return NodeConfig.load(configFile);
+    }
+    Path directory =
+        getGlobalOptions()
+            .findClusterDirectory()
+            .orElseThrow(() -> new UsageException("pass --config or --cluster"));
+    return LocalCluster.open(directory).getNode(id).getConfig();
+  }
+}

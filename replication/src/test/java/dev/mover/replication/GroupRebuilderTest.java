@@ -1,0 +1,68 @@
+package dev.mover.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mover.protocol.GroupStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class GroupRebuilderTest {
+  @TempDir Path directory;
+
+  @Test
+  void survivorKeepsItsLogAndExcludesAReturningMember() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      List<String> expected = group.proposeNames("a", 5);
+      TestNode survivor = group.waitForLeader();
+      group.waitForNames(expected);
+      List<TestNode> lostNodes = group.getOtherMembers(survivor);
+      survivor.crash();
+      assertThatThrownBy(() -> GroupRebuilder.rebuildGroup(survivor.createOptions(), group.client))
+          .hasMessageContaining("is running");
+      assertThat(group.proposeNames("lost", 5)).hasSize(5);
+      for (TestNode node : lostNodes) {
+        node.crash();
+      }
+
+      assertThat(GroupRebuilder.rebuildGroup(survivor.createOptions(), group.client).lostNodeIds())
+          .containsExactlyInAnyOrder(lostNodes.getFirst().id, lostNodes.getLast().id);
+      survivor.start();
+      for (TestNode node : lostNodes) {
+        node.start();
+      }
+      expected.addAll(group.proposeNames("b", 5));
+
+      for (TestNode node : lostNodes) {
+        group.waitUntil(
+            node.id + " waits at the recovery gate",
+            () -> group.getStatus(node).getAwaitedNodeIdsList().equals(List.of(survivor.id)));
+        assertThat(group.getStatus(node).getPhase()).isEqualTo(GroupStatus.Phase.RECOVERING);
+      }
+      for (TestNode node : lostNodes) {
+        node.crash();
+        node.wipeDisk();
+      }
+      for (TestNode node : lostNodes) {
+        node.start();
+      }
+      group.waitForVoters(group.members);
+      group.waitForNames(expected);
+    }
+  }
+
+  @Test
+  void emptyDiskCannotBeTheSurvivor() throws IOException {
+    try (TestGroup group = new TestGroup(directory, 3, Map.of())) {
+      assertThatThrownBy(
+              () ->
+                  GroupRebuilder.rebuildGroup(
+                      group.members.getFirst().createOptions(), group.client))
+          .hasMessageContaining("cannot be the survivor");
+    }
+  }
+}

@@ -10,8 +10,10 @@ import dev.mover.runtime.Sizes;
 import dev.mover.volume.nbd.RawImages;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -122,7 +124,12 @@ final class VolumeCommands extends ResourceCommands {
               names = "--fence",
               description =
                   "Fence the attached client first, so that the image is a single point in time.")
-          boolean fence)
+          boolean fence,
+      @Option(
+              names = "--allow-concurrent-writes",
+              description =
+                  "Keep an image that mixes data from before and after writes during the export.")
+          boolean allowConcurrentWrites)
       throws IOException {
     RawImages.validateExportTarget(image);
     JsonNode volume = getVolume(name);
@@ -139,7 +146,36 @@ final class VolumeCommands extends ResourceCommands {
               bytes ->
                   progress.update(bytes, volume.path("sizeBytes").asLong(), Sizes.format(bytes)));
     }
+    if (!fence && !allowConcurrentWrites) {
+      try {
+        checkUnmodified(name, volume);
+      } catch (IOException e) {
+        Files.delete(image);
+        throw e;
+      }
+    }
     printTransfer(volume, dataBytes, "Exported volume " + name + " to " + image);
+  }
+
+  private void checkUnmodified(String name, JsonNode volumeBefore) throws IOException {
+    if (getVersion(getVolume(name)) != getVersion(volumeBefore)) {
+      throw new IOException(
+          "volume "
+              + name
+              + " was written during the export, so the inconsistent image was deleted; stop its writer, or pass --fence or --allow-concurrent-writes");
+    }
+  }
+
+  private static long getVersion(JsonNode volume) throws IOException {
+    for (JsonNode copy : volume.path("copies")) {
+      if (Set.of("ACTIVE", "PAUSED").contains(copy.path("state").asText())) {
+        return copy.path("version").asLong();
+      }
+    }
+    throw new IOException(
+        "volume "
+            + volume.path("name").asText()
+            + " reported no current version; repeat the export");
   }
 
   private void printTransfer(JsonNode volume, long dataBytes, String summary) throws IOException {

@@ -164,6 +164,21 @@ class AuthorizationAcceptanceTest extends ClusterTestBase {
   }
 
   @Test
+  void aTokenExpiresNoLaterThanItsIssuer() {
+    JsonNode issuer =
+        gateway.postJson(
+            "/tokens", Map.of("scope", "admin", "resource", "*", "ttlMillis", 3_600_000));
+
+    JsonNode issued =
+        gateway
+            .withToken(issuer.get("token").asText())
+            .postJson("/tokens", Map.of("scope", "admin", "resource", "*"));
+
+    assertThat(issued.get("expiresAtMillis").asLong())
+        .isEqualTo(issuer.get("expiresAtMillis").asLong());
+  }
+
+  @Test
   void aRevokedTokenAndItsAttachmentAreRefusedByEveryGateway() {
     GatewayClient client = gateway.createToken("admin", "*");
     QemuIo volume = client.attachVolume(VOLUME);

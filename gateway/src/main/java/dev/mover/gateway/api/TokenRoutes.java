@@ -47,9 +47,10 @@ final class TokenRoutes {
     if (scope == Scope.METRICS && !resource.equals(Claims.ALL_RESOURCES)) {
       throw HttpError.invalidArgument("scope metrics needs resource '*'");
     }
-    long expiresAtMillis =
-        clock.millis()
-            + parameters.getLongOrDefault("ttlMillis", 1, MAX_TTL_MILLIS, DEFAULT_TTL_MILLIS);
+    long ttlMillis =
+        parameters.getLongOrDefault("ttlMillis", 1, MAX_TTL_MILLIS, DEFAULT_TTL_MILLIS);
+    // Otherwise a temporary admin could extend its own access without limit.
+    long expiresAtMillis = request.claims().limitExpiry(clock.millis() + ttlMillis);
     String resourceId =
         resource.equals(Claims.ALL_RESOURCES)
             ? resource

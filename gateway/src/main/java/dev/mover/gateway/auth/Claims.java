@@ -25,6 +25,11 @@ public record Claims(
     return resourceId.equals(ALL_RESOURCES);
   }
 
+  /** Returns the earlier of {@code timeMillis} and this token's expiry. */
+  public long limitExpiry(long timeMillis) {
+    return isExpired(timeMillis) ? expiresAtMillis : timeMillis;
+  }
+
   boolean isExpired(long nowMillis) {
     return expiresAtMillis != NO_EXPIRY && nowMillis >= expiresAtMillis;
   }

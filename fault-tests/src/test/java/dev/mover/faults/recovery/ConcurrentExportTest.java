@@ -1,0 +1,35 @@
+package dev.mover.faults.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mover.faults.fixture.Processes;
+import dev.mover.faults.fixture.TestCluster;
+import dev.mover.faults.injection.NodeFailpoints;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A volume is written while it is exported. */
+final class ConcurrentExportTest extends RecoveryTestBase {
+  @Test
+  void exportKeepsNoInconsistentImage(@TempDir Path outputDirectory) throws IOException {
+    TestResource volume = createResource(TestResource.Kind.VOLUME, source, 4096);
+    Path image = outputDirectory.resolve("image.raw");
+    TestCluster commands = TestCluster.attach(cluster.getCluster().getDirectory());
+    String[] arguments = {"volume", "export", volume.getName(), image.toString()};
+    source.setFailpoint("storage.read", NodeFailpoints.Action.BLOCK);
+    CompletableFuture<Processes.Result> export =
+        CompletableFuture.supplyAsync(() -> commands.tryMover(arguments));
+    awaitFailpoint(source.awaitLeader(), "storage.read");
+
+    volume.writeData(4096);
+    source.clearFailpoint("storage.read");
+
+    assertThat(export.join().assertFailure()).contains("written during the export");
+    assertThat(outputDirectory).isEmptyDirectory();
+    commands.tryMover(arguments).assertSuccess();
+    assertThat(image).isNotEmptyFile();
+  }
+}

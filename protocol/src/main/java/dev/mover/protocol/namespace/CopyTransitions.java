@@ -31,9 +31,10 @@ import java.util.Set;
  * lifetime     ABSENT ─Create→ ACTIVE ─Purge→ DELETED
  * </pre>
  *
- * <p>Guards are checked when an entry is applied and read no clock, so a command may be delayed,
- * duplicated or reordered without limit. Seal is the commit point of a move: it is ordered with
- * every write, it requires the version that the destination holds, and nothing undoes it.
+ * <p>Guards are checked when an entry is applied and read only the entry and the record, so a
+ * command may be delayed, duplicated or reordered without limit. Seal is the commit point of a
+ * move: it is ordered with every write, it requires the version that the destination holds, and
+ * nothing undoes it.
  */
 final class CopyTransitions {
   private final CopyRecord copy;
@@ -60,7 +61,7 @@ final class CopyTransitions {
       case DISCARD -> applyDiscard();
       case QUARANTINE -> applyQuarantine(command.getQuarantine());
       case RECLAIM -> applyReclaim(command.getReclaim());
-      case PURGE -> applyPurge(command.getPurge().getVersion());
+      case PURGE -> applyPurge(command.getPurge(), command.getTimeMillis());
       case RESOLVE -> applyResolve(command.getResolve());
       case OPERATION_NOT_SET ->
           throw new IllegalArgumentException(
@@ -232,13 +233,14 @@ final class CopyTransitions {
     };
   }
 
-  private CommandResult applyPurge(long version) {
+  private CommandResult applyPurge(NamespaceCommand.Purge purge, long timeMillis) {
     return applyIf(
         hasState(ACTIVE)
             && copy.getAttributes().getClosed()
             && copy.getPinEpoch() == 0
-            && copy.getVersion() == version,
-        "Purge needs an ACTIVE, closed, unpinned copy at the expected version",
+            && copy.getVersion() == purge.getVersion()
+            && timeMillis >= purge.getNotBeforeMillis(),
+        "Purge needs an ACTIVE, closed, unpinned copy at the expected version, after its retention",
         enterState(DELETED).setPurged(true));
   }
 

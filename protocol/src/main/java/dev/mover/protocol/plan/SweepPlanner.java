@@ -124,6 +124,10 @@ record SweepPlanner(
       return new Plan.Done();
     }
     Purge.Builder purge = Purge.newBuilder().setVersion(copy.getVersion());
+    if (!policy.deletedRetention().isZero()) {
+      purge.setNotBeforeMillis(
+          copy.getAttributes().getClosedAtMillis() + policy.deletedRetention().toMillis());
+    }
     return waitUntilExpired(
             "restorable", copy.getAttributes().getClosedAtMillis(), policy.deletedRetention())
         .orElseGet(() -> address.planCommand(command -> command.setPurge(purge)));

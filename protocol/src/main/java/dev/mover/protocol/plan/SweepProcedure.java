@@ -12,6 +12,7 @@ import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.Route;
 import dev.mover.protocol.SweptCopy;
 import dev.mover.protocol.namespace.Copies;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -37,11 +38,15 @@ public final class SweepProcedure {
           DirectoryQuery.Subset.CLOSED,
           DirectoryQuery.Subset.WITH_LEFTOVER_COPIES);
 
+  /** An older inspection no longer justifies a deletion, so a delayed sweep repeats it. */
+  private static final long MAX_INSPECTION_AGE_MILLIS = Duration.ofMinutes(1).toMillis();
+
   private final SweepPolicy policy;
   private final boolean dryRun;
   private final String name;
   private final Map<Route, CopyRecord> records;
   private final Map<Route, List<ReplicaReport>> inspections = new HashMap<>();
+  private final Map<Route, Long> inspectionTimesMillis = new HashMap<>();
   private final Deque<Route> pendingRoutes = new ArrayDeque<>();
   private final List<SweptCopy> reclaimedCopies = new ArrayList<>();
   private final List<SweptCopy> keptCopies = new ArrayList<>();
@@ -74,6 +79,7 @@ public final class SweepProcedure {
 
   /** Returns the next step, or empty when every copy is deleted or kept. */
   public Optional<Step> planNext(long nowMillis) {
+    dropOldInspections(nowMillis);
     while (!pendingRoutes.isEmpty()) {
       Route route = pendingRoutes.getFirst();
       if (initialState == null && records.containsKey(route)) {
@@ -109,6 +115,7 @@ public final class SweepProcedure {
       case Reply.InspectReply(InspectResponse response) -> {
         Route route = getRoute(step, response.getRecord());
         records.put(route, response.getRecord());
+        inspectionTimesMillis.remove(route);
         inspections.put(route, response.getReportsList());
       }
       case Reply.DirectoryReply(DirectoryResult result) ->
@@ -129,6 +136,15 @@ public final class SweepProcedure {
 
   public boolean isNameReleased() {
     return resource.getState() == ResourceRecord.State.RELEASED;
+  }
+
+  private void dropOldInspections(long nowMillis) {
+    inspections
+        .keySet()
+        .removeIf(
+            route ->
+                nowMillis - inspectionTimesMillis.computeIfAbsent(route, _ -> nowMillis)
+                    > MAX_INSPECTION_AGE_MILLIS);
   }
 
   private void acceptDirectoryResult(DirectoryCommand command, DirectoryResult result) {

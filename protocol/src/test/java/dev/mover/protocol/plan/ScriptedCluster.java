@@ -50,6 +50,7 @@ final class ScriptedCluster {
   final Set<String> modifiedNamespaces = new HashSet<>();
   ByteString sourceDigest = DIGEST;
   long nowMillis = 1_000;
+  long coordinatorSkewMillis;
   private int moveCount;
 
   /** Reserves the resource in ns-1. */
@@ -118,7 +119,7 @@ final class ScriptedCluster {
   List<String> runSweep(SweepProcedure procedure, int stepCount) {
     List<String> names = new ArrayList<>();
     while (names.size() < stepCount) {
-      Optional<Step> step = procedure.planNext(nowMillis);
+      Optional<Step> step = procedure.planNext(nowMillis + coordinatorSkewMillis);
       if (step.isEmpty()) {
         break;
       }

@@ -39,6 +39,33 @@ final class SweepProcedureTest {
   }
 
   @Test
+  void repeatsAnInspectionThatADelayHasOutdated() {
+    moveTo("ns-2");
+    expireRetention();
+    SweepProcedure sweep = createSweep();
+    assertThat(cluster.runSweep(sweep, 4)).endsWith("INSPECT", "QUARANTINE");
+
+    cluster.nowMillis += Duration.ofHours(1).toMillis();
+    cluster.modifiedNamespaces.add("ns-2");
+
+    assertThat(cluster.runSweep(sweep)).containsExactly("INSPECT");
+    assertThat(cluster.getCopy("ns-1", 1).getState()).isEqualTo(CopyState.QUARANTINED);
+  }
+
+  @Test
+  void purgesNothingEarlyWhenTheCoordinatorClockIsAhead() {
+    cluster.writeFirstCopy(true);
+    cluster.coordinatorSkewMillis = Duration.ofDays(30).toMillis();
+
+    assertThat(runSweep().getKeptCopies())
+        .extracting(SweptCopy::getState)
+        .containsExactly(CopyState.ACTIVE);
+
+    expireRetention();
+    assertThat(runSweep().isNameReleased()).isTrue();
+  }
+
+  @Test
   void keepsTheNameOfAPurgedResourceWithADivergedCopy() {
     cluster.writeFirstCopy(true);
     MoveRecord move = moveTo("ns-2");

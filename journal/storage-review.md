@@ -20,7 +20,7 @@ with 0 of 3 complete replicas. Only the old copy had the data.
 | A log entry that withdraws `Verify` | Sound, but a new transition and one more commit |
 | Append only if this leader's last bulk copy ended in a `Verify` in its current term | Chosen. A new destination leader repeats the restore, which copies only the difference |
 
-Only the last was built. The guard is in the leader's memory, not in the log.
+Only the last was built at first. [The log entry](restage.md) later replaced it.
 
 ## Erased divergence
 
@@ -60,7 +60,5 @@ whole move looked likely to report a false divergence. It does not: catch-up see
 - That marker also makes the replica unverifiable. A modification of a volume's old copy is overwritten
   if the member both crashed with unflushed writes to it and fell behind the truncated log.
 - A repair needs one undamaged replica. Three replicas with different damaged chunks are not merged.
-- A read error such as `EIO` is logged by the scrub, but does not start a repair.
-- Only the leader checks `storage.reservedSpace` for writes. A follower whose disk fills halts.
 - `scrub.maxBandwidth` is an average: each replica is read at full speed, followed by a delay.
 - The tests inject fsync failures at failpoints, so the kernel drops no pages.

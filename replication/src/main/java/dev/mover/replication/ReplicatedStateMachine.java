@@ -35,7 +35,8 @@ public interface ReplicatedStateMachine<R> {
   /**
    * Returns whether every payload that {@code command} refers to is durable on this member. If not,
    * starts fetching them, and the log leaves the entry unacknowledged and asks again later. Called
-   * without blocking before a follower appends an entry, and for each retained entry at start-up.
+   * without blocking before a follower appends an entry, and for each retained entry at start-up. A
+   * member that has no space for the command also returns false.
    */
   default boolean ensurePayloads(long index, ByteString command) {
     return true;

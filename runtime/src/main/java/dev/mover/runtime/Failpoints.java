@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Disabled unless the environment variable {@value #DIRECTORY_VARIABLE} names a directory. A
  * file there with the name of a point selects its action: {@code halt}, {@code block} (until the
  * file is removed or its action changes), {@code block_first} (like {@code block}, but later
- * threads pass) or {@code throw}. Reaching such a point first creates the file {@code
+ * threads pass), {@code throw} or {@code eio}. Reaching such a point first creates the file {@code
  * <name>.reached}.
  */
 public final class Failpoints {
@@ -84,6 +84,7 @@ public final class Failpoints {
       case "", "block_first" -> {}
       case "halt" -> throw Fatal.halt("failpoint " + name, null);
       case "throw" -> throw new IOException("injected failure at failpoint " + name);
+      case "eio" -> throw new IOException("failpoint " + name + ": Input/output error");
       default ->
           throw new IOException("failpoint " + name + " has unknown action '" + action + "'");
     }

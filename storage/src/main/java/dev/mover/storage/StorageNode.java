@@ -89,12 +89,13 @@ public final class StorageNode implements Closeable {
     layout = new ReplicaLayout(dataDirectory);
     diskSpace = new DiskSpace(dataDirectory, settings.get(Settings.STORAGE_RESERVED_SPACE));
     payloads = new PayloadStore(dataDirectory);
-    payloadReplicator = new PayloadReplicator(group, payloads);
-    replicas = new ReplicaSet(layout, stores, payloads, group::isReady);
-    repairer = new ReplicaRepairer(group, replicas, namespaces);
+    payloadReplicator = new PayloadReplicator(group, payloads, diskSpace);
+    replicas = new ReplicaSet(layout, stores, payloads, diskSpace, group::isReady);
+    repairer = new ReplicaRepairer(group, replicas, namespaces, diskSpace);
     snapshots = new SnapshotService(group, replicas);
     state =
-        new NamespaceState(dataDirectory, group, replicas, payloads, payloadReplicator, repairer);
+        new NamespaceState(
+            dataDirectory, group, replicas, payloads, payloadReplicator, repairer, diskSpace);
     reads = new ReadService(group, state, replicas);
     readBatcher = new ReadBatcher(reads, replicas);
     reporter = new StatusReporter(config.namespace(), group, state, replicas, repairer, diskSpace);
@@ -184,7 +185,9 @@ public final class StorageNode implements Closeable {
         new ReplicaMaintenance(replicas, settings.get(Settings.STORAGE_MAX_OPEN_REPLICAS));
     Scrubber scrubber = new Scrubber(group, replicas, settings.get(Settings.SCRUB_MAX_BANDWIDTH));
     startTask("cutover-watchdog", WATCHDOG_INTERVAL, watchdog::checkCutovers);
-    startTask("disk-space", WATCHDOG_INTERVAL, diskSpace::refresh);
+    tasks.add(PeriodicTask.start("disk-space", WATCHDOG_INTERVAL, diskSpace::refresh));
+    startTask(
+        "group-space", HOUSEKEEPING_INTERVAL, new GroupSpaceMonitor(group, diskSpace)::checkVoters);
     startTask("flush", HOUSEKEEPING_INTERVAL, maintenance::flushIdleReplicas);
     startTask("compaction", HOUSEKEEPING_INTERVAL, maintenance::compactReplicas);
     startTask("repair", HOUSEKEEPING_INTERVAL, repairer::startRepairs);

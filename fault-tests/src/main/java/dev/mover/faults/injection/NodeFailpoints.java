@@ -15,7 +15,8 @@ public record NodeFailpoints(Path directory) {
     HALT,
     BLOCK,
     BLOCK_FIRST,
-    THROW
+    THROW,
+    EIO
   }
 
   /** Sets the action of {@code name} and resets {@link #isReached}. */

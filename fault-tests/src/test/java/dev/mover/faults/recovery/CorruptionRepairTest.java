@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
+import dev.mover.runtime.DurableFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -76,6 +81,85 @@ final class CorruptionRepairTest extends RecoveryTestBase {
     }
     assertThat(oldReplica).doesNotExist();
     awaitCompleteReplicas(resource, destination);
+  }
+
+  /** Closing and reopening are writes that need no replica, so they outdate the old copy. */
+  @Test
+  void destinationThatLostEveryReplicaBeforeSealIsRebuiltFromOldCopyAndLog() throws IOException {
+    TestResource repository = createResource(Kind.REPOSITORY, source, 4096);
+    Map<String, ?> fields =
+        Map.of("name", repository.getName(), "to", destination.name(), "hold", true);
+    String movePath = "/moves/" + gateway.postJson("/moves", fields).get("id").asText();
+    awaitMove(movePath, "HELD");
+    awaitCompleteReplicas(repository, destination);
+    List<Path> replicas = new ArrayList<>();
+    for (String nodeId : destination.getMemberIds()) {
+      replicas.add(locateReplica(repository, nodeId));
+    }
+    destination.forEachMember(cluster::killNode);
+    for (Path replica : replicas) {
+      DurableFiles.deleteRecursively(replica);
+    }
+    source.setFailpoint("storage.serveSnapshot", Action.THROW);
+    destination.startMembers();
+
+    gateway.postJson(movePath + "/release", Map.of());
+    waitUntil(
+        "the move has switched",
+        () -> gateway.getJson(movePath).get("state").asText().equals("SWITCHED"));
+    gateway.postJson("/repositories/delete", Map.of("name", repository.getName()));
+    gateway.postJson("/repositories/restore", Map.of("name", repository.getName()));
+    assertThat(gateway.postJson("/sweeps", Map.of()).get("kept").toString()).contains("not intact");
+    source.clearFailpoint("storage.serveSnapshot");
+
+    awaitCompleteReplicas(repository, destination);
+    repository.assertContent();
+    sweepOldCopy(movePath, "COMPLETED");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void readErrorStartsRepair(Kind kind) throws IOException {
+    TestResource resource = createResource(kind, source, 4096);
+    String nodeId = source.awaitLeader();
+    Path replica = locateReplica(resource, nodeId);
+    cluster.getFailpoints(nodeId).setAction("storage.read", Action.EIO);
+
+    FutureTask<Boolean> read =
+        new FutureTask<>(
+            () -> {
+              resource.assertContent();
+              return true;
+            });
+    Thread.startVirtualThread(read);
+    awaitLogMessage(nodeId, "Repaired " + replica);
+
+    source.clearFailpoint("storage.read");
+    assertThat(read).succeedsWithin(Duration.ofMinutes(2));
+  }
+
+  @Test
+  void replicaThatRepairCannotReadIsCopiedAgain() throws IOException {
+    TestResource repository = createResource(Kind.REPOSITORY, source, 4096);
+    String movePath = moveResource(repository);
+    awaitCompleteReplicas(repository, destination);
+    String nodeId = destination.awaitFollower();
+    Path replica = locateReplica(repository, nodeId);
+    Path marker = Files.createFile(replica.resolve("marker"));
+    List<String> failpoints = List.of("git.restore.packsReceived", "storage.verifyReplica");
+    for (String failpoint : failpoints) {
+      cluster.getFailpoints(nodeId).setAction(failpoint, Action.EIO);
+    }
+
+    assertThat(gateway.postJson("/sweeps", Map.of()).get("kept").toString())
+        .contains("Input/output error");
+    waitUntil(replica + " is discarded", () -> Files.notExists(marker));
+    for (String failpoint : failpoints) {
+      destination.clearFailpoint(failpoint);
+    }
+
+    sweepOldCopy(movePath, "COMPLETED");
+    awaitCompleteReplicas(repository, destination);
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Full disks, failed fsyncs and failures while applying an entry. */
 final class DiskFailureTest extends RecoveryTestBase {
@@ -158,6 +159,56 @@ final class DiskFailureTest extends RecoveryTestBase {
       for (TestResource resource : resources) {
         awaitCompleteReplicas(resource, destination);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void memberWithFullDiskLagsAndRecoversWithoutRestart(boolean isLeader, @TempDir Path mountPoint)
+      throws IOException {
+    assumeTrue(SmallFileSystem.isSupported(mountPoint), "requires root and Linux 6.6 or later");
+    List<TestResource> resources = createResources(destination, 4096);
+    String nodeId = destination.awaitFollower();
+    try (SmallFileSystem fileSystem = new SmallFileSystem(cluster, nodeId)) {
+      destination.startMembers();
+      if (isLeader) {
+        try (var _ = new WriteLoad(resources)) {
+          destination.electLeader(nodeId);
+        }
+      }
+
+      fileSystem.reduceSpace(MEBIBYTE);
+      // The volume is first, since a member that lacks a repository's payload stops there.
+      for (TestResource resource : resources.reversed()) {
+        resource.writeData(4 * MEBIBYTE);
+      }
+      assertThat(cluster.getGroupStatus(nodeId).getLastIndex())
+          .isLessThan(destination.getCommitIndex());
+      fileSystem.releaseSpace();
+
+      for (TestResource resource : resources) {
+        awaitCompleteReplicas(resource, destination);
+      }
+      assertThat(readLog(nodeId)).doesNotContain("Halting");
+    }
+  }
+
+  @Test
+  void leaderRefusesWritesWhileBothFollowersAreFull(@TempDir Path mountPoint) throws IOException {
+    assumeTrue(SmallFileSystem.isSupported(mountPoint), "requires root and Linux 6.6 or later");
+    TestResource repository = createResource(Kind.REPOSITORY, destination, 4096);
+    try (Closer mounts = Closer.create()) {
+      for (String nodeId : destination.getPeerIds(destination.awaitLeader())) {
+        SmallFileSystem fileSystem = mounts.register(new SmallFileSystem(cluster, nodeId));
+        destination.startMembers();
+        fileSystem.reduceSpace(14 * MEBIBYTE);
+      }
+
+      assertWritesFail(List.of(repository));
+
+      awaitMove(startMove(repository, source), "SWITCHED");
+      repository.completeWrite();
+      repository.assertContent();
     }
   }
 

@@ -59,6 +59,13 @@ final class SmallFileSystem implements Closeable {
     assertThat(getFillerFile()).isNotEmptyFile();
   }
 
+  /** Allocates all but {@code remainingBytes} in one step. */
+  void reduceSpace(long remainingBytes) throws IOException {
+    long fillerBytes = Files.getFileStore(disk.dataDirectory()).getUsableSpace() - remainingBytes;
+    Subprocesses.runCommand(
+        "fallocate", "--length", Long.toString(fillerBytes), getFillerFile().toString());
+  }
+
   void releaseSpace() throws IOException {
     Files.deleteIfExists(getFillerFile());
   }

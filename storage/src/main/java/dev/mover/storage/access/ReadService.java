@@ -91,9 +91,8 @@ public final class ReadService {
     try (ReplicaLease lease = replica.acquireLease()) {
       Failpoints.reach("storage.read");
       lease.getStore().read(exchange.getRequestBody(), new ResponseBody(response, exchange));
-    } catch (CorruptCopyException e) {
-      replica.reportDamage(e);
-      throw e;
+    } catch (IOException e) {
+      throw replica.reportReadFailure(e);
     }
   }
 

@@ -124,8 +124,8 @@ public final class WriteService {
               .setTimeMillis(nowMillis)
               .build());
     }
-    if (request.getOperation() == WriteRequest.Operation.CONTENT && diskSpace.getFreeBytes() == 0) {
-      return Optional.of(createRetry(record, "the storage node is out of disk space"));
+    if (request.getOperation() == WriteRequest.Operation.CONTENT && !diskSpace.acceptsContent()) {
+      return Optional.of(createRetry(record, "the namespace is out of disk space"));
     }
     return preparedBytes.get() > maxPreparedBytes
         ? Optional.of(createRetry(record, "the storage node is overloaded"))
@@ -152,9 +152,8 @@ public final class WriteService {
       return write.getRequest().getOperation() == WriteRequest.Operation.CONTENT
           ? writeContent(replica, queue, write, body)
           : commitWrite(replica, queue, write);
-    } catch (CorruptCopyException e) {
-      replica.reportDamage(e);
-      throw e;
+    } catch (IOException e) {
+      throw replica.reportReadFailure(e);
     } finally {
       queues.computeIfPresent(
           replica.getId(),

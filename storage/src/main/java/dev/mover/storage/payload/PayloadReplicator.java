@@ -14,6 +14,7 @@ import dev.mover.runtime.WorkerThreads;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.peer.ReplicatePayloadsRequest;
+import dev.mover.storage.replica.DiskSpace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -38,10 +39,12 @@ public final class PayloadReplicator {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
   private final NamespaceGroup group;
+  private final DiskSpace diskSpace;
   private final PayloadStore store;
   private final Map<String, CompletableFuture<Boolean>> fetches = new ConcurrentHashMap<>();
 
-  public PayloadReplicator(NamespaceGroup group, PayloadStore store) {
+  public PayloadReplicator(NamespaceGroup group, PayloadStore store, DiskSpace diskSpace) {
+    this.diskSpace = diskSpace;
     this.group = group;
     this.store = store;
   }
@@ -145,6 +148,7 @@ public final class PayloadReplicator {
             .open(address, PeerMethods.FETCH_PAYLOAD, payload, NamespaceGroup.CALL_TIMEOUT)) {
       Failpoints.reach("storage.fetchPayload");
       call.awaitResponse();
+      diskSpace.checkRoomForReplication(payload.getSizeBytes());
       store.receivePayload(payload, call.getResponseBody());
       return true;
     } catch (IOException e) {

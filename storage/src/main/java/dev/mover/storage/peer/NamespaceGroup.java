@@ -61,6 +61,11 @@ public final class NamespaceGroup {
         .toList();
   }
 
+  /** Returns false while the log is being opened. */
+  public boolean isLogStarted() {
+    return log.isDone();
+  }
+
   /** Returns whether this member has redone its log. Does not wait for the log to start. */
   public boolean isReady() {
     return log.isDone() && getStatus().ready();

@@ -64,10 +64,7 @@ public final class InspectionService {
     try {
       replicas.relocateReplica(replica);
       readReplica(replica, request.getRequest().getDepth(), report);
-    } catch (CorruptCopyException e) {
-      replica.reportDamage(e);
-      report.setCondition(classifyFailure(replica)).setDetail(String.valueOf(e.getMessage()));
-    } catch (ReplicaUnavailableException e) {
+    } catch (CorruptCopyException | ReplicaUnavailableException e) {
       report.setCondition(classifyFailure(replica)).setDetail(String.valueOf(e.getMessage()));
     }
     if (replica.getRecord().getState() == CopyState.DIVERGED
@@ -99,6 +96,8 @@ public final class InspectionService {
         store.verify(depth == InspectRequest.Depth.CONTENT);
       }
       report.setCondition(ReplicaReport.Condition.INTACT);
+    } catch (IOException e) {
+      throw replica.reportReadFailure(e);
     }
   }
 

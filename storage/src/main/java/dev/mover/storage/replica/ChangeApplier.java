@@ -32,6 +32,7 @@ final class ChangeApplier {
   private final Supplier<CopyRecord> latestRecord;
   private final ReplicaFiles files;
   private final FaultTracker faults;
+  private final DiskSpace diskSpace;
   private final PayloadFiles payloads;
   private final ChangeBuffer pendingChanges;
   private final ChangeBuffer journal;
@@ -44,6 +45,7 @@ final class ChangeApplier {
     this.latestRecord = latestRecord;
     this.files = files;
     this.faults = faults;
+    diskSpace = context.diskSpace();
     payloads = context.payloads();
     pendingChanges = new ChangeBuffer(context.pendingBudget());
     journal = new ChangeBuffer(context.journalBudget());
@@ -70,6 +72,10 @@ final class ChangeApplier {
     }
     boolean isCheap = files.isOpen() && byteCount < MAX_INLINE_BYTES && !applyLock.isLocked();
     return isCheap || pendingChanges.isHalfFull();
+  }
+
+  long getRedoBaseVersion() {
+    return pendingChanges.getBaseVersion(latestRecord.get().getVersion());
   }
 
   void dropExcessChanges() {
@@ -122,6 +128,7 @@ final class ChangeApplier {
   }
 
   private long applyChange(CopyStore store, Change change) throws IOException {
+    diskSpace.awaitWritable();
     store.apply(change, payloads);
     VersionedDigest state = store.getVersionedDigest();
     if (change.getPayloadsCount() > 0) {

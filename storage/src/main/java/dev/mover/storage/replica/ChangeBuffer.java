@@ -45,6 +45,13 @@ public final class ChangeBuffer {
     return entries.stream().filter(entry -> entry.getVersion() > version).toList();
   }
 
+  /** Returns the lowest version from which the entries lead to {@code targetVersion}. */
+  synchronized long getBaseVersion(long targetVersion) {
+    return entries.isEmpty() || entries.getLast().getVersion() < targetVersion
+        ? targetVersion
+        : Math.min(targetVersion, entries.getFirst().getVersion() - 1);
+  }
+
   synchronized void addEntry(Entry entry) {
     if (!entries.isEmpty() && entries.getLast().getVersion() + 1 != entry.getVersion()) {
       clear();

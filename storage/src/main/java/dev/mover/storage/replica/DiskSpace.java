@@ -1,40 +1,97 @@
 package dev.mover.storage.replica;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The free space of the data directory, of which a reserve is kept for the log and for flushes. */
+/**
+ * The free space of the data directory, of which a reserve is kept for the log and for flushes. As
+ * the space shrinks, the node does less, so that no write fails with ENOSPC and halts it.
+ *
+ * <pre>
+ * below the reserve              new content and inbound moves are refused
+ * below half (256 MiB at most)   critical: a follower accepts no content, and lags
+ * below a quarter of that        replica writes and checkpoints wait
+ * </pre>
+ */
 public final class DiskSpace {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskSpace.class);
+  private static final long MAX_CRITICAL_BYTES = 256L << 20;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
   private final FileStore fileStore;
   private final long reservedBytes;
-  private volatile long freeBytes;
+  private final long criticalBytes;
+  private volatile long usableBytes = Long.MAX_VALUE;
+  private volatile boolean isMajorityFull;
 
   public DiskSpace(Path dataDirectory, long reservedBytes) throws IOException {
     this.fileStore = Files.getFileStore(dataDirectory);
     this.reservedBytes = reservedBytes;
+    this.criticalBytes = Math.min(reservedBytes / 2, MAX_CRITICAL_BYTES);
     refresh();
   }
 
-  public void refresh() throws IOException {
-    freeBytes = Math.max(0, fileStore.getUsableSpace() - reservedBytes);
+  /** Measures the free space. If that fails, the last value stands. */
+  public void refresh() {
+    boolean wasCritical = isCritical();
+    try {
+      usableBytes = fileStore.getUsableSpace();
+    } catch (IOException e) {
+      LOG.warn("Cannot measure free space: {}", e.toString());
+    }
+    if (isCritical() && !wasCritical) {
+      LOG.warn(
+          "Only {} bytes of disk space are free; this member stores no new content until {} are",
+          usableBytes,
+          criticalBytes);
+    }
   }
 
   /** Returns the bytes above the reserve at the last refresh. */
   public long getFreeBytes() {
-    return freeBytes;
+    return Math.max(0, usableBytes - reservedBytes);
   }
 
-  /** Measures now, for a decision that is not retried. If that fails, the last value stands. */
+  /** Measures now, for a decision that is not retried. */
   public boolean hasRoomFor(long byteCount) {
-    try {
-      refresh();
-    } catch (IOException e) {
-      LoggerFactory.getLogger(DiskSpace.class).warn("Cannot measure free space: {}", e.toString());
+    refresh();
+    return byteCount < getFreeBytes();
+  }
+
+  /** Returns whether this member, as the leader, may accept new content. */
+  public boolean acceptsContent() {
+    return getFreeBytes() > 0 && !isMajorityFull;
+  }
+
+  public void setMajorityFull(boolean isFull) {
+    isMajorityFull = isFull;
+  }
+
+  public boolean isCritical() {
+    return usableBytes < criticalBytes;
+  }
+
+  /**
+   * Throws if storing {@code byteCount} bytes from another member would make the space critical.
+   */
+  public void checkRoomForReplication(long byteCount) throws IOException {
+    if (usableBytes - byteCount < criticalBytes) {
+      throw new IOException("only " + usableBytes + " bytes of disk space are free");
     }
-    return byteCount < freeBytes;
+  }
+
+  /** Blocks while a write could fail for lack of space. To the group, that is a stalled disk. */
+  public void awaitWritable() {
+    while (usableBytes < criticalBytes / 4) {
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+      refresh();
+    }
   }
 
   public long getCapacityBytes() throws IOException {

@@ -3,6 +3,7 @@ package dev.mover.storage.replica;
 import dev.mover.protocol.CopyState;
 import dev.mover.runtime.Fatal;
 import dev.mover.storage.spi.CorruptCopyException;
+import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +53,13 @@ final class FaultTracker {
       return markUnavailable(ReplicaFault.Kind.UNREADABLE, String.valueOf(failure.getMessage()));
     }
     throw Fatal.halt("cannot update the replica at " + replica.getPath(), failure);
+  }
+
+  /** Converts EIO to corruption, except in an old copy, where that would count as divergence. */
+  IOException classifyReadFailure(IOException failure) {
+    return DeviceErrors.isDeviceError(failure) && !replica.getRecord().hasSuccessor()
+        ? new CorruptCopyException("a read failed: " + failure.getMessage(), failure)
+        : failure;
   }
 
   /** Records the fault and returns the exception for the caller to throw. */

@@ -1,6 +1,7 @@
 package dev.mover.storage.replica;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyId;
@@ -162,6 +163,19 @@ public final class Replica {
   }
 
   /**
+   * Records corruption or EIO as damage, and then returns a {@link CorruptCopyException}. Returns
+   * any other {@code failure} as it is.
+   */
+  @CanIgnoreReturnValue
+  public IOException reportReadFailure(IOException failure) {
+    IOException classified = faults.classifyReadFailure(failure);
+    if (classified instanceof CorruptCopyException damage) {
+      reportDamage(damage);
+    }
+    return classified;
+  }
+
+  /**
    * Verifies a lagging replica of an old copy at its own flushed version, and records a fault if
    * the files differ. What a crash left ahead of that version cannot be checked.
    */
@@ -194,6 +208,18 @@ public final class Replica {
     applyPendingChanges();
   }
 
+  /**
+   * Deletes the files of a faulty, unsealed replica, so that the next restore reads none of them.
+   */
+  public void discardDamagedFiles() throws IOException {
+    acquirePermits(ALL_PERMITS, "it is in use");
+    try {
+      files.discardDamagedFiles();
+    } finally {
+      permits.release(ALL_PERMITS);
+    }
+  }
+
   /** Takes the next record and the changes that led to it. Called by the apply thread. */
   void advance(CopyRecord nextRecord, List<Change> changes) {
     applier.addChanges(changes);
@@ -220,6 +246,11 @@ public final class Replica {
     } else {
       WorkerThreads.startTask(this::applyPendingChanges);
     }
+  }
+
+  /** Returns the lowest version from which the unapplied changes lead to the record's version. */
+  public long getRedoBaseVersion() {
+    return applier.getRedoBaseVersion();
   }
 
   /** Returns the version that is known to be durable in the files, or -1. */

@@ -20,6 +20,7 @@ record ReplicaContext(
     ReplicaLayout layout,
     Map<ResourceKind, ResourceStore> stores,
     PayloadFiles payloads,
+    DiskSpace diskSpace,
     BooleanSupplier memberReadiness,
     ChangeBuffer.Budget pendingBudget,
     ChangeBuffer.Budget journalBudget,

@@ -86,6 +86,7 @@ final class ReplicaFiles {
   /** Replaces whatever the directory holds with an empty replica. */
   CopyStore createStore() throws IOException {
     Path path = getPath();
+    context.diskSpace().awaitWritable();
     DurableFiles.deleteRecursively(path);
     CopyStore created = getFormat().create(path, replica.getRecord().getSpec());
     setStore(created, false);
@@ -98,6 +99,7 @@ final class ReplicaFiles {
     try {
       faults.checkUsable();
       if (requiredVersion > flushedVersion) {
+        context.diskSpace().awaitWritable();
         long version = openStore.getVersionedDigest().version();
         Failpoints.reach("storage.flush");
         openStore.flush();
@@ -171,6 +173,18 @@ final class ReplicaFiles {
     }
   }
 
+  /** See {@link Replica#discardDamagedFiles}. */
+  void discardDamagedFiles() throws IOException {
+    if (faults.getFault() != null
+        && !replica.getRecord().hasSuccessor()
+        && Files.exists(getPath())) {
+      faults.recordFault(ReplicaFault.Kind.UNREADABLE, "its files were discarded");
+      closeStore();
+      flushedVersion = -1;
+      context.layout().moveToTrash(getPath());
+    }
+  }
+
   private long readStoredVersion() throws IOException {
     try (CopyStore stored = openDirectory().orElse(null)) {
       return stored == null ? -1 : stored.getVersionedDigest().version();
@@ -180,7 +194,11 @@ final class ReplicaFiles {
   }
 
   private Optional<CopyStore> openDirectory() throws IOException {
-    return getFormat().open(getPath(), replica.getRecord().getSpec());
+    try {
+      return getFormat().open(getPath(), replica.getRecord().getSpec());
+    } catch (IOException e) {
+      throw faults.classifyReadFailure(e);
+    }
   }
 
   private void setStore(CopyStore openStore, boolean isDurable) {

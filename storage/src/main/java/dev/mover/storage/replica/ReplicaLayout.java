@@ -10,9 +10,11 @@ import dev.mover.runtime.ParallelTasks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -74,6 +76,13 @@ public final class ReplicaLayout {
     List<Path> entries = new ArrayList<>(MoreFiles.listFiles(copiesDirectory));
     entries.addAll(MoreFiles.listFiles(quarantineDirectory));
     return entries;
+  }
+
+  void moveToTrash(Path directory) throws IOException {
+    Files.move(
+        directory,
+        trashDirectory.resolve(UUID.randomUUID().toString()),
+        StandardCopyOption.ATOMIC_MOVE);
   }
 
   /** Unlinks everything that was in the trash at the call. */

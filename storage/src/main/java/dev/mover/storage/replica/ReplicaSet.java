@@ -34,12 +34,14 @@ public final class ReplicaSet {
       ReplicaLayout layout,
       List<ResourceStore> stores,
       PayloadFiles payloads,
+      DiskSpace diskSpace,
       BooleanSupplier memberReadiness) {
     context =
         new ReplicaContext(
             layout,
             Maps.uniqueIndex(stores, ResourceStore::getKind),
             payloads,
+            diskSpace,
             memberReadiness,
             new ChangeBuffer.Budget(),
             new ChangeBuffer.Budget(),

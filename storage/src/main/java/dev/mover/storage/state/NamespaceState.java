@@ -28,6 +28,7 @@ import dev.mover.storage.payload.PayloadStore;
 import dev.mover.storage.peer.CheckpointHeader;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
+import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.transfer.ReplicaRepairer;
@@ -56,6 +57,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   private final PayloadStore payloads;
   private final PayloadReplicator payloadReplicator;
   private final ReplicaRepairer repairer;
+  private final DiskSpace diskSpace;
   private final UnflushedReplicas unflushedReplicas;
   private final AtomicLong writeCount = new AtomicLong();
   private final Map<CopyId, Cutover> cutovers = new ConcurrentHashMap<>();
@@ -72,13 +74,15 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
       ReplicaSet replicas,
       PayloadStore payloads,
       PayloadReplicator payloadReplicator,
-      ReplicaRepairer repairer)
+      ReplicaRepairer repairer,
+      DiskSpace diskSpace)
       throws IOException {
     this.checkpointFile = dataDirectory.resolve("checkpoint");
     this.group = group;
     this.replicas = replicas;
     this.payloads = payloads;
     this.payloadReplicator = payloadReplicator;
+    this.diskSpace = diskSpace;
     this.repairer = repairer;
     this.unflushedReplicas = new UnflushedReplicas(group);
     if (Files.exists(checkpointFile)) {
@@ -145,6 +149,9 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     boolean isComplete = true;
     try {
       for (Change change : Copies.getChanges(parseWithoutCopying(bytes))) {
+        if (diskSpace.isCritical() && group.isLogStarted() && !change.getBody().isEmpty()) {
+          return false;
+        }
         for (Payload payload : change.getPayloadsList()) {
           isComplete &= payloadReplicator.ensurePayload(payload, index);
         }
@@ -214,6 +221,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     NamespaceCheckpoint checkpoint =
         new NamespaceCheckpoint(
             index, copies, replicas.getFaultyReplicas().stream().map(Replica::getId).toList());
+    diskSpace.awaitWritable();
     Failpoints.reach("storage.writeCheckpoint");
     DurableFiles.replace(checkpointFile, checkpoint.toBytes());
     durableIndex = index;

@@ -4,13 +4,19 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.NodeAddress;
+import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.Route;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.NamespaceLocator;
 import dev.mover.runtime.ParallelTasks;
 import dev.mover.runtime.WorkerThreads;
+import dev.mover.storage.peer.InspectReplicaRequest;
 import dev.mover.storage.peer.NamespaceGroup;
+import dev.mover.storage.peer.PeerMethods;
+import dev.mover.storage.replica.DeviceErrors;
+import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.ReplicaUnavailableException;
@@ -41,11 +47,14 @@ public final class ReplicaRepairer {
   private final NamespaceGroup group;
   private final ReplicaSet replicas;
   private final NamespaceLocator namespaces;
+  private final DiskSpace diskSpace;
   private final Semaphore permits = new Semaphore(CONCURRENCY);
   private final Set<Replica> runningRepairs = ConcurrentHashMap.newKeySet();
   private final Queue<CopyId> scheduledChecks = new ConcurrentLinkedQueue<>();
 
-  public ReplicaRepairer(NamespaceGroup group, ReplicaSet replicas, NamespaceLocator namespaces) {
+  public ReplicaRepairer(
+      NamespaceGroup group, ReplicaSet replicas, NamespaceLocator namespaces, DiskSpace diskSpace) {
+    this.diskSpace = diskSpace;
     this.namespaces = namespaces;
     this.group = group;
     this.replicas = replicas;
@@ -75,7 +84,7 @@ public final class ReplicaRepairer {
 
   /** Starts a repair of each replica that needs one and has none running. */
   public void startRepairs() {
-    if (!group.getStatus().ready()) {
+    if (!group.getStatus().ready() || diskSpace.isCritical()) {
       return;
     }
     List<Replica> faultyReplicas = new ArrayList<>(replicas.getFaultyReplicas());
@@ -94,6 +103,7 @@ public final class ReplicaRepairer {
    * either is repaired later.
    */
   public void catchUpReplicas(List<CopyRecord> records, NodeAddress peer) throws IOException {
+    diskSpace.checkRoomForReplication(0);
     ParallelTasks.runAll(
         records.stream().filter(record -> record.getState() != CopyState.DELETED).toList(),
         CONCURRENCY,
@@ -110,7 +120,7 @@ public final class ReplicaRepairer {
                   record.getId(),
                   record.getVersion(),
                   version -> version >= record.getVersion(),
-                  TransferObserver.NONE);
+                  diskSpace::checkRoomForReplication);
             } catch (IOException e) {
               if (!(e instanceof RemoteSnapshot.NoReplicaException
                   || RemoteSnapshot.isCorruption(e))) {
@@ -154,7 +164,7 @@ public final class ReplicaRepairer {
       if (!restoreFromAny(replica, group.getPeers(), record.getId())
           && Copies.isCurrent(record)
           && record.hasPredecessor()) {
-        // The sweep keeps the old copy meanwhile, and it is a valid source until the first write.
+        // The sweep keeps the old copy meanwhile, and the unapplied changes bring it up to date.
         restoreFromAny(
             replica,
             namespaces.getMembers(predecessor.getNamespace()),
@@ -179,7 +189,7 @@ public final class ReplicaRepairer {
               replica,
               member,
               sourceCopy,
-              requiredVersion,
+              sourceCopy.equals(replica.getId()) ? requiredVersion : replica.getRedoBaseVersion(),
               version -> version >= requiredVersion,
               observer);
           LOG.info("Repaired {} from node {}", replica.getPath(), member.getNodeId());
@@ -187,9 +197,37 @@ public final class ReplicaRepairer {
         return true;
       } catch (IOException e) {
         LOG.debug("Cannot repair {} from node {}", replica.getPath(), member.getNodeId(), e);
+        if (DeviceErrors.isDeviceError(e)) {
+          discardIfIntactElsewhere(replica, member, sourceCopy);
+        }
       }
     }
     return false;
+  }
+
+  /** A restore reads the files that it reuses, so it cannot repair an unreadable sector. */
+  private void discardIfIntactElsewhere(Replica replica, NodeAddress member, CopyId sourceCopy) {
+    InspectRequest.Builder inspection =
+        InspectRequest.newBuilder().setCopy(sourceCopy).setDepth(InspectRequest.Depth.CONTENT);
+    try {
+      ReplicaReport report =
+          group
+              .getClient()
+              .call(
+                  member.getAddress(),
+                  PeerMethods.INSPECT_REPLICA,
+                  InspectReplicaRequest.newBuilder().setRequest(inspection).build(),
+                  NamespaceGroup.BULK_CALL_TIMEOUT);
+      if (report.getCondition() == ReplicaReport.Condition.INTACT) {
+        LOG.warn(
+            "Discarding {} after EIO; node {} has an intact replica",
+            replica.getPath(),
+            member.getNodeId());
+        replica.discardDamagedFiles();
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot discard {}: {}", replica.getPath(), e.getMessage());
+    }
   }
 
   /**
@@ -205,7 +243,8 @@ public final class ReplicaRepairer {
     }
 
     @Override
-    public void recordReceivedBytes(int byteCount) {
+    public void recordReceivedBytes(int byteCount) throws IOException {
+      diskSpace.checkRoomForReplication(byteCount);
       if (System.nanoTime() - deadlineNanos > 0
           && Copies.isCurrent(replica.getRecord())
           && group.getStatus().leader()

@@ -8,7 +8,6 @@ import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaLease;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.ReplicaUnavailableException;
-import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,11 +56,10 @@ public final class Scrubber {
     try (ReplicaLease lease = replica.acquireLease()) {
       replica.flush();
       lease.getStore().verify(true);
-    } catch (CorruptCopyException e) {
-      replica.reportDamage(e);
     } catch (ReplicaUnavailableException e) {
       LOG.debug("Verification is skipped", e);
     } catch (IOException e) {
+      replica.reportReadFailure(e);
       LOG.warn("Cannot verify {}: {}", replica.getPath(), e.getMessage());
     }
   }

@@ -154,9 +154,11 @@ public final class SnapshotService {
     try {
       exchange.respond(Empty.getDefaultInstance());
       session.snapshot().serve(request.getRequest(), exchange.getResponseBody());
-    } catch (CorruptCopyException e) {
-      session.replica().reportDamage(e);
-      throw new RpcException(RpcException.Status.CORRUPT, String.valueOf(e.getMessage()), e);
+    } catch (IOException e) {
+      if (session.replica().reportReadFailure(e) instanceof CorruptCopyException damage) {
+        throw new RpcException(RpcException.Status.CORRUPT, String.valueOf(damage.getMessage()), e);
+      }
+      throw e;
     } finally {
       session.lock().unlockRead(stamp);
     }

@@ -4,10 +4,8 @@ import java.io.IOException;
 
 /** Follows one restore, and may slow or stop it. */
 interface TransferObserver {
-  TransferObserver NONE = new TransferObserver() {};
-
   /** Called after each read. Blocks to limit bandwidth, and throws to cancel the restore. */
-  default void recordReceivedBytes(int byteCount) throws IOException {}
+  void recordReceivedBytes(int byteCount) throws IOException;
 
   /** See {@link SnapshotSource#reportRemainder}. */
   default void recordRemainder(long remainingBytes) {}

@@ -54,7 +54,11 @@ final class ReplicaRestoreTest {
             .setState(CopyState.STAGING)
             .build();
     return new ReplicaSet(
-            new ReplicaLayout(directory), List.of(format), new PayloadStore(directory), () -> true)
+            new ReplicaLayout(directory),
+            List.of(format),
+            new PayloadStore(directory),
+            new DiskSpace(directory, 0),
+            () -> true)
         .advanceReplica(record, List.of());
   }
 }

@@ -17,14 +17,17 @@ import dev.mover.cli.BaseCommand;
 import dev.mover.cli.Converters.CountConverter;
 import dev.mover.cli.Converters.DurationConverter;
 import dev.mover.cli.UsageException;
+import dev.mover.cli.api.ApiClient;
 import dev.mover.runtime.DurableFiles;
 import dev.mover.runtime.Sizes;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -72,7 +75,7 @@ final class ShardCommands {
         names = "--concurrency",
         paramLabel = "N",
         converter = CountConverter.class,
-        description = "Concurrent requests of an import or a read-back of refs (default 128).")
+        description = "Concurrent requests of an import or a read-back (default 128).")
     int concurrency = 128;
 
     abstract void runShard(
@@ -86,11 +89,20 @@ final class ShardCommands {
               () -> new Shard(shardIndex, shardCount, Set.copyOf(sourceNamespaces), concurrency));
       Workload workload = Workload.load(workloadName);
       Path scratchDirectory = Files.createTempDirectory("mover-shard-");
-      try (Population population = new Population(workload, connect(), scratchDirectory, shard)) {
+      try (Population population =
+          new Population(workload, connectShard(), scratchDirectory, shard)) {
         runShard(population, workload.traffic(), scratchDirectory, new Console(getOutput()));
       } finally {
         DurableFiles.deleteRecursively(scratchDirectory);
       }
+    }
+
+    /** Each shard prefers another gateway for API requests, NBD and stock git. */
+    ApiClient connectShard() throws IOException {
+      ApiClient api = connect();
+      List<URI> gatewayUrls = new ArrayList<>(api.getGatewayUrls());
+      Collections.rotate(gatewayUrls, -shardIndex);
+      return new ApiClient(gatewayUrls, api.getToken(), api.getTrust());
     }
 
     /** Returns a random id, which names the run's branches and seeds its traffic. */
@@ -132,7 +144,7 @@ final class ShardCommands {
   @Command(
       name = "push",
       description =
-          "Offer pushes without reads at one or more rates, then check the refs of the written repositories.")
+          "Offer pushes without reads at one or more rates, then check the written repositories.")
   static final class Push extends ShardCommand {
     @Option(
         names = "--push-rate",
@@ -143,25 +155,29 @@ final class ShardCommands {
         description = "This shard's pushes per second in each step.")
     List<Integer> pushRates = new ArrayList<>();
 
+    @Option(
+        names = "--warmup",
+        paramLabel = "DURATION",
+        converter = DurationConverter.class,
+        description = "Length of an unreported first step at half the first rate (default 20s).")
+    Duration warmupDuration = Duration.ofSeconds(20);
+
     @Override
     void runShard(Population population, Traffic traffic, Path scratchDirectory, Console console)
         throws IOException {
       long runId = startRun(population);
+      PushSteps runner =
+          new PushSteps(population, traffic.withPushesOnly(), Map::of, scratchDirectory, console);
+      // Cold JVMs may miss the deadline, which must not end the run.
+      var _ = runner.runSteps(List.of(pushRates.getFirst() / 2.0), warmupDuration, ~runId);
       List<PushBenchmark.Step> steps =
-          new PushSteps(population, traffic.withPushesOnly(), Map::of, scratchDirectory, console)
-              .runSteps(
-                  pushRates.stream().map(Integer::doubleValue).toList(),
-                  Duration.ofSeconds(traffic.referenceSeconds()),
-                  runId);
+          runner.runSteps(
+              pushRates.stream().map(Integer::doubleValue).toList(),
+              Duration.ofSeconds(traffic.referenceSeconds()),
+              runId);
       PushBenchmark.Result result =
           PushBenchmark.Result.fromSteps(
-              steps,
-              population.readBack(
-                  _ -> false,
-                  resource ->
-                      resource instanceof TrackedRepository repository
-                          && repository.hasPushAttempts(),
-                  console));
+              steps, population.readBack(_ -> false, Population::hasPushAttempts, console));
       getOutput().printResult(result, TextReport.formatPush(result));
       TemporaryClusterCommand.requireIntactData(result.correctness());
     }
@@ -184,7 +200,7 @@ final class ShardCommands {
         throws IOException {
       long runId = startRun(population);
       ShardDrainLoad.Result result =
-          new ShardDrainLoad(population, traffic, connect(), sourceNamespaces, console)
+          new ShardDrainLoad(population, traffic, connectShard(), sourceNamespaces, console)
               .run(traffic.pushRate() / shardCount, runId, scratchDirectory, timeout);
       getOutput().printResult(result, TextReport.formatShardDrain(result));
       TemporaryClusterCommand.requireIntactData(result.correctness());
@@ -194,7 +210,7 @@ final class ShardCommands {
   @Command(
       name = "verify",
       description =
-          "Check all imported refs and volume blocks, except the volumes of --source, which a drain run overwrites.")
+          "Check all imported refs, every object that any ref reaches and all volume blocks, except the volumes of --source, which a drain run overwrites.")
   static final class Verify extends ShardCommand {
     @Override
     void runShard(Population population, Traffic traffic, Path scratchDirectory, Console console)

@@ -342,6 +342,9 @@ final class TextReport {
         correctness.readBack().lostWriteCount(),
         correctness.readBack().checkedWriteCount());
     correctness.readBack().errors().forEach(error -> errorLines.add("Read-back error: " + error));
+    if (correctness.readBack().unreadWriteCount() > 0) {
+      addField("Writes unread", "%,d", correctness.readBack().unreadWriteCount());
+    }
   }
 
   @FormatMethod

@@ -13,6 +13,7 @@ import java.io.OutputStream;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -163,9 +164,23 @@ public final class SmartHttpClient implements Closeable {
     return sendRequest(request, body -> parseReport(body, commands));
   }
 
-  /** Downloads what {@code wantId} adds to {@code haveId}, and returns the size of the pack. */
+  /** Downloads and discards a thin pack of what {@code wantId} adds to {@code haveId}. */
+  public void fetch(String repository, ObjectId wantId, ObjectId haveId) throws IOException {
+    requestPack(repository, List.of(wantId), haveId, " thin-pack");
+  }
+
+  /**
+   * Returns a self-contained pack of what {@code wantIds} add to {@code haveId}, which may be zero.
+   */
+  public ByteString fetchPack(String repository, Collection<ObjectId> wantIds, ObjectId haveId)
+      throws IOException {
+    return requestPack(repository, wantIds, haveId, "");
+  }
+
   @CanIgnoreReturnValue
-  public long fetch(String repository, ObjectId wantId, ObjectId haveId) throws IOException {
+  private ByteString requestPack(
+      String repository, Collection<ObjectId> wantIds, ObjectId haveId, String extraCapabilities)
+      throws IOException {
     ClassicHttpRequest request =
         createPost(
             repository,
@@ -174,15 +189,18 @@ public final class SmartHttpClient implements Closeable {
             body -> {
               PacketLineOut lines = new PacketLineOut(body);
               lines.setFlushOnEnd(false);
-              lines.writeString(
-                  "want " + wantId.name() + " side-band-64k ofs-delta thin-pack no-progress\n");
+              String capabilities = " side-band-64k ofs-delta no-progress" + extraCapabilities;
+              for (ObjectId wantId : wantIds) {
+                lines.writeString("want " + wantId.name() + capabilities + "\n");
+                capabilities = "";
+              }
               lines.end();
               if (!haveId.equals(ObjectId.zeroId())) {
                 lines.writeString("have " + haveId.name() + "\n");
               }
               lines.writeString("done\n");
             });
-    return sendRequest(request, SmartHttpClient::discardPack);
+    return sendRequest(request, SmartHttpClient::readPack);
   }
 
   @Override
@@ -285,13 +303,13 @@ public final class SmartHttpClient implements Closeable {
     return rejections;
   }
 
-  private static long discardPack(InputStream body) throws IOException {
+  private static ByteString readPack(InputStream body) throws IOException {
     String acknowledgement = new PacketLineIn(body).readString();
     if (!acknowledgement.equals("NAK") && !acknowledgement.startsWith("ACK ")) {
       throw new IOException("expected ACK or NAK, received: " + acknowledgement);
     }
     DataInputStream input = new DataInputStream(body);
-    long packBytes = 0;
+    ByteString.Output pack = ByteString.newOutput();
     for (int length = readPacketLength(input); length > 0; length = readPacketLength(input)) {
       int channel = input.readUnsignedByte();
       int payloadBytes = length - PACKET_LENGTH_BYTES - 1;
@@ -299,13 +317,16 @@ public final class SmartHttpClient implements Closeable {
         throw new IOException(
             "the fetch failed: " + new String(input.readNBytes(payloadBytes), UTF_8));
       }
-      input.skipNBytes(payloadBytes);
-      packBytes += channel == SideBandOutputStream.CH_DATA ? payloadBytes : 0;
+      byte[] payload = new byte[payloadBytes];
+      input.readFully(payload);
+      if (channel == SideBandOutputStream.CH_DATA) {
+        pack.write(payload);
+      }
     }
-    if (packBytes == 0) {
+    if (pack.size() == 0) {
       throw new IOException("the fetch response has no pack");
     }
-    return packBytes;
+    return pack.toByteString();
   }
 
   private static int readPacketLength(DataInputStream input) throws IOException {

@@ -67,6 +67,10 @@ final class CutoverProbes implements AutoCloseable {
         samples, slowestWriteMillis.get(), targets.getThrottledMoveCount());
   }
 
+  List<Double> getDelaysMillis() {
+    return samples.stream().map(CutoverResult.Sample::delayMillis).toList();
+  }
+
   @Override
   public void close() {
     stopped = true;

@@ -9,7 +9,6 @@ import dev.mover.bench.load.Timeline;
 import dev.mover.bench.load.WindowResult;
 import dev.mover.bench.resource.Correctness;
 import dev.mover.bench.resource.Population;
-import dev.mover.bench.resource.TrackedRepository;
 import dev.mover.bench.resource.TrackedResource;
 import dev.mover.bench.workload.Traffic;
 import dev.mover.bench.workload.Workload.Placement;
@@ -33,11 +32,15 @@ public record ShardDrainLoad(
   private static final Logger LOG = LoggerFactory.getLogger(ShardDrainLoad.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
-  /** The probes follow the moves of the first source namespace. */
+  /**
+   * The probes follow the moves of the first source namespace. {@code cutoverDelaysMillis} has one
+   * value per probed move, for percentiles over all shards.
+   */
   public record Result(
       WindowResult reference,
       WindowResult duringDrain,
       CutoverResult cutover,
+      List<Double> cutoverDelaysMillis,
       Correctness correctness) {}
 
   /** {@code timeout} limits the wait for the drain's start, and separately for its end. */
@@ -75,14 +78,16 @@ public record ShardDrainLoad(
       }
       duringDrain = timeline.endPhase();
     }
+    Predicate<TrackedResource> isSource =
+        resource -> population.getPlacement(resource) == Placement.SOURCE;
     return new Result(
         reference.createResult(),
         duringDrain.createResult(),
         probes.createResult(),
+        probes.getDelaysMillis(),
         population.readBack(
-            resource -> population.getPlacement(resource) == Placement.SOURCE,
-            resource ->
-                resource instanceof TrackedRepository repository && repository.hasPushAttempts(),
+            isSource.and(Population::hasPushAttempts),
+            isSource.or(Population::hasPushAttempts),
             console));
   }
 

@@ -1,13 +1,18 @@
 package dev.mover.bench.resource;
 
+import com.google.protobuf.ByteString;
 import dev.mover.bench.client.GitCommand;
 import dev.mover.bench.client.SmartHttpClient;
 import dev.mover.bench.harness.LoadBalancer;
 import dev.mover.cli.api.ApiClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
+import org.eclipse.jgit.lib.ObjectId;
 
 /** The git clients of a cluster: one HTTP client per gateway, and stock git. */
 public record GitAccess(
@@ -27,6 +32,18 @@ public record GitAccess(
         new LoadBalancer(api.getGatewayUrls()),
         new GitCommand(api.getGatewayUrls().getFirst(), api.getToken(), api.getTrust()),
         new RetryPolicy(RETRY_TIMEOUT));
+  }
+
+  /** Returns the refs whose names match {@code filter}, with retries. */
+  Map<String, ObjectId> listRefs(String repository, Predicate<String> filter) throws IOException {
+    return retryPolicy.callWithRetries(
+        () -> selectClient().listRefs(repository, SmartHttpClient.Service.UPLOAD_PACK, filter));
+  }
+
+  /** Calls {@link SmartHttpClient#fetchPack} with retries. */
+  ByteString fetchPack(String repository, Collection<ObjectId> wantIds, ObjectId haveId)
+      throws IOException {
+    return retryPolicy.callWithRetries(() -> selectClient().fetchPack(repository, wantIds, haveId));
   }
 
   SmartHttpClient selectClient() {

@@ -36,7 +36,7 @@ final class InitialHistory implements RepositoryHistory {
   private final double incompressibleFraction;
   private final Supplier<ObjectIds> objectIds = Suppliers.memoize(this::computeObjectIds);
 
-  private record ObjectIds(List<ObjectId> commits, ObjectId rootTree) {}
+  private record ObjectIds(List<ObjectId> commits, List<ObjectId> directories, ObjectId rootTree) {}
 
   InitialHistory(long seed, long packedBytes, int refCount, double incompressibleFraction) {
     this.seed = seed;
@@ -66,8 +66,14 @@ final class InitialHistory implements RepositoryHistory {
   public ReadBack readBack(
       GitAccess access, String repository, List<TrackedBranch> branches, Path scratchDirectory)
       throws IOException {
-    return new RepositoryVerifier(access.stockGit(), repository, createRefCommands(), branches)
+    return new RepositoryVerifier(access, repository, createRefCommands(), branches)
         .verifyClone(scratchDirectory);
+  }
+
+  /** Returns the trees that the last commit shares with its parent. */
+  List<ObjectId> getInheritedTrees() {
+    List<ObjectId> directories = objectIds.get().directories();
+    return directories.subList(0, directories.size() - 1);
   }
 
   /** Returns the commands that create the main branch, and tags spread over its commits. */
@@ -102,20 +108,20 @@ final class InitialHistory implements RepositoryHistory {
   private ObjectIds generateObjects(ObjectSink sink) throws IOException {
     SplittableRandom random = new SplittableRandom(seed);
     List<ObjectId> commits = new ArrayList<>();
+    List<ObjectId> directories = new ArrayList<>();
     TreeFormatter root = new TreeFormatter();
     ObjectId rootTree = ObjectId.zeroId();
     ObjectId commit = ObjectId.zeroId();
     for (int fileIndex = 0; fileIndex < fileCount; fileIndex += FILES_PER_COMMIT) {
       String name = String.format(Locale.ROOT, "module-%03d", commits.size());
-      root.append(
-          name,
-          FileMode.TREE,
+      directories.add(
           generateDirectory(sink, random, Math.min(FILES_PER_COMMIT, fileCount - fileIndex)));
+      root.append(name, FileMode.TREE, directories.getLast());
       rootTree = sink.addObject(Constants.OBJ_TREE, root.toByteArray());
       commit = sink.addCommit(rootTree, commit, "Add " + name);
       commits.add(commit);
     }
-    return new ObjectIds(commits, rootTree);
+    return new ObjectIds(commits, directories, rootTree);
   }
 
   private ObjectId generateDirectory(ObjectSink sink, RandomGenerator random, int entryCount)

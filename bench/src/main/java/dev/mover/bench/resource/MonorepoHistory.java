@@ -97,7 +97,7 @@ final class MonorepoHistory implements RepositoryHistory {
                 repository,
                 SmartHttpClient.Service.UPLOAD_PACK,
                 name -> name.startsWith(Constants.R_REFS));
-    return new RepositoryVerifier(access.stockGit(), repository, createdRefs, branches)
+    return new RepositoryVerifier(access, repository, createdRefs, branches)
         .compareRefs(refs)
         .combineWith(
             new PartialCloneVerifier(access.stockGit(), repository, commits.size())

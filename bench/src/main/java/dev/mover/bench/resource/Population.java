@@ -128,6 +128,10 @@ public final class Population implements Closeable {
     }
   }
 
+  public static boolean hasPushAttempts(TrackedResource resource) {
+    return resource instanceof TrackedRepository repository && repository.hasPushAttempts();
+  }
+
   public List<TrackedResource> getAllResources() {
     return Collections.unmodifiableList(resources);
   }
@@ -157,33 +161,40 @@ public final class Population implements Closeable {
   }
 
   /**
-   * Reads the resources that match {@code fullFilter} in full. Of the others that match {@code
-   * listingFilter}, it reads a repository's refs and a volume's blocks.
+   * Reads the resources that match a filter in full: a repository with stock git if it matches
+   * {@code cloneFilter}, and otherwise in memory. The result includes wrong answers to earlier
+   * reads of any resource.
    */
   public Correctness readBack(
-      Predicate<TrackedResource> fullFilter,
-      Predicate<TrackedResource> listingFilter,
+      Predicate<TrackedResource> cloneFilter,
+      Predicate<TrackedResource> inMemoryFilter,
       Console console)
       throws IOException {
     AtomicReference<ReadBack> total = new AtomicReference<>(ReadBack.EMPTY);
     runLargestFirst(
-        resources.stream().filter(fullFilter).toList(),
+        resources.stream().filter(cloneFilter).toList(),
         CONCURRENCY,
         resource ->
             total.accumulateAndGet(resource.readBack(scratchDirectory), ReadBack::combineWith),
         console,
         "Reading back every acknowledged write");
     runLargestFirst(
-        resources.stream().filter(fullFilter.negate().and(listingFilter)).toList(),
+        resources.stream().filter(cloneFilter.negate().and(inMemoryFilter)).toList(),
         shard.concurrency(),
         resource ->
             total.accumulateAndGet(
                 resource instanceof TrackedRepository repository
-                    ? repository.readBackRefs()
+                    ? repository.readBackInMemory()
                     : resource.readBack(scratchDirectory),
                 ReadBack::combineWith),
         console,
-        "Reading back refs and volume blocks");
+        "Reading back resources in memory");
+    for (TrackedResource resource : resources) {
+      if (resource instanceof TrackedRepository repository
+          && !cloneFilter.or(inMemoryFilter).test(resource)) {
+        total.accumulateAndGet(repository.getWrongAnswers(), ReadBack::combineWith);
+      }
+    }
     return new Correctness(
         Objects.requireNonNull(total.get()),
         access.retryPolicy().getErrorCount(),

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
 
 /**
@@ -18,23 +19,53 @@ import org.eclipse.jgit.lib.ObjectId;
  * connectivity. A ref with the expected value therefore proves all the pushes that led to it.
  */
 final class RepositoryVerifier {
+  private final GitAccess access;
   private final GitCommand git;
   private final String repository;
   private final List<RefCommand> importedRefs;
   private final List<TrackedBranch> branches;
 
   RepositoryVerifier(
-      GitCommand git,
+      GitAccess access,
       String repository,
       List<RefCommand> importedRefs,
       List<TrackedBranch> branches) {
-    this.git = git;
+    this.access = access;
+    git = access.stockGit();
     this.repository = repository;
     this.importedRefs = importedRefs;
     this.branches = branches;
   }
 
-  ReadBack verifyClone(Path scratchDirectory) throws IOException {
+  ReadBack verifyClone(Path scratchDirectory) {
+    try {
+      return access.retryPolicy().callWithRetries(() -> compareClone(scratchDirectory));
+    } catch (IOException e) {
+      return ReadBack.createUnread(repository, countWrites(), e);
+    }
+  }
+
+  /** Makes the checks of a clone without a subprocess. The repository must fit in memory. */
+  ReadBack verifyInMemory() {
+    try {
+      Map<String, ObjectId> refs = access.listRefs(repository, name -> name.startsWith("refs/"));
+      ReadBack result = compareRefs(new HashMap<>(refs));
+      if (!result.errors().isEmpty()) {
+        return result;
+      }
+      Set<ObjectId> tips = Set.copyOf(refs.values());
+      return PackVerifier.findDefect(
+              access.fetchPack(repository, tips, ObjectId.zeroId()), tips, List.of())
+          .map(
+              defect ->
+                  new ReadBack(countWrites(), countWrites(), List.of(repository + ": " + defect)))
+          .orElse(result);
+    } catch (IOException e) {
+      return ReadBack.createUnread(repository, countWrites(), e);
+    }
+  }
+
+  private ReadBack compareClone(Path scratchDirectory) throws IOException {
     Path directory = Files.createTempDirectory(scratchDirectory, "read-back");
     try {
       git.run(
@@ -46,9 +77,6 @@ final class RepositoryVerifier {
           git.getRepositoryUrl(repository),
           "mirror");
       return compareRefs(directory.resolve("mirror"));
-    } catch (IOException e) {
-      return new ReadBack(
-          countWrites(), countWrites(), List.of(repository + " is unreadable: " + e.getMessage()));
     } finally {
       DurableFiles.deleteRecursively(directory);
     }

@@ -2,6 +2,7 @@ package dev.mover.bench.resource;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +17,10 @@ public final class RetryPolicy {
 
   interface Attempt {
     void run() throws IOException;
+  }
+
+  interface Query<T> {
+    T call() throws IOException;
   }
 
   private final Duration timeout;
@@ -36,13 +41,21 @@ public final class RetryPolicy {
   }
 
   void runWithRetries(Attempt attempt) throws IOException {
+    callWithRetries(
+        () -> {
+          attempt.run();
+          return true;
+        });
+  }
+
+  @CanIgnoreReturnValue
+  <T> T callWithRetries(Query<T> query) throws IOException {
     Stopwatch stopwatch = Stopwatch.createStarted();
     for (long backoffMillis = 10;
         ;
         backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS)) {
       try {
-        attempt.run();
-        return;
+        return query.call();
       } catch (IOException e) {
         errorCount.incrementAndGet();
         errorSamples.offer(e.toString());

@@ -9,7 +9,7 @@ import java.util.Set;
  * The part of a workload that one load generator owns.
  *
  * @param sourceNamespaces resources created in these have the placement SOURCE for the traffic
- * @param concurrency concurrent requests of an import or a read-back of refs
+ * @param concurrency concurrent requests of an import or a read-back in memory
  */
 public record Shard(int index, int count, Set<String> sourceNamespaces, int concurrency) {
   public Shard {

@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,7 +20,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +38,8 @@ public final class TrackedRepository implements TrackedResource {
   private static final int MIN_BLOB_BYTES = 32;
   private static final String MAIN_BRANCH = "refs/heads/main";
 
-  private record CommitRange(ObjectId parent, ObjectId commit) {}
+  /** {@code inheritedTrees} are the trees that {@code commit} shares with its ancestors. */
+  private record CommitRange(ObjectId parent, ObjectId commit, List<ObjectId> inheritedTrees) {}
 
   private final Identity identity;
   private final long initialBytes;
@@ -50,7 +49,7 @@ public final class TrackedRepository implements TrackedResource {
   private final Deque<TrackedBranch> idleBranches = new ConcurrentLinkedDeque<>();
   private final List<TrackedBranch> branches = new ArrayList<>();
   private volatile @Nullable CommitRange latestPush;
-  private volatile @Nullable String staleReadError;
+  private volatile @Nullable String wrongAnswer;
   private String branchPrefix = "refs/heads/load-";
 
   public TrackedRepository(
@@ -101,7 +100,8 @@ public final class TrackedRepository implements TrackedResource {
     List<ObjectId> commits = history.getCommits();
     return new CommitRange(
         commits.size() > 1 ? commits.get(commits.size() - 2) : ObjectId.zeroId(),
-        commits.getLast());
+        commits.getLast(),
+        ((InitialHistory) history).getInheritedTrees());
   }
 
   /** Reads the ref advertisement, then pushes one commit in a pack of about {@code packBytes}. */
@@ -137,23 +137,26 @@ public final class TrackedRepository implements TrackedResource {
   /** Lists the refs and checks main, which no writer changes after the import. */
   public void listRefs() throws IOException {
     ObjectId advertised =
-        readRefs(MAIN_BRANCH::equals).getOrDefault(MAIN_BRANCH, ObjectId.zeroId());
+        access
+            .listRefs(identity.name(), MAIN_BRANCH::equals)
+            .getOrDefault(MAIN_BRANCH, ObjectId.zeroId());
     ObjectId expected = history.getCommits().getLast();
     if (!advertised.equals(expected)) {
-      staleReadError =
+      wrongAnswer =
           "%s: %s was advertised as %s; expected %s"
               .formatted(identity.name(), MAIN_BRANCH, advertised.name(), expected.name());
     }
   }
 
-  /** Lists the refs, then fetches as a client that lacks only the latest commit. */
+  /** Lists the refs, fetches as a client that lacks only the latest commit, and checks the pack. */
   public void fetchLatestCommit() throws IOException {
     CommitRange range = Objects.requireNonNullElseGet(latestPush, this::getImportedRange);
     listRefs();
-    access
-        .retryPolicy()
-        .runWithRetries(
-            () -> access.selectClient().fetch(identity.name(), range.commit(), range.parent()));
+    List<ObjectId> tips = List.of(range.commit());
+    List<ObjectId> boundary = new ArrayList<>(range.inheritedTrees());
+    boundary.add(range.parent());
+    PackVerifier.findDefect(access.fetchPack(identity.name(), tips, range.parent()), tips, boundary)
+        .ifPresent(defect -> wrongAnswer = identity.name() + ": " + defect);
   }
 
   /** Clones the repository into {@code directory} for a writer with a branch of its own. */
@@ -175,38 +178,30 @@ public final class TrackedRepository implements TrackedResource {
 
   @Override
   public synchronized ReadBack readBack(Path scratchDirectory) throws IOException {
-    return addStaleReadError(history.readBack(access, identity.name(), branches, scratchDirectory));
+    return getWrongAnswers()
+        .combineWith(history.readBack(access, identity.name(), branches, scratchDirectory));
   }
 
   public synchronized boolean hasPushAttempts() {
     return !branches.isEmpty();
   }
 
-  /** Compares the advertised refs of a workload's repository, without reading objects. */
-  synchronized ReadBack readBackRefs() throws IOException {
+  /** Like {@link #readBack}, for a workload's repository that fits in memory. */
+  synchronized ReadBack readBackInMemory() {
     List<RefCommand> importedRefs = ((InitialHistory) history).createRefCommands();
-    return addStaleReadError(
-        new RepositoryVerifier(access.stockGit(), identity.name(), importedRefs, branches)
-            .compareRefs(readRefs(refName -> refName.startsWith("refs/"))));
+    return getWrongAnswers()
+        .combineWith(
+            new RepositoryVerifier(access, identity.name(), importedRefs, branches)
+                .verifyInMemory());
+  }
+
+  /** Returns the last wrong answer to the traffic, if any, as an error. */
+  ReadBack getWrongAnswers() {
+    return new ReadBack(0, 0, Stream.ofNullable(wrongAnswer).toList());
   }
 
   synchronized void setBranchPrefix(String prefix) {
     branchPrefix = prefix;
-  }
-
-  private Map<String, ObjectId> readRefs(Predicate<String> filter) throws IOException {
-    Map<String, ObjectId> refs = new HashMap<>();
-    access
-        .retryPolicy()
-        .runWithRetries(
-            () ->
-                refs.putAll(
-                    access.selectClient().listRefs(identity.name(), Service.UPLOAD_PACK, filter)));
-    return refs;
-  }
-
-  private ReadBack addStaleReadError(ReadBack result) {
-    return result.combineWith(new ReadBack(0, 0, Stream.ofNullable(staleReadError).toList()));
   }
 
   private synchronized TrackedBranch createBranch() {
@@ -240,7 +235,7 @@ public final class TrackedRepository implements TrackedResource {
                   new SmartHttpClient.BufferedPack(commit.pack()));
             });
     branch.acknowledgeAttempt();
-    latestPush = new CommitRange(parent, commit.commitId());
+    latestPush = new CommitRange(parent, commit.commitId(), List.of(history.getRootTree()));
   }
 
   private void checkAdvertisement(TrackedBranch branch) throws IOException {
@@ -251,7 +246,7 @@ public final class TrackedRepository implements TrackedResource {
             .listRefs(identity.name(), Service.RECEIVE_PACK, refName::equals)
             .getOrDefault(refName, ObjectId.zeroId());
     if (!branch.isPermittedValue(advertised)) {
-      staleReadError =
+      wrongAnswer =
           "%s: stale read: %s was advertised as %s after %s was acknowledged"
               .formatted(identity.name(), refName, advertised.name(), branch.getTip().name());
     }

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -134,11 +133,10 @@ public final class TrackedVolume implements TrackedResource, Closeable {
   @Override
   public ReadBack readBack(Path scratchDirectory) {
     int writeCount = model.getAcknowledgedBlocks().size();
-    try (NbdClient reader = NbdClient.connect(attacher.attachVolume(), trust)) {
-      List<Long> mismatches = new ArrayList<>();
-      for (long rangeIndex : findRangesWithData(reader)) {
-        mismatches.addAll(findMismatches(reader, rangeIndex * EXTENT_BLOCKS));
-      }
+    try {
+      // Shared by all attempts, so that a retry cannot hide a wrong answer.
+      Set<Long> mismatches = new TreeSet<>();
+      retryPolicy.runWithRetries(() -> collectMismatches(mismatches));
       return new ReadBack(
           writeCount,
           mismatches.stream().filter(model.getAcknowledgedBlocks()::contains).count(),
@@ -149,8 +147,15 @@ public final class TrackedVolume implements TrackedResource, Closeable {
                           .formatted(identity.name(), block * BLOCK_BYTES))
               .toList());
     } catch (IOException e) {
-      return new ReadBack(
-          writeCount, writeCount, List.of(identity.name() + " is unreadable: " + e.getMessage()));
+      return ReadBack.createUnread(identity.name(), writeCount, e);
+    }
+  }
+
+  private void collectMismatches(Set<Long> mismatches) throws IOException {
+    try (NbdClient reader = NbdClient.connect(attacher.attachVolume(), trust)) {
+      for (long rangeIndex : findRangesWithData(reader)) {
+        mismatches.addAll(findMismatches(reader, rangeIndex * EXTENT_BLOCKS));
+      }
     }
   }
 

@@ -86,6 +86,7 @@ class TrackedRepositoryTest {
     repository.fetchLatestCommit();
     git.run(bare, "fsck", "--strict");
     assertThat(repository.readBack(directory)).isEqualTo(new ReadBack(10 + 7, 0, List.of()));
+    assertThat(repository.readBackInMemory()).isEqualTo(new ReadBack(10 + 7, 0, List.of()));
   }
 
   @Test
@@ -104,6 +105,7 @@ class TrackedRepositoryTest {
     }
     git.run(bare, "update-ref", BRANCH, BRANCH + "~2");
     assertThat(repository.readBack(directory).lostWriteCount()).isEqualTo(2);
+    assertThat(repository.readBackInMemory().lostWriteCount()).isEqualTo(2);
   }
 
   @Test
@@ -125,7 +127,10 @@ class TrackedRepositoryTest {
     String blob = git.run(bare, "rev-parse", BRANCH + ":change");
     repository.pushCommit(1000, 2);
     Files.delete(bare.resolve("objects", blob.substring(0, 2), blob.substring(2)));
-    assertThat(repository.readBack(directory).lostWriteCount()).isPositive();
+    for (ReadBack result : List.of(repository.readBack(directory), repository.readBackInMemory())) {
+      assertThat(result.unreadWriteCount()).isEqualTo(10 + 2);
+      assertThat(result.errors()).singleElement().asString().contains("unreadable");
+    }
   }
 
   @Test

@@ -23,6 +23,9 @@ import java.util.Optional;
  * first write, so a rejected command changes no record.
  */
 public final class DirectoryStateMachine {
+  /** Applies separately to ended moves, to events about old copies, and to all other events. */
+  private static final int HISTORY_CAPACITY = 5_000_000;
+
   private static final int RETAINED_SWEEP_COUNT = 200;
   private static final int MAX_SWEEP_REPORT_BYTES = 256 * 1024;
 
@@ -35,7 +38,11 @@ public final class DirectoryStateMachine {
   private final DirectoryQueries queries;
 
   public DirectoryStateMachine(KeyValueStore store) {
-    tables = new DirectoryTables(store);
+    this(store, HISTORY_CAPACITY);
+  }
+
+  DirectoryStateMachine(KeyValueStore store, long historyCapacity) {
+    tables = new DirectoryTables(store, historyCapacity);
     drainProgress = new DrainProgress(tables);
     namespaces = new NamespaceTransitions(tables);
     moves = new MoveTransitions(tables, namespaces, drainProgress);

@@ -18,6 +18,7 @@ import java.util.Optional;
  * difference between the old and the new record.
  */
 final class DirectoryTables {
+  static final String COPY_DELETE_ACTION = "copy.delete";
   static final String DIRECTORY_ID = "directory-id";
   static final String MOVE_SEQUENCE = "move-sequence";
   static final String REVISION = "revision";
@@ -54,7 +55,24 @@ final class DirectoryTables {
 
   final Table<String> metadata;
 
-  DirectoryTables(KeyValueStore store) {
+  /**
+   * The ids of pruned ABORTED moves. A delayed BeginMove of a pruned COMPLETED move needs no entry:
+   * it has either a receipt or an outdated source epoch.
+   */
+  final Table<String> prunedMoveIds;
+
+  private final RetentionQueue endedMoves;
+
+  /** Separate from {@link #otherEvents}, so that no drain displaces an operator's action. */
+  private final RetentionQueue copyDeletionEvents;
+
+  private final RetentionQueue otherEvents;
+
+  DirectoryTables(KeyValueStore store, long historyCapacity) {
+    prunedMoveIds = Table.ofStrings(store, "pruned-move");
+    endedMoves = new RetentionQueue(store, "retained-move", historyCapacity);
+    copyDeletionEvents = new RetentionQueue(store, "retained-deletion", historyCapacity);
+    otherEvents = new RetentionQueue(store, "retained-event", historyCapacity);
     resources = Table.ofMessages(store, "resource", ResourceRecord.parser());
     resourceIndex = Table.ofStrings(store, "resource-index");
     moves = Table.ofMessages(store, "move", MoveRecord.parser());
@@ -104,6 +122,19 @@ final class DirectoryTables {
     counts.applyTo(namespaces);
   }
 
+  /** Call once per move, when no copy refers to it any longer. Prunes the oldest such move. */
+  void archiveMove(String moveId) {
+    endedMoves.appendKey(moveId).map(moves::get).ifPresent(this::pruneMove);
+  }
+
+  private void pruneMove(MoveRecord move) {
+    moves.delete(move.getId());
+    IndexKeys.listKeys(move).forEach(moveIndex::delete);
+    if (!move.getCommitted()) {
+      prunedMoveIds.put(move.getId(), "");
+    }
+  }
+
   /** Appends to the change stream and returns the new revision. */
   long appendChange(String change) {
     long revision = incrementCounter(REVISION);
@@ -116,8 +147,11 @@ final class DirectoryTables {
 
   void appendEvent(DirectoryCommand command, String action, String subject, String detail) {
     long sequence = incrementCounter("event-sequence");
+    String key = Table.formatKey(Long.MAX_VALUE - sequence);
+    RetentionQueue queue = action.equals(COPY_DELETE_ACTION) ? copyDeletionEvents : otherEvents;
+    queue.appendKey(key).ifPresent(events::delete);
     events.put(
-        Table.formatKey(Long.MAX_VALUE - sequence),
+        key,
         AuditEvent.newBuilder()
             .setSequence(sequence)
             .setTimeMillis(command.getTimeMillis())

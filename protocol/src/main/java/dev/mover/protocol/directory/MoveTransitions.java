@@ -28,8 +28,8 @@ import java.util.Optional;
  * </pre>
  *
  * <p>A resource has at most one open move, each move has a higher epoch than all before it, and
- * only the open move can change the route. So the route's epoch never decreases. Move records are
- * permanent, so a delayed duplicate finds that its move has advanced and changes nothing.
+ * only the open move can change the route. So the route's epoch never decreases. A delayed
+ * duplicate finds that its move has advanced or is pruned, and changes nothing.
  */
 final class MoveTransitions {
   private final DirectoryTables tables;
@@ -94,6 +94,8 @@ final class MoveTransitions {
     String name = resource.getName();
     Route source = resource.getRoute();
     requireIdentifier("move id", begin.getMoveId());
+    require(
+        !tables.prunedMoveIds.contains(begin.getMoveId()), "move %s is ABORTED", begin.getMoveId());
     require(Resources.isLive(resource), "%s is %s and cannot move", name, resource.getState());
     require(
         resource.getOpenMoveId().isEmpty(),

@@ -172,10 +172,13 @@ final class ResourceTransitions {
       DirectoryCommand command, String resourceId, CopyLocation copy, String detail) {
     ResourceRecord resource = tables.resources.get(resourceId);
     removeCopy(resource, copy);
+    if (Resources.isLeftover(copy)) {
+      tables.archiveMove(copy.getMoveId());
+    }
     String action =
         copy.getRole() == Role.ABORTED
             ? "copy.discard"
-            : Resources.isLeftover(copy) ? "copy.delete" : "resource.purge";
+            : Resources.isLeftover(copy) ? DirectoryTables.COPY_DELETE_ACTION : "resource.purge";
     tables.appendEvent(command, action, resource.getName(), describeCopy(resourceId, copy, detail));
   }
 

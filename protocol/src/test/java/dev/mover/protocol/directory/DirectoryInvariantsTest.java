@@ -44,7 +44,7 @@ class DirectoryInvariantsTest {
   private static final int RESOURCE_COUNT = 12;
 
   private final DirectoryScript directory = new DirectoryScript();
-  private final DirectoryTables tables = new DirectoryTables(directory.store);
+  private final DirectoryTables tables = new DirectoryTables(directory.store, Long.MAX_VALUE);
   private final Map<String, Long> routeEpochs = new HashMap<>();
 
   @Property(tries = 150, seed = "1")

@@ -38,9 +38,14 @@ import java.util.function.UnaryOperator;
 /** A directory with namespaces ns-1 to ns-3, and factories of its commands. */
 final class DirectoryScript {
   final InMemoryKeyValueStore store = new InMemoryKeyValueStore();
-  final DirectoryStateMachine state = new DirectoryStateMachine(store);
+  final DirectoryStateMachine state;
 
   DirectoryScript() {
+    this(Long.MAX_VALUE);
+  }
+
+  DirectoryScript(long historyCapacity) {
+    state = new DirectoryStateMachine(store, historyCapacity);
     List.of("ns-1", "ns-2", "ns-3")
         .forEach(name -> assertAccepted(registerNamespace(name, "node-1", 1)));
   }

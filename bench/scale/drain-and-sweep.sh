@@ -16,9 +16,10 @@ for namespace in "${namespaces[@]}"; do
   mover drain start "$namespace" "$@" >&2
 done
 while :; do
-  mover sweep run --json | jq --compact-output 'del(.reclaimed, .kept) | .unexplained |= .[:10]'
-  copy_count="$(count_copies)"
-  ((copy_count > 0)) || break
+  # A fault may fail either request; the next iteration repeats them.
+  mover sweep run --json | jq --compact-output 'del(.reclaimed, .kept) | .unexplained |= .[:10]' || true
+  copy_count="$(count_copies)" || copy_count="an unknown number of"
+  [[ "$copy_count" != 0 ]] || break
   ((SECONDS < TIMEOUT_SECONDS)) || {
     echo "$copy_count copies remain after $TIMEOUT_SECONDS s" >&2
     exit 1

@@ -10,6 +10,7 @@ import dev.mover.bench.resource.Population;
 import dev.mover.bench.resource.Shard;
 import dev.mover.bench.resource.TrackedRepository;
 import dev.mover.bench.resource.TrackedResource;
+import dev.mover.bench.sweep.SweepCheck;
 import dev.mover.bench.workload.Traffic;
 import dev.mover.bench.workload.Workload;
 import dev.mover.bench.workload.Workload.Placement;
@@ -42,6 +43,7 @@ import picocli.CommandLine.Option;
       ShardCommands.Import.class,
       ShardCommands.Push.class,
       ShardCommands.Drain.class,
+      ShardCommands.Sweep.class,
       ShardCommands.Verify.class
     })
 final class ShardCommands {
@@ -203,6 +205,32 @@ final class ShardCommands {
           new ShardDrainLoad(population, traffic, connectShard(), sourceNamespaces, console)
               .run(traffic.pushRate() / shardCount, runId, scratchDirectory, timeout);
       getOutput().printResult(result, TextReport.formatShardDrain(result));
+      TemporaryClusterCommand.requireIntactData(result.correctness());
+    }
+  }
+
+  @Command(
+      name = "sweep",
+      description =
+          "With --workload sweep: create deleted, pinned, aborted and diverged copies, and check what your sweeps beside a drain of --source reclaim.")
+  static final class Sweep extends ShardCommand {
+    @Option(
+        names = "--timeout",
+        paramLabel = "DURATION",
+        converter = DurationConverter.class,
+        description = "Fail if the drain has not ended after this time (default 1h).")
+    Duration timeout = Duration.ofHours(1);
+
+    @Override
+    void runShard(Population population, Traffic traffic, Path scratchDirectory, Console console)
+        throws IOException {
+      SweepCheck.Result result =
+          new SweepCheck(population, connectShard(), sourceNamespaces.getFirst(), console)
+              .run(timeout);
+      getOutput()
+          .printResult(
+              result,
+              result.outcomeCounts() + "\n" + TextReport.formatCorrectness(result.correctness()));
       TemporaryClusterCommand.requireIntactData(result.correctness());
     }
   }

@@ -1,5 +1,9 @@
 package dev.mover.runtime;
 
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 import java.nio.file.OpenOption;
 
@@ -11,13 +15,38 @@ public final class DirectIo {
   /** The alignment of every transfer's offset, length and memory. */
   public static final int ALIGNMENT_BYTES = 4096;
 
+  private static final int HUGE_PAGE_BYTES = 2 << 20;
+  private static final int MADV_DONTNEED = 4;
+  private static final int MADV_HUGEPAGE = 14;
+  private static final MethodHandle MADVISE =
+      NativeCalls.linkFunction(
+          "madvise", ValueLayout.ADDRESS, ValueLayout.JAVA_LONG, ValueLayout.JAVA_INT);
+
   private DirectIo() {}
 
   /** Returns a zeroed, aligned buffer. {@code sizeBytes} is a multiple of the alignment. */
   public static ByteBuffer allocateBuffer(int sizeBytes) {
+    if (sizeBytes >= HUGE_PAGE_BYTES / 2) {
+      return allocateHugePages(sizeBytes);
+    }
     return ByteBuffer.allocateDirect(sizeBytes + ALIGNMENT_BYTES)
         .alignedSlice(ALIGNMENT_BYTES)
         .slice(0, sizeBytes);
+  }
+
+  /**
+   * A request to the device needs a descriptor for each physically contiguous part of its buffer,
+   * so 1 MiB of small pages can fill a virtio queue. Without transparent huge pages the advice has
+   * no effect.
+   */
+  private static ByteBuffer allocateHugePages(int sizeBytes) {
+    long mappedBytes = Math.ceilDiv((long) sizeBytes, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES;
+    MemorySegment memory = Arena.ofAuto().allocate(mappedBytes, HUGE_PAGE_BYTES);
+    if (NativeCalls.invokeFunction(MADVISE, memory, mappedBytes, MADV_HUGEPAGE) == 0) {
+      // Drops the small pages that the allocator touched while zeroing.
+      var _ = NativeCalls.invokeFunction(MADVISE, memory, mappedBytes, MADV_DONTNEED);
+    }
+    return memory.asSlice(0, sizeBytes).asByteBuffer();
   }
 
   /** The class is exported, but naming it causes a compiler warning that cannot be suppressed. */

@@ -1,10 +1,10 @@
 package dev.mover.runtime;
 
+import static dev.mover.runtime.NativeCalls.invokeFunction;
+import static dev.mover.runtime.NativeCalls.linkFunction;
+
 import com.google.common.collect.ImmutableSet;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
@@ -98,21 +98,6 @@ final class FileSystemSync {
         isDisabled = true;
       }
       round.complete(!isDisabled);
-    }
-  }
-
-  private static MethodHandle linkFunction(String name, MemoryLayout... parameters) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow(name),
-        FunctionDescriptor.of(ValueLayout.JAVA_INT, parameters));
-  }
-
-  private static int invokeFunction(MethodHandle function, Object... arguments) {
-    try {
-      return (int) function.invokeWithArguments(arguments);
-    } catch (Throwable e) { // MethodHandle declares Throwable.
-      throw Fatal.halt("a native call failed", e);
     }
   }
 }

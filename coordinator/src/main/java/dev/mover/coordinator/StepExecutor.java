@@ -7,12 +7,14 @@ import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryCommand;
+import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.plan.Reply;
 import dev.mover.protocol.plan.Step;
 import dev.mover.rpc.StorageMethods;
 import dev.mover.runtime.Failpoints;
+import dev.mover.runtime.RequestBatcher;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -20,13 +22,18 @@ import java.util.function.Supplier;
 
 /** Sends the steps that planners decide. It makes no decision itself. Thread-safe. */
 final class StepExecutor {
+  /** No writer waits for a batched step: the directory takes no part in a pause. */
+  private static final Duration BATCH_INTERVAL = Duration.ofMillis(25);
+
+  private static final int MAX_BATCH_SIZE = 256;
+
   private final StorageClient storage;
-  private final DirectoryClient directory;
+  private final RequestBatcher<DirectoryCommand, DirectoryResult> directory;
   private final String nodeId;
 
   StepExecutor(StorageClient storage, DirectoryClient directory, String nodeId) {
     this.storage = storage;
-    this.directory = directory;
+    this.directory = new RequestBatcher<>(directory::executeAll, BATCH_INTERVAL, MAX_BATCH_SIZE);
     this.nodeId = nodeId;
   }
 
@@ -105,7 +112,8 @@ final class StepExecutor {
             storage.callBulkMethod(namespace, StorageMethods.INSPECT, request));
       }
       case Step.UpdateDirectory(DirectoryCommand command) ->
-          new Reply.DirectoryReply(directory.execute(command.toBuilder().setActor(nodeId).build()));
+          new Reply.DirectoryReply(
+              directory.sendRequest(command.toBuilder().setActor(nodeId).build()));
     };
   }
 

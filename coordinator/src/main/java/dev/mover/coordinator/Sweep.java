@@ -25,7 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class Sweep {
   private static final int NAMESPACE_CONCURRENCY = 16;
-  private static final int RESOURCE_CONCURRENCY = 64;
+  private static final int RESOURCE_CONCURRENCY = 128;
 
   private final ClusterAccess cluster;
   private final SweepPolicy policy;

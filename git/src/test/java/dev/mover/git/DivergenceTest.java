@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mover.git.wire.GitRequests;
+import dev.mover.storage.spi.BufferingCopyStore;
+import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,5 +93,43 @@ class DivergenceTest extends RepositoryFixture {
     repository.store.verify(false);
     assertThatThrownBy(() -> repository.store.verify(true))
         .hasMessageContaining("checksum mismatch");
+  }
+
+  @Test
+  void renamedStoreVerifiesItsFilesAndCanStillFlush() throws IOException {
+    String flushedRefs = replica.listRefs(".");
+    pushChange();
+    String latestRefs = client.listRefs(repository.url);
+    Path directory = temporaryDirectory.resolve("renamed");
+
+    CopyStore renamed = renameStore(directory);
+    renamed.verify(true);
+    assertThat(renamed.getVersionedDigest()).isEqualTo(repository.store.getVersionedDigest());
+    assertThat(client.listRefs(directory.toString())).isEqualTo(flushedRefs);
+
+    renamed.flush();
+    renamed.verify(true);
+    new GitClient(directory).runScript("git fsck --full --no-dangling");
+    assertThat(client.listRefs(directory.toString())).isEqualTo(latestRefs);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "git update-ref refs/heads/main main~1, refs/heads/main",
+    "git update-ref refs/keep/extra main, refs/keep/extra",
+    "rm mover-state, state file"
+  })
+  void renamedStoreReportsAnExternalChangeWithoutAFlush(String script, String expectedMessage)
+      throws IOException {
+    pushChange();
+    replica.runScript(script);
+    assertThatThrownBy(() -> renameStore(temporaryDirectory.resolve("renamed")).verify(false))
+        .isInstanceOf(CorruptCopyException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  private CopyStore renameStore(Path directory) throws IOException {
+    return ((BufferingCopyStore) repository.store)
+        .reopenAfterRename(Files.move(repository.directory, directory));
   }
 }

@@ -1,5 +1,6 @@
 package dev.mover.runtime;
 
+import com.google.common.util.concurrent.RateLimiter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -17,17 +18,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** File operations whose effect survives a power loss once they return. */
 public final class DurableFiles {
   private static final int SYNC_CONCURRENCY = 16;
 
-  /** With more paths than this waiting, one syncfs is cheaper than their fsyncs. */
-  private static final int GROUP_SYNC_THRESHOLD = 24;
+  /** Above this many paths per second, shared syncfs calls cost the disk less than fsyncs. */
+  private static final RateLimiter FSYNC_LIMITER = RateLimiter.create(100);
 
-  private static final AtomicInteger WAITING_PATH_COUNT = new AtomicInteger();
   private static final Map<Object, FileSystemSync> GROUP_SYNCS_BY_DEVICE =
       new ConcurrentHashMap<>();
 
@@ -35,7 +34,9 @@ public final class DurableFiles {
 
   /** Flushes the content and metadata of {@code file}, but not its directory entry. */
   public static void syncFile(Path file) throws IOException {
-    sync(List.of(file));
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
   }
 
   /** Flushes the content of an open file and the metadata required to read it. */
@@ -48,15 +49,14 @@ public final class DurableFiles {
     syncFile(directory);
   }
 
-  /** Flushes files and directories of one file system, in no particular order. */
+  /**
+   * Flushes files and directories of one file system, in no particular order. It favors throughput:
+   * frequent calls wait for one shared {@code syncfs}, so a client's request uses {@link #syncFile}
+   * instead.
+   */
   public static void sync(Collection<Path> paths) throws IOException {
-    boolean isBusy = WAITING_PATH_COUNT.addAndGet(paths.size()) > GROUP_SYNC_THRESHOLD;
-    try {
-      if (!isBusy || paths.isEmpty() || !syncFileSystem(paths.iterator().next())) {
-        ParallelTasks.runAll(paths, SYNC_CONCURRENCY, DurableFiles::forceFile);
-      }
-    } finally {
-      WAITING_PATH_COUNT.addAndGet(-paths.size());
+    if (!paths.isEmpty() && !syncFileSystem(paths)) {
+      ParallelTasks.runAll(paths, SYNC_CONCURRENCY, DurableFiles::syncFile);
     }
   }
 
@@ -94,6 +94,13 @@ public final class DurableFiles {
       Files.deleteIfExists(temporaryFile);
       throw e;
     }
+  }
+
+  /** Flushes {@code source} and atomically renames it within its directory, using {@link #sync}. */
+  public static void syncAndRename(Path source, Path target) throws IOException {
+    sync(List.of(source));
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    sync(List.of(getParent(target)));
   }
 
   /** Atomically renames {@code source}, whose content must already be flushed. */
@@ -144,19 +151,16 @@ public final class DurableFiles {
     return Objects.requireNonNull(path.toAbsolutePath().getParent(), "path has no parent");
   }
 
-  private static boolean syncFileSystem(Path path) throws IOException {
-    FileSystemSync groupSync = GROUP_SYNCS_BY_DEVICE.get(getDevice(path));
-    return groupSync != null && groupSync.awaitSync();
+  /** Returns false if {@code paths} still need their fsyncs. */
+  private static boolean syncFileSystem(Collection<Path> paths) throws IOException {
+    FileSystemSync groupSync = GROUP_SYNCS_BY_DEVICE.get(getDevice(paths.iterator().next()));
+    return groupSync != null
+        && (groupSync.hasWaitingCaller() || !FSYNC_LIMITER.tryAcquire(paths.size()))
+        && groupSync.awaitSync();
   }
 
   private static Object getDevice(Path path) throws IOException {
     return Files.getAttribute(path, "unix:dev");
-  }
-
-  private static void forceFile(Path file) throws IOException {
-    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ)) {
-      channel.force(true);
-    }
   }
 
   private static final class DeletingVisitor extends SimpleFileVisitor<Path> {

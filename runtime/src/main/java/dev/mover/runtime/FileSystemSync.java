@@ -4,10 +4,12 @@ import static dev.mover.runtime.NativeCalls.invokeFunction;
 import static dev.mover.runtime.NativeCalls.linkFunction;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -31,6 +33,9 @@ final class FileSystemSync {
       linkFunction("open", ValueLayout.ADDRESS, ValueLayout.JAVA_INT);
   private static final MethodHandle SYNCFS = linkFunction("syncfs", ValueLayout.JAVA_INT);
   private static final MethodHandle FSYNC = linkFunction("fsync", ValueLayout.JAVA_INT);
+
+  /** Lets callers accumulate: the blocks of one round are adjacent, and merge into few writes. */
+  private static final Duration ROUND_DELAY = Duration.ofMillis(30);
 
   private final Path directory;
   private final int descriptor;
@@ -63,6 +68,11 @@ final class FileSystemSync {
    */
   boolean awaitSync() {
     return !isDisabled && joinNextRound().join();
+  }
+
+  /** Returns whether another round is already due, so that joining it adds no I/O. */
+  synchronized boolean hasWaitingCaller() {
+    return nextRound != null;
   }
 
   /** Sends every later caller back to fsync. */
@@ -98,6 +108,7 @@ final class FileSystemSync {
         isDisabled = true;
       }
       round.complete(!isDisabled);
+      Uninterruptibles.sleepUninterruptibly(ROUND_DELAY);
     }
   }
 }

@@ -14,7 +14,7 @@ import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.RpcException;
 import dev.mover.storage.peer.NamespaceGroup;
-import dev.mover.storage.reclaim.InspectionService;
+import dev.mover.storage.reclaim.ReportCollector;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaLayout;
 import dev.mover.storage.replica.ReplicaLease;
@@ -27,9 +27,9 @@ import java.util.Optional;
 final class CommandService {
   private final NamespaceGroup group;
   private final ReplicaSet replicas;
-  private final InspectionService inspections;
+  private final ReportCollector inspections;
 
-  CommandService(NamespaceGroup group, ReplicaSet replicas, InspectionService inspections) {
+  CommandService(NamespaceGroup group, ReplicaSet replicas, ReportCollector inspections) {
     this.group = group;
     this.replicas = replicas;
     this.inspections = inspections;

@@ -26,6 +26,7 @@ import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.reclaim.DivergenceService;
 import dev.mover.storage.reclaim.InspectionService;
 import dev.mover.storage.reclaim.ReconcileService;
+import dev.mover.storage.reclaim.ReportCollector;
 import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.replica.ReplicaLayout;
 import dev.mover.storage.replica.ReplicaMaintenance;
@@ -130,7 +131,8 @@ public final class StorageNode implements Closeable {
 
   private void registerMethods(RpcServer server, ClusterSecret secret) {
     WriterThrottle throttle = new WriterThrottle();
-    InspectionService inspections = new InspectionService(group, state, replicas);
+    InspectionService inspections = new InspectionService(group, replicas);
+    ReportCollector reports = new ReportCollector(group, state, replicas);
     ReconcileService reconciliation = new ReconcileService(group, replicas, layout);
     RecordQueries queries = new RecordQueries(group, state, replicas);
     WriteService writes =
@@ -155,6 +157,7 @@ public final class StorageNode implements Closeable {
         PeerMethods.RESTORE_REPLICA,
         new RestoreService(group, replicas, namespaces, diskSpace)::handleRestore);
     server.register(PeerMethods.INSPECT_REPLICA, inspections::inspectReplica);
+    server.register(PeerMethods.INSPECT_REPLICAS, inspections::inspectReplicas);
     server.register(PeerMethods.RECONCILE_MEMBER, reconciliation::reconcileMember);
 
     server.registerStreaming(StorageMethods.WRITE, writes::handleWrite);
@@ -166,13 +169,13 @@ public final class StorageNode implements Closeable {
                 request.getCredential().getCopy().getResourceId(), request, writes::handleWrite));
     server.registerMultiplexed(StorageMethods.READ, readBatcher::enqueueRead);
     server.register(
-        StorageMethods.EXECUTE, new CommandService(group, replicas, inspections)::executeCommand);
+        StorageMethods.EXECUTE, new CommandService(group, replicas, reports)::executeCommand);
     server.register(StorageMethods.GET_COPIES, queries::getCopies);
     server.register(StorageMethods.LIST_COPIES, queries::listCopies);
     server.register(
         StorageMethods.CATCH_UP,
         new CatchUpService(group, state, replicas, namespaces)::handleCatchUp);
-    server.register(StorageMethods.INSPECT, inspections::inspectCopy);
+    server.register(StorageMethods.INSPECT, reports::inspectCopy);
     server.register(StorageMethods.RECONCILE, reconciliation::reconcileNamespace);
     server.register(StorageMethods.GET_STATUS, request -> reporter.createReport());
     NodeMetrics.registerMethod(server, new StorageMetrics(replicas, layout, payloads));

@@ -35,7 +35,7 @@ final class DrainCommands extends CommandSupport {
         names = "--concurrency",
         paramLabel = "N",
         converter = CountConverter.class,
-        description = "Concurrent moves (initially 50).")
+        description = "Concurrent moves (initially 256).")
     private @Nullable Integer concurrency;
 
     @Option(

@@ -112,8 +112,7 @@ final class PackedRefsFile {
         writeRef(writer, edit.getKey(), edit.getValue().apply(storedId));
       }
     }
-    DurableFiles.syncFile(temporaryFile);
-    DurableFiles.rename(temporaryFile, path);
+    DurableFiles.syncAndRename(temporaryFile, path);
   }
 
   private BufferedReader openReader() throws IOException {

@@ -126,8 +126,7 @@ public final class RefFiles {
         || !Files.exists(headFile)) {
       Path temporaryFile = directory.resolve("HEAD.tmp");
       LooseRefs.writeContent(temporaryFile, SYMBOLIC_PREFIX + newTarget);
-      DurableFiles.syncFile(temporaryFile);
-      DurableFiles.rename(temporaryFile, headFile);
+      DurableFiles.syncAndRename(temporaryFile, headFile);
     }
   }
 

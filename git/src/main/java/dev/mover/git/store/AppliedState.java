@@ -2,9 +2,11 @@ package dev.mover.git.store;
 
 import com.google.common.base.Preconditions;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Maps;
 import dev.mover.git.pack.MemoryPacks;
 import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.Pack;
+import dev.mover.git.proto.PackRecord;
 import dev.mover.git.refs.RefDigests;
 import dev.mover.git.refs.RefState;
 import dev.mover.git.refs.RefTable;
@@ -16,6 +18,7 @@ import dev.mover.storage.spi.VersionedDigest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +83,23 @@ final class AppliedState {
               .plus(RefDigests.hashHead(next.headTarget()));
     }
     publishChange(decoded, updates, new VersionedDigest(version, digest), next);
+  }
+
+  /** Takes the state of {@code other}, whose directory was renamed to this object's. */
+  synchronized void copyUnflushedChanges(AppliedState other) {
+    FlushBatch batch = other.beginFlush();
+    RepositoryState latest = batch.state();
+    // Packs are compared by identity, so the flushed ones keep the objects that the flusher has.
+    Map<PackRecord, StoredPack> flushedPacks = Maps.uniqueIndex(state.packs(), StoredPack::record);
+    List<StoredPack> packs =
+        latest.packs().stream()
+            .map(StoredPack::record)
+            .map(record -> flushedPacks.getOrDefault(record, packDirectory.openPack(record)))
+            .toList();
+    state =
+        new RepositoryState(
+            latest.versionedDigest(), latest.refState(), packs, latest.memoryPacks());
+    unflushedUpdates.addAll(batch.updates());
   }
 
   synchronized FlushBatch beginFlush() {

@@ -33,6 +33,10 @@ final class Flusher {
     this.flushed = applied.getState();
   }
 
+  RepositoryState getFlushedState() {
+    return flushed;
+  }
+
   void flushChanges() throws IOException {
     synchronized (fileLock) {
       if (!files.isInitialized()

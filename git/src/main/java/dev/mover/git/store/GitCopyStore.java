@@ -2,10 +2,12 @@ package dev.mover.git.store;
 
 import com.google.protobuf.ByteString;
 import dev.mover.git.fetch.ReadService;
+import dev.mover.git.proto.Manifest;
 import dev.mover.git.proto.WriteHeader;
 import dev.mover.git.refs.RefState;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.protocol.Change;
+import dev.mover.storage.spi.BufferingCopyStore;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
@@ -19,13 +21,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One open replica of a repository. */
-final class GitCopyStore implements CopyStore {
+final class GitCopyStore implements BufferingCopyStore {
   private static final int TRANSFER_BYTES_PER_REF = 72;
   private static final int MAX_SNAPSHOT_MEMORY_BYTES = 1 << 20;
 
@@ -131,6 +134,22 @@ final class GitCopyStore implements CopyStore {
   public void runMaintenance(boolean pinned) throws IOException {
     checkIntact();
     flusher.runMaintenance(pinned);
+  }
+
+  @Override
+  public CopyStore reopenAfterRename(Path directory) throws IOException {
+    RepositoryState flushed = flusher.getFlushedState();
+    Manifest manifest = flushed.toManifest();
+    RepositoryFiles files = new RepositoryFiles(directory);
+    files.recoverManifest();
+    files.verifyManifest(manifest);
+    GitCopyStore store =
+        new GitCopyStore(
+            files,
+            RepositoryState.fromManifest(manifest, flushed.refState().refs(), files.getPacks()),
+            mismatch);
+    store.applied.copyUnflushedChanges(applied);
+    return store;
   }
 
   /** Only readers and snapshots hold file descriptors, so there is nothing to release. */

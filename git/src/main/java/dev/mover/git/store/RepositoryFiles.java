@@ -189,10 +189,15 @@ final class RepositoryFiles {
   /** Verifies the state file and the refs; see {@link RefVerifier#verifyRefs}. */
   void verifyMetadata(@Nullable RefTable expectedRefs) throws IOException {
     completePendingWrites();
-    if (!Objects.equals(readManifest(), manifest)) {
+    verifyManifest(readManifest());
+    createRefVerifier().verifyRefs(expectedRefs);
+  }
+
+  /** Throws unless {@code other} is the manifest that was last recovered or committed. */
+  void verifyManifest(@Nullable Manifest other) throws CorruptCopyException {
+    if (!Objects.equals(other, manifest)) {
       throw new CorruptCopyException("the state file is missing or differs from what was written");
     }
-    createRefVerifier().verifyRefs(expectedRefs);
   }
 
   private void syncNewPacks(List<StoredPack> allPacks, Manifest previous) throws IOException {

@@ -3,7 +3,10 @@ package dev.mover.git.store;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.io.ByteStreams;
+import com.google.protobuf.ByteString;
+import dev.mover.git.pack.ByteSource;
 import dev.mover.git.pack.ConnectivityCheck;
+import dev.mover.git.pack.Pack;
 import dev.mover.git.proto.Manifest;
 import dev.mover.git.proto.PackRecord;
 import dev.mover.git.proto.SnapshotHeader;
@@ -18,16 +21,21 @@ import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.SnapshotSource;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.zip.CRC32C;
 
 /**
  * Copies a {@link RepositorySnapshot} into a directory.
@@ -42,6 +50,9 @@ final class RepositoryRestore {
   private final PackDirectory packs;
   private final SnapshotSource source;
   private final Set<String> completePackIds = new HashSet<>();
+
+  /** The packs of the first response, which need not be read back for the connectivity check. */
+  private final Map<StoredPack, Pack> inlinePacks = new HashMap<>();
 
   RepositoryRestore(RepositoryFiles files, SnapshotSource source) {
     this.files = files;
@@ -94,11 +105,8 @@ final class RepositoryRestore {
   }
 
   private RepositoryState fetchOverview(Set<String> heldPackIds) throws IOException {
-    SnapshotRequest request =
-        SnapshotRequest.newBuilder()
-            .setOverview(SnapshotRequest.Overview.newBuilder().addAllHeldPackIds(heldPackIds))
-            .build();
-    try (InputStream input = new BufferedInputStream(source.fetch(request.toByteString()))) {
+    ByteString request = RepositorySnapshot.encodeOverviewRequest(heldPackIds);
+    try (InputStream input = new BufferedInputStream(source.fetch(request))) {
       SnapshotHeader header = SnapshotHeader.parseDelimitedFrom(input);
       if (header == null) {
         throw new EOFException("snapshot response is empty");
@@ -108,17 +116,30 @@ final class RepositoryRestore {
       RepositoryState state = RepositoryState.fromManifest(header.getManifest(), refs, packs);
       packs.createDirectories();
       List<String> inlineIds = header.getInlinePackIdsList();
-      for (Chunk chunk :
-          PackDirectory.listChunks(selectPacks(state.packs(), inlineIds::contains))) {
-        try (ChunkChannel channel =
-            ChunkChannel.openForWriting(packs.getPath(chunk.file()), chunk)) {
-          channel.receiveChunk(input);
-        }
+      for (StoredPack pack : selectPacks(state.packs(), inlineIds::contains)) {
+        ByteSource data = receiveInlineFile(pack.getFiles().getFirst(), input);
+        ByteSource index = receiveInlineFile(pack.getFiles().getLast(), input);
+        inlinePacks.put(pack, Pack.withGitIndex(data, index, pack.record().getObjectCount()));
       }
       ByteStreams.exhaust(input);
       completePackIds.addAll(inlineIds);
       return state;
     }
+  }
+
+  /** Writes the file, which is one chunk, and returns its content. */
+  private ByteSource receiveInlineFile(ChunkedFile file, InputStream input) throws IOException {
+    Chunk chunk = file.getChunks().getFirst();
+    byte[] content = new byte[chunk.getSizeBytes()];
+    ByteStreams.readFully(input, content);
+    CRC32C checksum = new CRC32C();
+    checksum.update(content);
+    chunk.verifyChecksum(checksum);
+    // A FileChannel would leave a native buffer of this size in each of the restoring threads.
+    try (OutputStream output = new FileOutputStream(packs.getPath(file).toFile())) {
+      output.write(content);
+    }
+    return ByteSource.wrapArray(content);
   }
 
   private static RefTable readRefs(InputStream input, int refCount) throws IOException {
@@ -176,11 +197,11 @@ final class RepositoryRestore {
     }
   }
 
-  private static void checkConnectivity(RepositoryState state, Set<String> verifiedPackIds)
+  private void checkConnectivity(RepositoryState state, Set<String> verifiedPackIds)
       throws IOException {
     List<StoredPack> verified = selectPacks(state.packs(), verifiedPackIds::contains);
     new ConnectivityCheck(
-            Lists.transform(state.packs(), StoredPack::pack),
+            Lists.transform(state.packs(), pack -> inlinePacks.getOrDefault(pack, pack.pack())),
             Lists.transform(verified, StoredPack::pack))
         .checkRoots(Iterables.transform(state.refState().refs(), Ref::getId));
   }

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
 
@@ -26,7 +27,8 @@ import org.eclipse.jgit.lib.ObjectId;
  * one more pack, built in memory, so that starting a move costs the source no fsync.
  */
 final class RepositorySnapshot implements CopySnapshot {
-  private static final long MAX_INLINE_BYTES = 4 << 20;
+  /** Each concurrent restore holds this much in memory. */
+  private static final long MAX_INLINE_BYTES = 448 << 10;
 
   private final AppliedState.View view;
   private final RepositoryState state;
@@ -62,6 +64,20 @@ final class RepositorySnapshot implements CopySnapshot {
         case REQUEST_NOT_SET -> throw new InvalidRequestException("unknown snapshot request");
       }
     }
+  }
+
+  @Override
+  public Optional<ByteString> findSoleRequest() {
+    return selectInlinePacks(Set.of()).size() == state.packs().size()
+        ? Optional.of(encodeOverviewRequest(Set.of()))
+        : Optional.empty();
+  }
+
+  static ByteString encodeOverviewRequest(Set<String> heldPackIds) {
+    return SnapshotRequest.newBuilder()
+        .setOverview(SnapshotRequest.Overview.newBuilder().addAllHeldPackIds(heldPackIds))
+        .build()
+        .toByteString();
   }
 
   @Override

@@ -83,8 +83,7 @@ final class StateFile {
     }
     byte[] frame = encodeFrame(0, wrapManifest(manifest).toByteArray());
     Path temporaryFile = Files.write(path.resolveSibling("mover-state.tmp"), frame);
-    DurableFiles.syncFile(temporaryFile);
-    DurableFiles.rename(temporaryFile, path);
+    DurableFiles.syncAndRename(temporaryFile, path);
     setLastFrame(0, frame);
   }
 
@@ -98,7 +97,7 @@ final class StateFile {
         channel.write(frame, validBytes + frame.position());
       }
       if (durable) {
-        DurableFiles.syncFile(path);
+        DurableFiles.sync(List.of(path));
       }
     } catch (NoSuchFileException e) {
       throw new CorruptCopyException(path + " is missing", e);

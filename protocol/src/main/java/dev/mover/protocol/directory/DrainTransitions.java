@@ -25,7 +25,7 @@ import java.util.Locale;
  * </pre>
  */
 final class DrainTransitions {
-  private static final int DEFAULT_CONCURRENCY = 50;
+
   private static final int MAX_CONCURRENCY = 10_000;
   private static final int MAX_LISTED_RESOURCE_COUNT = 100_000;
 
@@ -69,7 +69,9 @@ final class DrainTransitions {
             .setNamespace(namespace)
             .addAllDestinations(start.getDestinationsList())
             .setConcurrency(
-                start.getConcurrency() == 0 ? DEFAULT_CONCURRENCY : start.getConcurrency())
+                start.getConcurrency() == 0
+                    ? Moves.DEFAULT_DRAIN_CONCURRENCY
+                    : start.getConcurrency())
             .setMaxBytesPerSecond(start.getMaxBytesPerSecond())
             .setPlannedBytes(start.getPlannedBytes())
             .setPartial(start.getResourceIdsCount() > 0)

@@ -4,6 +4,9 @@ import dev.mover.protocol.MoveRecord;
 
 /** Predicates on move records. */
 public final class Moves {
+  /** Enough for the moves of small resources to share commits and file system syncs. */
+  public static final int DEFAULT_DRAIN_CONCURRENCY = 256;
+
   private Moves() {}
 
   /** Returns whether a coordinator still has to drive {@code move}. */

@@ -4,6 +4,7 @@ import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.PlanDrainRequest;
 import dev.mover.protocol.PlanDrainResponse;
+import dev.mover.protocol.directory.Moves;
 import dev.mover.protocol.directory.Placement;
 import java.util.Collection;
 import java.util.Comparator;
@@ -15,7 +16,7 @@ import java.util.Map;
 
 /** The dry run of a drain: assigns every resource by the drain's rule, and estimates the time. */
 public final class DrainEstimator {
-  private static final int DEFAULT_CONCURRENCY = 50;
+
   private static final long ASSUMED_BYTES_PER_SECOND = 200L << 20;
   private static final long ASSUMED_MOVE_OVERHEAD_MILLIS = 150;
 
@@ -92,7 +93,8 @@ public final class DrainEstimator {
   }
 
   private static long estimateMillis(PlanDrainRequest request, long moveCount, long totalBytes) {
-    int concurrency = request.getConcurrency() > 0 ? request.getConcurrency() : DEFAULT_CONCURRENCY;
+    int concurrency =
+        request.getConcurrency() > 0 ? request.getConcurrency() : Moves.DEFAULT_DRAIN_CONCURRENCY;
     return Math.ceilDiv(moveCount, concurrency) * ASSUMED_MOVE_OVERHEAD_MILLIS
         + Math.round(1000.0 * totalBytes / getBytesPerSecond(request));
   }

@@ -10,20 +10,18 @@ import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.directory.Placement;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
-import java.util.PriorityQueue;
 import java.util.Set;
 
 /**
- * Decides which resource a drain moves next, and where. The largest goes first, so that no long
- * transfer starts last. The directory enforces the concurrency when it applies BeginMove, so rival
- * schedulers cannot exceed it. Not thread-safe.
+ * Decides which resource of the {@link DrainQueue} a drain moves next, and where. The directory
+ * enforces the concurrency when it applies BeginMove, so rival schedulers cannot exceed it. Not
+ * thread-safe.
  */
 public final class DrainScheduler {
   /** A resource whose current copy, with {@code epoch}, is in the drained namespace. */
@@ -38,11 +36,7 @@ public final class DrainScheduler {
   static final int MAX_PLACEMENT_ATTEMPTS = 40;
 
   private final Map<String, Integer> placementAttemptsById = new HashMap<>();
-  private final PriorityQueue<Candidate> queue =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Candidate::sizeBytes)
-              .reversed()
-              .thenComparing(Candidate::resourceId));
+  private final DrainQueue queue = new DrainQueue();
   private final Map<String, Assignment> assignmentsByMoveId = new HashMap<>();
 
   /** Replaces the queue. Resources with an assigned move are left out. */
@@ -77,7 +71,13 @@ public final class DrainScheduler {
     }
     Placement placement = new Placement(permitted.stream().map(this::addAssignedLoad).toList());
     while (!queue.isEmpty()) {
-      Candidate candidate = queue.remove();
+      Candidate candidate =
+          queue.pollNext(
+              assignmentsByMoveId.values().stream().map(Assignment::candidate),
+              drain.getConcurrency());
+      if (candidate == null) {
+        break;
+      }
       Optional<String> destination = placement.chooseNamespace(candidate.sizeBytes(), _ -> true);
       if (destination.isPresent()) {
         return Optional.of(assignMove(drain, candidate, destination.get(), moveId));

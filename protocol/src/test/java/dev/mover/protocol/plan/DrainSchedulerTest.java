@@ -10,6 +10,7 @@ import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.PlanDrainRequest;
 import dev.mover.protocol.PlanDrainResponse;
 import dev.mover.protocol.plan.DrainScheduler.Candidate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -32,14 +33,37 @@ final class DrainSchedulerTest {
 
   @Test
   void beginsTheLargestResourcesUpToTheConcurrency() {
-    setCandidates(1, 5, 2, 4, 3);
-    List<BeginMove> moves = beginMoves(createStatus("ns-2", 1_000, 0));
-    assertThat(moves).extracting(BeginMove::getResourceId).containsExactly("5", "4", "3", "2");
-    scheduler.finishMove(moves.getFirst().getMoveId());
-    setCandidates(1, 2, 4, 3);
-    assertThat(beginMoves(createStatus("ns-2", 1_000, 0)))
+    setCandidates(10_000_000, 50_000_000, 20_000_000, 40_000_000, 30_000_000);
+    List<BeginMove> moves = beginMoves(createStatus("ns-2", 1L << 40, 0));
+    assertThat(moves)
         .extracting(BeginMove::getResourceId)
-        .containsExactly("1");
+        .containsExactly("50000000", "40000000", "30000000", "20000000");
+
+    scheduler.finishMove(moves.getFirst().getMoveId());
+    setCandidates(10_000_000, 20_000_000, 40_000_000, 30_000_000);
+    assertThat(beginMoves(createStatus("ns-2", 1L << 40, 0)))
+        .extracting(BeginMove::getResourceId)
+        .containsExactly("10000000");
+  }
+
+  @Test
+  void fillsTheConcurrencyBesideTheLargeMovesWithTheSmallestResources() {
+    DrainQueue queue = new DrainQueue();
+    LongStream.concat(
+            LongStream.of(2, 1),
+            LongStream.range(0, 60).map(index -> DrainQueue.MIN_LARGE_BYTES + index))
+        .forEach(size -> queue.add(new Candidate(Long.toString(size), 1, size)));
+    List<Candidate> moving = new ArrayList<>();
+    for (Candidate next; (next = queue.pollNext(moving.stream(), 100)) != null; ) {
+      moving.add(next);
+    }
+
+    assertThat(moving)
+        .hasSize(DrainQueue.MIN_LARGE_CONCURRENCY + 2)
+        .extracting(Candidate::sizeBytes)
+        .startsWith(DrainQueue.MIN_LARGE_BYTES + 59)
+        .endsWith(1L, 2L);
+    assertThat(queue.isEmpty()).isFalse();
   }
 
   @Test

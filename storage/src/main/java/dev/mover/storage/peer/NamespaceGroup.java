@@ -91,9 +91,9 @@ public final class NamespaceGroup {
     String operation = command.getOperationCase().name();
     Failpoints.reach("storage.beforePropose." + operation, command.getCopy().getResourceId());
     ByteString bytes = command.setTimeMillis(System.currentTimeMillis()).build().toByteString();
-    // Nothing waits for a follower to apply a client's write.
-    CommandResult result =
-        command.hasWrite() ? getLog().proposeDeferrable(bytes) : getLog().propose(bytes);
+    // A bulk copy or an inspection waits for every member to apply the entry before it.
+    boolean isAwaited = command.hasStage() || command.hasRestage() || command.hasQuarantine();
+    CommandResult result = isAwaited ? getLog().propose(bytes) : getLog().proposeDeferrable(bytes);
     Failpoints.reach("storage.afterCommit." + operation, command.getCopy().getResourceId());
     return result;
   }

@@ -30,6 +30,10 @@ public final class PeerMethods {
   public static final RpcMethod<InspectReplicaRequest, ReplicaReport> INSPECT_REPLICA =
       new RpcMethod<>(
           "storage.inspectReplica", InspectReplicaRequest.parser(), ReplicaReport.parser());
+  public static final RpcMethod<InspectReplicasRequest, ReplicaReports> INSPECT_REPLICAS =
+      new RpcMethod<>(
+          "storage.inspectReplicas", InspectReplicasRequest.parser(), ReplicaReports.parser());
+
   public static final RpcMethod<ReconcileMemberRequest, ReconcileResponse> RECONCILE_MEMBER =
       new RpcMethod<>(
           "storage.reconcileMember", ReconcileMemberRequest.parser(), ReconcileResponse.parser());

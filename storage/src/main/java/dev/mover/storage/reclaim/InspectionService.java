@@ -1,16 +1,15 @@
 package dev.mover.storage.reclaim;
 
+import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.InspectRequest;
-import dev.mover.protocol.InspectResponse;
-import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.namespace.Copies;
-import dev.mover.rpc.RpcException;
 import dev.mover.runtime.Failpoints;
 import dev.mover.storage.peer.InspectReplicaRequest;
+import dev.mover.storage.peer.InspectReplicasRequest;
 import dev.mover.storage.peer.NamespaceGroup;
-import dev.mover.storage.peer.PeerMethods;
+import dev.mover.storage.peer.ReplicaReports;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaFault;
 import dev.mover.storage.replica.ReplicaLease;
@@ -19,43 +18,56 @@ import dev.mover.storage.replica.ReplicaUnavailableException;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.VersionedDigest;
-import dev.mover.storage.state.NamespaceState;
 import dev.mover.storage.transfer.ReplicaRepairer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Optional;
 
-/** Collects what each member finds in the files of a copy. */
+/** Reports what this member finds in the files of a copy. */
 public final class InspectionService {
   private final NamespaceGroup group;
-  private final NamespaceState state;
+
   private final ReplicaSet replicas;
 
-  public InspectionService(NamespaceGroup group, NamespaceState state, ReplicaSet replicas) {
+  public InspectionService(NamespaceGroup group, ReplicaSet replicas) {
     this.group = group;
-    this.state = state;
+
     this.replicas = replicas;
   }
 
-  /** Runs on the leader. Each member first applies everything committed before the call. */
-  public InspectResponse inspectCopy(InspectRequest request) throws IOException {
-    InspectReplicaRequest memberRequest =
-        InspectReplicaRequest.newBuilder()
-            .setRequest(request)
-            .setMinimumIndex(group.getLog().awaitReadIndex())
-            .build();
-    InspectResponse.Builder response =
-        InspectResponse.newBuilder().setRecord(state.getRecords().getRecord(request.getCopy()));
-    NamespaceGroup.startCalls(
-            group.getStatus().members(), member -> requestReport(member, memberRequest))
-        .forEach(report -> response.addReports(report.join()));
-    return response.build();
+  /** Inspects one replica after another. A failure affects only that replica's report. */
+  public ReplicaReports inspectReplicas(InspectReplicasRequest batch) throws IOException {
+    ReplicaReports.Builder reports = ReplicaReports.newBuilder();
+    for (InspectReplicaRequest request : batch.getRequestsList()) {
+      awaitApplied(request);
+      try {
+        reports.addReports(createReport(request));
+      } catch (IOException e) {
+        reports.addReports(reportFailure(group.getNodeId(), e));
+      }
+    }
+    return reports.build();
   }
 
-  /** Runs on each member. */
   public ReplicaReport inspectReplica(InspectReplicaRequest request) throws IOException {
+    awaitApplied(request);
+    return createReport(request);
+  }
+
+  static ReplicaReport reportFailure(String nodeId, IOException failure) {
+    return ReplicaReport.newBuilder()
+        .setNodeId(nodeId)
+        .setCondition(ReplicaReport.Condition.UNREACHABLE)
+        .setDetail(String.valueOf(failure.getMessage()))
+        .build();
+  }
+
+  private void awaitApplied(InspectReplicaRequest request) throws IOException {
     group.checkReady();
     group.getLog().awaitApplied(request.getMinimumIndex(), NamespaceGroup.CALL_TIMEOUT);
+  }
+
+  private ReplicaReport createReport(InspectReplicaRequest request) throws IOException {
     ReplicaReport.Builder report = ReplicaReport.newBuilder().setNodeId(group.getNodeId());
     Replica replica = replicas.findReplica(request.getRequest().getCopy()).orElse(null);
     if (replica == null || replica.getRecord().getState() == CopyState.DELETED) {
@@ -81,10 +93,7 @@ public final class InspectionService {
     try (ReplicaLease lease = replica.acquireLease()) {
       CopyStore store = lease.getStore();
       VersionedDigest storeState = store.getVersionedDigest();
-      // The log holds a current copy's unflushed changes, so a check of its files needs no flush.
-      if (depth == InspectRequest.Depth.LOCATION
-          || !Copies.isCurrent(replica.getRecord())
-          || replica.getFlushedVersion() < 0) {
+      if (depth == InspectRequest.Depth.LOCATION || !canVerifyUnflushed(replica)) {
         replica.flush();
       }
       report
@@ -101,6 +110,14 @@ public final class InspectionService {
     }
   }
 
+  /** The files are compared with their flushed version; the log holds the changes after it. */
+  private static boolean canVerifyUnflushed(Replica replica) {
+    CopyRecord record = replica.getRecord();
+    return Copies.isCurrent(record)
+        ? replica.getFlushedVersion() >= 0
+        : record.getState() == CopyState.QUARANTINED && replica.canDeferFlush();
+  }
+
   /** A replica that is about to be repaired has nothing final to report. */
   private static ReplicaReport.Condition classifyFailure(Replica replica) {
     Optional<ReplicaFault> fault = replica.getFault();
@@ -111,23 +128,5 @@ public final class InspectionService {
     return fault.get().isCorruption() && Files.exists(replica.getPath())
         ? ReplicaReport.Condition.MODIFIED
         : ReplicaReport.Condition.MISSING;
-  }
-
-  private ReplicaReport requestReport(NodeAddress member, InspectReplicaRequest request) {
-    try {
-      return group
-          .getClient()
-          .call(
-              member.getAddress(),
-              PeerMethods.INSPECT_REPLICA,
-              request,
-              NamespaceGroup.BULK_CALL_TIMEOUT);
-    } catch (RpcException e) {
-      return ReplicaReport.newBuilder()
-          .setNodeId(member.getNodeId())
-          .setCondition(ReplicaReport.Condition.UNREACHABLE)
-          .setDetail(String.valueOf(e.getMessage()))
-          .build();
-    }
   }
 }

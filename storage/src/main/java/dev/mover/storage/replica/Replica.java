@@ -231,9 +231,7 @@ public final class Replica {
     if (nextRecord.getPinEpoch() == 0) {
       applier.getJournal().clear();
     }
-    if (nextRecord.getState() == CopyState.RETIRED
-        && files.isOpen()
-        && files.getFlushedVersion() < nextRecord.getVersion()) {
+    if (nextRecord.getState() == CopyState.RETIRED && files.shouldFlushOldCopy()) {
       WorkerThreads.startTask(this::flushOldCopy);
     }
     if (changes.isEmpty() && !(hasNewVersion && Copies.isVerified(nextRecord))) {
@@ -248,9 +246,16 @@ public final class Replica {
     }
   }
 
+
   /** Returns the lowest version from which the unapplied changes lead to the record's version. */
   public long getRedoBaseVersion() {
     return applier.getRedoBaseVersion();
+}
+
+  /** Returns whether the files can be verified as an old copy without a flush. */
+  public boolean canDeferFlush() {
+    return files.canDeferFlush();
+
   }
 
   /** Returns the version that is known to be durable in the files, or -1. */
@@ -316,7 +321,10 @@ public final class Replica {
     }
   }
 
-  /** Until an old copy is flushed, redo would overwrite a modification of its last writes. */
+  /**
+   * Until an old copy is flushed, its files lack its last writes, and in a store that does not
+   * buffer them, redo would overwrite a modification of those writes.
+   */
   private void flushOldCopy() {
     try {
       flush();

@@ -1,7 +1,10 @@
 package dev.mover.storage.replica;
 
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.CopyState;
 import dev.mover.runtime.DurableFiles;
 import dev.mover.runtime.Failpoints;
+import dev.mover.storage.spi.BufferingCopyStore;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.DivergedReplica;
@@ -47,7 +50,7 @@ final class ReplicaFiles {
   }
 
   boolean isAtExpectedPath() {
-    return getPath().equals(getExpectedPath());
+    return getPath().equals(context.layout().getExpectedPath(replica.getRecord()));
   }
 
   boolean isOpen() {
@@ -163,13 +166,37 @@ final class ReplicaFiles {
     faults.clearFault();
   }
 
-  /** Closes the store and renames the directory to where the record's state requires it. */
+  /** Returns whether the open store can be renamed and verified with its changes unflushed. */
+  boolean canDeferFlush() {
+    return store instanceof BufferingCopyStore && flushedVersion >= 0 && faults.getFault() == null;
+  }
+
+  /** Returns whether a copy that was just retired is flushed now instead of by a checkpoint. */
+  boolean shouldFlushOldCopy() {
+    return isOpen()
+        && flushedVersion < replica.getRecord().getVersion()
+        && (!canDeferFlush() || context.oldCopyFlushLimiter().tryAcquire());
+  }
+
+  /** Renames the directory to where the record's state requires it. */
   void relocate() throws IOException {
+    CopyRecord record = replica.getRecord();
     Path path = getPath();
-    Path expectedPath = getExpectedPath();
-    closeStore();
+    Path expectedPath = context.layout().getExpectedPath(record);
+    boolean keepsStore =
+        record.getState() == CopyState.QUARANTINED && canDeferFlush() && Files.exists(path);
+    if (!keepsStore) {
+      closeStore();
+    }
     if (!path.equals(expectedPath) && Files.exists(path)) {
       Files.move(path, expectedPath, StandardCopyOption.ATOMIC_MOVE);
+    }
+    if (store instanceof BufferingCopyStore previous) {
+      try {
+        store = previous.reopenAfterRename(expectedPath);
+      } catch (IOException | RuntimeException e) {
+        throw faults.handleStoreFailure(e);
+      }
     }
   }
 
@@ -205,10 +232,6 @@ final class ReplicaFiles {
     flushedVersion = isDurable ? openStore.getVersionedDigest().version() : -1;
     store = openStore;
     context.openReplicas().add(replica);
-  }
-
-  private Path getExpectedPath() {
-    return context.layout().getExpectedPath(replica.getRecord());
   }
 
   private ResourceStore getFormat() {

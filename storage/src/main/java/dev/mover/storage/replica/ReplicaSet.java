@@ -1,6 +1,7 @@
 package dev.mover.storage.replica;
 
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyId;
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaSet {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaSet.class);
   private static final int RELOCATION_CONCURRENCY = 16;
+  private static final int OLD_COPY_FLUSHES_PER_SECOND = 8;
 
   private final ReplicaContext context;
   private final Map<CopyId, Replica> replicas = new ConcurrentHashMap<>();
@@ -45,6 +47,7 @@ public final class ReplicaSet {
             memberReadiness,
             new ChangeBuffer.Budget(),
             new ChangeBuffer.Budget(),
+            RateLimiter.create(OLD_COPY_FLUSHES_PER_SECOND),
             ConcurrentHashMap.newKeySet(),
             ConcurrentHashMap.newKeySet());
   }

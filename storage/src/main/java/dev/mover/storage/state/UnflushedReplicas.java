@@ -1,5 +1,6 @@
 package dev.mover.storage.state;
 
+import com.google.common.util.concurrent.RateLimiter;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
@@ -24,7 +25,15 @@ import org.slf4j.LoggerFactory;
 /** The replicas whose latest changes are durable only in the log, which must therefore be kept. */
 final class UnflushedReplicas {
   private static final Logger LOG = LoggerFactory.getLogger(UnflushedReplicas.class);
-  private static final int FLUSH_CONCURRENCY = 48;
+  private static final int FLUSH_CONCURRENCY = 128;
+
+  /**
+   * A checkpoint spreads its flushes over up to this time, so that requests do not queue behind
+   * them.
+   */
+  private static final double MAX_SPREAD_SECONDS = 10;
+
+  private static final double MIN_FLUSHES_PER_SECOND = 100;
 
   private final NamespaceGroup group;
   private final Map<Replica, Long> requiredVersions = new ConcurrentHashMap<>();
@@ -44,11 +53,13 @@ final class UnflushedReplicas {
   /** Flushes the replicas, and returns whether the log entries behind {@code versions} may go. */
   boolean flushReplicas(Map<Replica, Long> versions) throws IOException {
     AtomicBoolean isComplete = new AtomicBoolean(true);
+    RateLimiter pace =
+        RateLimiter.create(Math.max(MIN_FLUSHES_PER_SECOND, versions.size() / MAX_SPREAD_SECONDS));
     ParallelTasks.runAll(
         versions.entrySet(),
         FLUSH_CONCURRENCY,
         entry -> {
-          if (flushReplica(entry.getKey(), entry.getValue())) {
+          if (flushReplica(entry.getKey(), entry.getValue(), pace)) {
             requiredVersions.remove(entry.getKey(), entry.getValue());
           } else {
             isComplete.set(false);
@@ -57,9 +68,10 @@ final class UnflushedReplicas {
     return isComplete.get();
   }
 
-  private boolean flushReplica(Replica replica, long version) {
+  private boolean flushReplica(Replica replica, long version, RateLimiter pace) {
     try {
-      if (!replica.wasFlushed(version)) {
+      if (!replica.wasFlushed(version) && replica.getRecord().getState() != CopyState.DELETED) {
+        pace.acquire();
         replica.flush();
       }
       return true;

@@ -13,6 +13,7 @@ import dev.mover.runtime.Failpoints;
 import dev.mover.runtime.PeriodicTask;
 import dev.mover.storage.peer.CloseSnapshotRequest;
 import dev.mover.storage.peer.FetchSnapshotRequest;
+import dev.mover.storage.peer.InlineFetch;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.OpenSnapshotRequest;
 import dev.mover.storage.peer.OpenSnapshotResponse;
@@ -23,9 +24,11 @@ import dev.mover.storage.spi.SnapshotSource;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +50,7 @@ final class RemoteSnapshot implements SnapshotSource {
   private final String address;
   private final TransferObserver observer;
   private final String sessionId = UUID.randomUUID().toString();
+  private @Nullable InlineFetch inlineFetch;
 
   private RemoteSnapshot(RpcClient client, String address, TransferObserver observer) {
     this.client = client;
@@ -72,7 +76,10 @@ final class RemoteSnapshot implements SnapshotSource {
     RemoteSnapshot snapshot = new RemoteSnapshot(client, member.getAddress(), observer);
     OpenSnapshotResponse response =
         snapshot.sendOpen(
-            OpenSnapshotRequest.newBuilder().setCopy(sourceCopy).setMinimumVersion(minimumVersion));
+            OpenSnapshotRequest.newBuilder()
+                .setCopy(sourceCopy)
+                .setMinimumVersion(minimumVersion)
+                .setAcceptsInline(!observer.limitsBandwidth() && !Files.exists(replica.getPath())));
     OpenSnapshotResponse.Status status = response.getStatus();
     if (status == OpenSnapshotResponse.Status.DAMAGED) {
       throw new CorruptCopyException("the replica on node " + member.getNodeId() + " is damaged");
@@ -80,13 +87,16 @@ final class RemoteSnapshot implements SnapshotSource {
     if (status != OpenSnapshotResponse.Status.OPEN) {
       throw new NoReplicaException(member.getNodeId());
     }
+    snapshot.inlineFetch = response.hasInline() ? response.getInline() : null;
     boolean isSuspect = false;
     try (var _ =
-        PeriodicTask.start(
-            "snapshot-renewal",
-            RENEWAL_INTERVAL,
-            RENEWAL_INTERVAL,
-            () -> snapshot.sendOpen(OpenSnapshotRequest.newBuilder().setRenewal(true)))) {
+        response.hasInline()
+            ? null
+            : PeriodicTask.start(
+                "snapshot-renewal",
+                RENEWAL_INTERVAL,
+                RENEWAL_INTERVAL,
+                () -> snapshot.sendOpen(OpenSnapshotRequest.newBuilder().setRenewal(true)))) {
       boolean isSameCopy = sourceCopy.equals(replica.getId());
       if (detectDivergence(replica, isSameCopy ? response.getRecord() : replica.getRecord())) {
         throw new RpcException(
@@ -102,7 +112,11 @@ final class RemoteSnapshot implements SnapshotSource {
       isSuspect = true;
       throw e;
     } finally {
-      snapshot.sendClose(isSuspect);
+      if (isSuspect) {
+        snapshot.sendClose(CloseSnapshotRequest.newBuilder().setSuspectCopy(sourceCopy));
+      } else if (!response.hasInline()) {
+        snapshot.sendClose(CloseSnapshotRequest.newBuilder());
+      }
     }
   }
 
@@ -128,6 +142,10 @@ final class RemoteSnapshot implements SnapshotSource {
 
   @Override
   public InputStream fetch(ByteString request) throws IOException {
+    if (inlineFetch != null && inlineFetch.getRequest().equals(request)) {
+      observer.recordReceivedBytes(inlineFetch.getResponse().size());
+      return inlineFetch.getResponse().newInput();
+    }
     RpcCall<Empty> call =
         client.open(
             address,
@@ -165,12 +183,12 @@ final class RemoteSnapshot implements SnapshotSource {
         NamespaceGroup.BULK_CALL_TIMEOUT);
   }
 
-  private void sendClose(boolean isSuspect) {
+  private void sendClose(CloseSnapshotRequest.Builder request) {
     try {
       client.call(
           address,
           PeerMethods.CLOSE_SNAPSHOT,
-          CloseSnapshotRequest.newBuilder().setSessionId(sessionId).setSuspect(isSuspect).build(),
+          request.setSessionId(sessionId).build(),
           NamespaceGroup.BULK_CALL_TIMEOUT);
     } catch (RpcException e) {
       LOG.debug("Snapshot session {} is left to expire", sessionId, e);

@@ -113,6 +113,11 @@ public final class RestoreService {
     }
 
     @Override
+    public boolean limitsBandwidth() {
+      return limiter != null;
+    }
+
+    @Override
     public synchronized void recordRemainder(long remainingBytes) {
       progress.setPassCount(progress.getPassCount() + 1).setRemainingBytes(remainingBytes);
     }

@@ -1,5 +1,6 @@
 package dev.mover.storage.transfer;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.mover.protocol.CopyState;
 import dev.mover.rpc.RpcException;
@@ -8,6 +9,7 @@ import dev.mover.rpc.RpcServer;
 import dev.mover.runtime.Failpoints;
 import dev.mover.runtime.WorkerThreads;
 import dev.mover.storage.peer.FetchSnapshotRequest;
+import dev.mover.storage.peer.InlineFetch;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.OpenSnapshotRequest;
 import dev.mover.storage.peer.OpenSnapshotResponse;
@@ -20,6 +22,7 @@ import dev.mover.storage.replica.ReplicaUnavailableException;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -31,6 +34,8 @@ import java.util.concurrent.locks.StampedLock;
 public final class SnapshotService {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(2);
   private static final long SESSION_TIMEOUT_NANOS = Duration.ofSeconds(15).toNanos();
+
+  private static final int MAX_INLINE_BYTES = 448 << 10;
 
   private final NamespaceGroup group;
   private final ReplicaSet replicas;
@@ -56,7 +61,8 @@ public final class SnapshotService {
     server.register(
         PeerMethods.CLOSE_SNAPSHOT,
         request -> {
-          closeSession(request.getSessionId(), request.getSuspect());
+          closeSession(request.getSessionId());
+          replicas.findReplica(request.getSuspectCopy()).ifPresent(Scrubber::verifyReplica);
           return Empty.getDefaultInstance();
         });
   }
@@ -65,7 +71,7 @@ public final class SnapshotService {
     sessions.forEach(
         (id, session) -> {
           if (System.nanoTime() - session.renewedNanos().get() > SESSION_TIMEOUT_NANOS) {
-            WorkerThreads.startTask(() -> closeSession(id, false));
+            WorkerThreads.startTask(() -> closeSession(id));
           }
         });
   }
@@ -77,8 +83,29 @@ public final class SnapshotService {
     if (response.getStatus() == OpenSnapshotResponse.Status.OPEN) {
       Session session = getSession(request.getSessionId());
       response.setVersion(session.version()).setRecord(session.replica().getRecord());
+      Optional<ByteString> soleRequest =
+          request.getAcceptsInline()
+                  && session.lease().getStore().getSizeBytes() <= MAX_INLINE_BYTES
+              ? session.snapshot().findSoleRequest()
+              : Optional.empty();
+      if (soleRequest.isPresent()) {
+        response.setInline(serveInline(request.getSessionId(), soleRequest.get()));
+      }
     }
     return response.build();
+  }
+
+  private InlineFetch serveInline(String sessionId, ByteString request) throws IOException {
+    try {
+      ByteString.Output output = ByteString.newOutput();
+      serveRequest(sessionId, request, output);
+      return InlineFetch.newBuilder()
+          .setRequest(request)
+          .setResponse(output.toByteString())
+          .build();
+    } finally {
+      closeSession(sessionId);
+    }
   }
 
   /**
@@ -145,34 +172,37 @@ public final class SnapshotService {
 
   private void serveFetch(FetchSnapshotRequest request, RpcExchange<Empty> exchange)
       throws IOException {
+    exchange.respond(Empty.getDefaultInstance());
+    serveRequest(request.getSessionId(), request.getRequest(), exchange.getResponseBody());
+  }
+
+  private void serveRequest(String sessionId, ByteString request, OutputStream response)
+      throws IOException {
     Failpoints.reach("storage.serveSnapshot");
-    Session session = getSession(request.getSessionId());
+    Session session = getSession(sessionId);
     long stamp = session.lock().tryReadLock();
     if (stamp == 0) {
       throw createExpiredException();
     }
     try {
-      exchange.respond(Empty.getDefaultInstance());
-      session.snapshot().serve(request.getRequest(), exchange.getResponseBody());
+session.snapshot().serve(request, response);
     } catch (IOException e) {
       if (session.replica().reportReadFailure(e) instanceof CorruptCopyException damage) {
         throw new RpcException(RpcException.Status.CORRUPT, String.valueOf(damage.getMessage()), e);
       }
       throw e;
+
     } finally {
       session.lock().unlockRead(stamp);
     }
   }
 
-  private void closeSession(String sessionId, boolean isSuspect) {
+  private void closeSession(String sessionId) {
     Session session = sessions.remove(sessionId);
     if (session != null) {
       session.lock().asWriteLock().lock();
       session.snapshot().close();
       session.lease().close();
-      if (isSuspect) {
-        Scrubber.verifyReplica(session.replica());
-      }
     }
   }
 

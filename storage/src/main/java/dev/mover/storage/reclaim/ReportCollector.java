@@ -1,0 +1,88 @@
+package dev.mover.storage.reclaim;
+
+import dev.mover.protocol.InspectRequest;
+import dev.mover.protocol.InspectResponse;
+import dev.mover.protocol.NodeAddress;
+import dev.mover.protocol.ReplicaReport;
+import dev.mover.rpc.RpcException;
+import dev.mover.runtime.RequestBatcher;
+import dev.mover.storage.peer.InspectReplicasRequest;
+import dev.mover.storage.peer.NamespaceGroup;
+import dev.mover.storage.peer.PeerMethods;
+import dev.mover.storage.replica.Replica;
+import dev.mover.storage.replica.ReplicaSet;
+import dev.mover.storage.state.NamespaceState;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Collects every member's report about a copy. Runs on the leader. A sweep's inspections of small
+ * copies share one call to each member.
+ */
+public final class ReportCollector {
+  private static final long MAX_BATCHED_BYTES = 4 << 20;
+  private static final Duration BATCH_INTERVAL = Duration.ofMillis(25);
+  private static final int MAX_BATCH_SIZE = 32;
+
+  private final NamespaceGroup group;
+  private final NamespaceState state;
+  private final ReplicaSet replicas;
+  private final RequestBatcher<InspectRequest, InspectResponse> batcher =
+      new RequestBatcher<>(this::inspectCopies, BATCH_INTERVAL, MAX_BATCH_SIZE);
+
+  public ReportCollector(NamespaceGroup group, NamespaceState state, ReplicaSet replicas) {
+    this.group = group;
+    this.state = state;
+    this.replicas = replicas;
+  }
+
+  /** Each member first applies everything committed before the call. */
+  public InspectResponse inspectCopy(InspectRequest request) throws IOException {
+    group.checkLeader();
+    boolean isQuick =
+        request.getDepth() != InspectRequest.Depth.LOCATION
+            && replicas.findReplica(request.getCopy()).map(Replica::getSizeBytes).orElse(0L)
+                <= MAX_BATCHED_BYTES;
+    return isQuick ? batcher.sendRequest(request) : inspectCopies(List.of(request)).getFirst();
+  }
+
+  private List<InspectResponse> inspectCopies(List<InspectRequest> requests) throws IOException {
+    long readIndex = group.getLog().awaitReadIndex();
+    InspectReplicasRequest.Builder batch = InspectReplicasRequest.newBuilder();
+    List<InspectResponse.Builder> responses = new ArrayList<>();
+    for (InspectRequest request : requests) {
+      batch.addRequestsBuilder().setRequest(request).setMinimumIndex(readIndex);
+      responses.add(
+          InspectResponse.newBuilder().setRecord(state.getRecords().getRecord(request.getCopy())));
+    }
+    InspectReplicasRequest memberRequest = batch.build();
+    for (var call :
+        NamespaceGroup.startCalls(
+            group.getStatus().members(), member -> requestReports(member, memberRequest))) {
+      List<ReplicaReport> reports = call.join();
+      for (int index = 0; index < responses.size(); index++) {
+        responses.get(index).addReports(reports.get(index));
+      }
+    }
+    return responses.stream().map(InspectResponse.Builder::build).toList();
+  }
+
+  private List<ReplicaReport> requestReports(NodeAddress member, InspectReplicasRequest request) {
+    try {
+      return group
+          .getClient()
+          .call(
+              member.getAddress(),
+              PeerMethods.INSPECT_REPLICAS,
+              request,
+              NamespaceGroup.BULK_CALL_TIMEOUT)
+          .getReportsList();
+    } catch (RpcException e) {
+      return Collections.nCopies(
+          request.getRequestsCount(), InspectionService.reportFailure(member.getNodeId(), e));
+    }
+  }
+}

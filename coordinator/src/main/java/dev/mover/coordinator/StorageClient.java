@@ -76,10 +76,9 @@ final class StorageClient {
         .getRecordsList();
   }
 
-  void listCopies(String namespace, boolean includeSizes, PageConsumer consumer)
+  void listCopies(String namespace, ListCopiesRequest.Builder request, PageConsumer consumer)
       throws IOException {
-    ListCopiesRequest.Builder request =
-        ListCopiesRequest.newBuilder().setLimit(PAGE_SIZE).setIncludeSizes(includeSizes);
+    request.setLimit(PAGE_SIZE);
     while (true) {
       ListCopiesResponse page =
           callBulkMethod(namespace, StorageMethods.LIST_COPIES, request.build());
@@ -96,7 +95,7 @@ final class StorageClient {
     Map<String, Long> sizesBytes = new HashMap<>();
     listCopies(
         namespace,
-        /* includeSizes= */ true,
+        ListCopiesRequest.newBuilder().setIncludeSizes(true),
         page -> {
           for (int index = 0; index < page.getRecordsCount(); index++) {
             CopyRecord record = page.getRecords(index);

@@ -53,6 +53,8 @@ final class Sweep {
       candidates.addSubset(subset);
     }
     sweepCandidates();
+    // The members unlink in the background meanwhile.
+    forEachNamespace(namespaces, candidates::reportUnlistedCopies);
     forEachNamespace(namespaces, this::reconcileNamespace);
     return report.buildResponse();
   }

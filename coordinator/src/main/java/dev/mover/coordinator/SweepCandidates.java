@@ -4,12 +4,12 @@ import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.DirectoryQuery;
+import dev.mover.protocol.ListCopiesRequest;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.Route;
 import dev.mover.protocol.SweptCopy;
 import dev.mover.protocol.plan.SweepProcedure;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -38,13 +38,24 @@ final class SweepCandidates {
         resource -> resourcesById.put(resource.getId(), resource));
   }
 
+  /** Adds the resources whose copies in {@code namespace} are in a state that needs a sweep. */
   void scanNamespace(String namespace) throws IOException {
     cluster
         .storage()
         .listCopies(
             namespace,
-            /* includeSizes= */ false,
-            page -> compareRecords(namespace, page.getRecordsList()));
+            ListCopiesRequest.newBuilder().setExcludeIdle(true),
+            page -> addCandidates(namespace, page.getRecordsList()));
+  }
+
+  /** Compares every record of {@code namespace} with the directory. */
+  void reportUnlistedCopies(String namespace) throws IOException {
+    cluster
+        .storage()
+        .listCopies(
+            namespace,
+            ListCopiesRequest.newBuilder(),
+            page -> reportUnlisted(namespace, page.getRecordsList()));
   }
 
   Collection<ResourceRecord> getResources() {
@@ -55,16 +66,12 @@ final class SweepCandidates {
     return recordsByResourceId.getOrDefault(resource.getId(), Map.of());
   }
 
-  private void compareRecords(String namespace, List<CopyRecord> records) throws IOException {
+  private void addCandidates(String namespace, List<CopyRecord> records) throws IOException {
     Map<String, ResourceRecord> resources = readResources(records);
-    List<CopyId> unlistedIds = new ArrayList<>();
     for (CopyRecord record : records) {
       ResourceRecord resource = findResource(resources, record);
-      Route route =
-          Route.newBuilder().setNamespace(namespace).setEpoch(record.getId().getEpoch()).build();
-      if (resource.getCopiesList().stream().noneMatch(copy -> copy.getRoute().equals(route))) {
-        unlistedIds.add(record.getId());
-      } else if (SweepProcedure.isCandidate(record)) {
+      Route route = createRoute(namespace, record);
+      if (listsCopy(resource, route) && SweepProcedure.isCandidate(record)) {
         resourcesById.put(resource.getId(), resource);
         // The record of a moving copy is outdated within milliseconds, so it is read again later.
         if (record.getPinEpoch() == 0 && record.getState() != CopyState.STAGING) {
@@ -74,15 +81,21 @@ final class SweepCandidates {
         }
       }
     }
-    if (!unlistedIds.isEmpty()) {
-      reportUnlisted(namespace, unlistedIds, resources);
-    }
   }
 
-  /** Reads the copies again, since another sweep may have deleted them after the listing. */
-  private void reportUnlisted(
-      String namespace, List<CopyId> ids, Map<String, ResourceRecord> resources)
-      throws IOException {
+  private void reportUnlisted(String namespace, List<CopyRecord> records) throws IOException {
+    Map<String, ResourceRecord> resources = readResources(records);
+    List<CopyId> ids =
+        records.stream()
+            .filter(
+                record ->
+                    !listsCopy(findResource(resources, record), createRoute(namespace, record)))
+            .map(CopyRecord::getId)
+            .toList();
+    if (ids.isEmpty()) {
+      return;
+    }
+    // The copies are read again, since a sweep may have deleted them after the listing.
     for (CopyRecord record : cluster.storage().readCopies(namespace, ids)) {
       if (record.getState() != CopyState.DELETED) {
         report.addKeptCopy(
@@ -111,5 +124,13 @@ final class SweepCandidates {
       Map<String, ResourceRecord> resources, CopyRecord record) {
     return resources.getOrDefault(
         record.getId().getResourceId(), ResourceRecord.getDefaultInstance());
+  }
+
+  private static Route createRoute(String namespace, CopyRecord record) {
+    return Route.newBuilder().setNamespace(namespace).setEpoch(record.getId().getEpoch()).build();
+  }
+
+  private static boolean listsCopy(ResourceRecord resource, Route route) {
+    return resource.getCopiesList().stream().anyMatch(copy -> copy.getRoute().equals(route));
   }
 }

@@ -1,9 +1,9 @@
 package dev.mover.faults.load;
 
-import dev.mover.bench.client.SmartHttpClient;
 import com.google.common.base.Splitter;
 import dev.mover.bench.client.CommitPack;
 import dev.mover.bench.client.GitCommand;
+import dev.mover.bench.client.SmartHttpClient;
 import dev.mover.bench.client.SmartHttpClient.RefCommand;
 import dev.mover.bench.client.SmartHttpClient.Service;
 import dev.mover.faults.history.Operation;

@@ -36,7 +36,8 @@ final class RepositoryConnection implements ResourceConnection {
     SmartHttpClient.RefCommand command =
         new SmartHttpClient.RefCommand(
             ref, knownRefs.getOrDefault(ref, ObjectId.zeroId()), commit.commitId());
-    Map<String, String> rejections = client.push(name, List.of(command), new SmartHttpClient.BufferedPack(commit.pack()));
+    Map<String, String> rejections =
+        client.push(name, List.of(command), new SmartHttpClient.BufferedPack(commit.pack()));
     if (!rejections.isEmpty()) {
       throw new IOException("the push was rejected: " + rejections);
     }

@@ -34,11 +34,15 @@ public final class ByteCursor {
       index = (int) (position - windowStart);
       return;
     }
+    // A scan that skips small entries is still sequential.
+    long skippedBytes = position - (windowStart + limit);
+    if (newSource != source || skippedBytes < 0 || skippedBytes > BlockCache.BLOCK_BYTES) {
+      sequentialFillCount = 0;
+    }
     source = newSource;
     windowStart = position;
     limit = 0;
     index = 0;
-    sequentialFillCount = 0;
   }
 
   public long getPosition() {

@@ -246,16 +246,14 @@ public final class Replica {
     }
   }
 
-
   /** Returns the lowest version from which the unapplied changes lead to the record's version. */
   public long getRedoBaseVersion() {
     return applier.getRedoBaseVersion();
-}
+  }
 
   /** Returns whether the files can be verified as an old copy without a flush. */
   public boolean canDeferFlush() {
     return files.canDeferFlush();
-
   }
 
   /** Returns the version that is known to be durable in the files, or -1. */

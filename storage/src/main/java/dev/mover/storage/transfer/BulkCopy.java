@@ -66,7 +66,13 @@ final class BulkCopy {
             .filter(member -> status.voterIds().contains(member.getNodeId()))
             .toList();
     for (NodeAddress voter : voters) {
-      RestoreRequest voterRequest = request.setSourceOffset(voters.indexOf(voter)).build();
+      // A lone move uses every source member's link. A drain's moves do that between them, so each
+      // reads from one member, whose page cache then serves two of the three reads.
+      int sourceOffset =
+          move.getRequest().getBandwidthGroup().isEmpty()
+              ? voters.indexOf(voter)
+              : copy.getResourceId().hashCode();
+      RestoreRequest voterRequest = request.setSourceOffset(sourceOffset).build();
       WorkerThreads.startTask(() -> pollMember(voter, voterRequest));
     }
     try {

@@ -185,7 +185,7 @@ public final class SnapshotService {
       throw createExpiredException();
     }
     try {
-session.snapshot().serve(request, response);
+      session.snapshot().serve(request, response);
     } catch (IOException e) {
       if (session.replica().reportReadFailure(e) instanceof CorruptCopyException damage) {
         throw new RpcException(RpcException.Status.CORRUPT, String.valueOf(damage.getMessage()), e);

@@ -1,5 +1,6 @@
 package dev.mover.bench.harness;
 
+import java.util.Comparator;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.cli.api.ApiClient;
@@ -33,8 +34,8 @@ public final class NodeController {
     this.startLock = startLock;
   }
 
-  public List<String> getNodeIds() {
-    return cluster.getNodes().stream().map(LocalNode::getId).toList();
+  /** Returns the storage nodes first, so that their restarts overlap a short drain. */
+public List<String> getNodeIds() { return cluster.getNodes().stream().sorted(Comparator.comparing(node -> node.getConfig().role() != NodeRole.STORAGE)).map(LocalNode::getId).toList();
   }
 
   /** Returns the gateway that serves the API calls and the NBD attachments. */

@@ -413,6 +413,7 @@ paths:
                 to: {type: array, items: {type: string}}
                 concurrency: {type: integer, format: int64}
                 maxBytesPerSecond: {type: integer, format: int64}
+                names: {type: array, items: {type: string}}
       responses:
         '200':
           description: Success

@@ -24,7 +24,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A coordinator: drives moves, drains and sweeps. It stores nothing, so any number may run and any
@@ -121,8 +124,12 @@ public final class CoordinatorNode implements Closeable {
             RpcException.Status.INVALID, "namespace '" + name + "' does not exist");
       }
     }
-    return DrainEstimator.planDrain(
-        request, cluster.storage().readSizes(request.getNamespace()).values(), namespaces);
+    Map<String, Long> sizesBytes =
+        new HashMap<>(cluster.storage().readSizes(request.getNamespace()));
+    if (request.getResourceIdsCount() > 0) {
+      sizesBytes.keySet().retainAll(new HashSet<>(request.getResourceIdsList()));
+    }
+    return DrainEstimator.planDrain(request, sizesBytes.values(), namespaces);
   }
 
   private static MovePolicy createMovePolicy(Settings settings) {

@@ -74,6 +74,10 @@ public final class BenchCluster implements Closeable {
     }
   }
 
+  public void stopNodes() throws IOException {
+    cluster.stop();
+  }
+
   public ApiClient getApi() {
     return api;
   }

@@ -1,6 +1,5 @@
 package dev.mover.bench.harness;
 
-import java.util.Comparator;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.cli.api.ApiClient;
@@ -10,6 +9,7 @@ import dev.mover.runtime.Durations;
 import dev.mover.runtime.NodeRole;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,7 +35,11 @@ public final class NodeController {
   }
 
   /** Returns the storage nodes first, so that their restarts overlap a short drain. */
-public List<String> getNodeIds() { return cluster.getNodes().stream().sorted(Comparator.comparing(node -> node.getConfig().role() != NodeRole.STORAGE)).map(LocalNode::getId).toList();
+  public List<String> getNodeIds() {
+    return cluster.getNodes().stream()
+        .sorted(Comparator.comparing(node -> node.getConfig().role() != NodeRole.STORAGE))
+        .map(LocalNode::getId)
+        .toList();
   }
 
   /** Returns the gateway that serves the API calls and the NBD attachments. */

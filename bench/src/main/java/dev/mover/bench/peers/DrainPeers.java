@@ -30,7 +30,10 @@ public final class DrainPeers {
     this.results = results;
   }
 
-  /** Imports {@code workload}, and copies one replica of ns-1 as the template of every source. */
+  /**
+   * Imports {@code workload}, stops {@code cluster}, and copies one replica of ns-1 as the template
+   * of every source.
+   */
   public static DrainPeers create(
       Workload workload, BenchCluster cluster, Console console, Consumer<Measurement> results)
       throws IOException {
@@ -39,7 +42,7 @@ public final class DrainPeers {
         directory.resolve("drain.sh"),
         Resources.toByteArray(Resources.getResource(DrainPeers.class, "drain.sh")));
     Path linkDirectory = Files.createDirectory(directory.resolve("links"));
-    try (Population population = new Population(workload, cluster)) {
+    try (Population population = new Population(workload.selectSourceResources(), cluster)) {
       population.importAll(console);
       List<TrackedResource> resources =
           population.getResources(TrackedResource.class, Workload.Placement.SOURCE);
@@ -59,6 +62,8 @@ public final class DrainPeers {
               .map(DrainPeers::getFileName)
               .toList());
     }
+    // The nodes' background work would compete with the peers.
+    cluster.stopNodes();
     ToolProcess.runTool(directory, "cp", "--recursive", "--dereference", "links", "template");
     return new DrainPeers(directory, results);
   }

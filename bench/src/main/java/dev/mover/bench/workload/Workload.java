@@ -111,6 +111,19 @@ public record Workload(
     }
   }
 
+  /** Returns this workload without the resources of other namespaces. */
+  public Workload selectSourceResources() {
+    return new Workload(
+        formatVersion,
+        seed,
+        namespaceCount,
+        gatewayCount,
+        coldCache,
+        repositories.stream().filter(group -> group.placement() == Placement.SOURCE).toList(),
+        volumes.stream().filter(group -> group.placement() == Placement.SOURCE).toList(),
+        traffic);
+  }
+
   public Workload withSeed(long newSeed) {
     return new Workload(
         formatVersion,

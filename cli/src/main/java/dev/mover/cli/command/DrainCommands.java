@@ -73,10 +73,7 @@ final class DrainCommands extends CommandSupport {
           boolean dryRun,
       @Option(names = "--wait", description = WAIT_DESCRIPTION) boolean wait)
       throws IOException {
-    if (dryRun && namesFile != null) {
-      throw new UsageException(
-          "--dry-run plans a whole namespace and cannot be combined with --names-file");
-    }
+
     Map<String, Object> request =
         limits
             .toRequestFields()

@@ -1,5 +1,6 @@
 package dev.mover.cli.importer;
 
+import dev.mover.cli.JGitEnvironment;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileVisitOption;
@@ -25,7 +26,7 @@ record SourceRepository(Repository repository, SourceRefs refs, List<String> war
   private static final String GIT_FILE_PREFIX = "gitdir: ";
 
   static {
-    JGitEnvironment.install();
+    JGitEnvironment.configureForImport();
   }
 
   /** Opens {@code gitDirectory}, or throws with the reason why it cannot be imported. */

@@ -1,6 +1,7 @@
 package dev.mover.cli.node;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.mover.cli.JGitEnvironment;
 import dev.mover.runtime.Fatal;
 import dev.mover.runtime.NodeConfig;
 import dev.mover.runtime.Settings;
@@ -40,6 +41,7 @@ public final class NodeProcess {
   public static void runUntilSignal(NodeConfig config) throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, failure) -> LOG.error("Uncaught exception in {}", thread, failure));
+    JGitEnvironment.isolateConfiguration();
     RunningNode node = RunningNode.start(config);
     Runtime.getRuntime()
         .addShutdownHook(

@@ -67,6 +67,27 @@ class MonitoringAcceptanceTest extends ClusterTestBase {
   }
 
   @Test
+  void deletingAndRestoringAreInTheAuditLog() {
+    gateway.postJson("/repositories", Map.of("name", "acme/audited"));
+    gateway.postJson("/repositories/delete", Map.of("name", "acme/audited"));
+    gateway.postJson("/repositories/restore", Map.of("name", "acme/audited"));
+
+    assertThat(gateway.getJson("/events").findValuesAsText("action"))
+        .containsSubsequence("repository.restore", "repository.delete");
+  }
+
+  @Test
+  void aListingOfAnUnknownNamespaceIsNotFound() {
+    for (String collection : List.of("repositories", "volumes", "moves")) {
+      assertThat(
+              gateway
+                  .sendRequest("GET", "/api/v1/" + collection + "?namespace=ns-9", "")
+                  .statusCode())
+          .isEqualTo(404);
+    }
+  }
+
+  @Test
   void everyMetricInTheAlertsAndTheManualExists() throws IOException {
     for (String file : List.of("../docs/alerts.yml", "../docs/monitoring.md")) {
       assertThat(findMetricNames(Files.readString(Path.of(file))))

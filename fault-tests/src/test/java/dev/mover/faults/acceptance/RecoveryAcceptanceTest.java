@@ -210,6 +210,13 @@ class RecoveryAcceptanceTest extends ClusterTestBase {
         Files.writeString(
             directory.resolve("names.txt"),
             "\uFEFF# comment\r\n\r\n Partial/Listed \r\npartial/large\r\n");
+    assertThat(
+            cluster
+                .runMover(
+                    "drain", "start", "ns-1", "--names-file", namesFile.toString(), "--dry-run")
+                .path("resourceCount")
+                .asInt())
+        .isEqualTo(1);
     cluster.runMover("drain", "start", "ns-1", "--names-file", namesFile.toString(), "--wait");
     assertThat(listNames("ns-1")).containsExactly("partial/medium");
 

@@ -53,7 +53,13 @@ final class DrainRoutes {
             "maxBytesPerSecond",
             "names"),
         ApiRoute.forPost(
-            "/drains/plan", this::planDrain, "namespace", "to", "concurrency", "maxBytesPerSecond"),
+            "/drains/plan",
+            this::planDrain,
+            "namespace",
+            "to",
+            "concurrency",
+            "maxBytesPerSecond",
+            "names"),
         ApiRoute.forGet("/drains", this::listDrains, "limit", "cursor"),
         ApiRoute.forGet("/drains/{namespace}", this::showDrain, "waitMillis"),
         ApiRoute.forGet("/drains/{namespace}/failures", this::listFailures, "limit", "cursor"),
@@ -74,21 +80,18 @@ final class DrainRoutes {
   }
 
   private DrainPlanView planDrain(ApiRequest request) throws IOException {
-    PlanDrainRequest options = parseOptions(request.parameters());
+    PlanDrainRequest options = parsePlanRequest(request.parameters());
     return DrainPlanView.from(
         options.getNamespace(),
         coordinators.callAny(CoordinatorMethods.PLAN_DRAIN, options, PLAN_TIMEOUT));
   }
 
   private DrainView startDrain(ApiRequest request) throws IOException {
-    PlanDrainRequest options = parseOptions(request.parameters());
-    DirectoryCommand.StartDrain.Builder start = createStart(options);
-    if (request.parameters().hasField("names")) {
-      start.addAllResourceIds(
-          resolveNames(request.parameters().getStrings("names", MAX_NAME_COUNT)));
-    } else {
-      start.setPlannedBytes(requireFittingPlan(options).getTotalBytes());
-    }
+    PlanDrainRequest options = parsePlanRequest(request.parameters());
+    DirectoryCommand.StartDrain.Builder start =
+        createStart(options)
+            .addAllResourceIds(options.getResourceIdsList())
+            .setPlannedBytes(requireFittingPlan(options).getTotalBytes());
     return describeDrain(
         DirectoryCalls.executeOrThrow(directory, request.createCommand().setStartDrain(start))
             .getDrain());
@@ -108,6 +111,14 @@ final class DrainRoutes {
       throw HttpError.refused("cannot drain " + options.getNamespace() + ": " + plan.getDetail());
     }
     return plan;
+  }
+
+  private PlanDrainRequest parsePlanRequest(Parameters parameters) throws IOException {
+    PlanDrainRequest.Builder options = parseOptions(parameters).toBuilder();
+    if (parameters.hasField("names")) {
+      options.addAllResourceIds(resolveNames(parameters.getStrings("names", MAX_NAME_COUNT)));
+    }
+    return options.build();
   }
 
   private Set<String> resolveNames(List<String> names) throws IOException {

@@ -1,10 +1,12 @@
 package dev.mover.gateway.api;
 
+import com.google.common.net.HostAndPort;
 import dev.mover.protocol.ClusterView;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.protocol.StorageReport;
+import dev.mover.runtime.Addresses;
 import dev.mover.runtime.NodeRole;
 import java.net.URI;
 import java.util.ArrayList;
@@ -69,11 +71,14 @@ record NodeView(
 
   private static NodeView fromHeartbeat(NodeHeartbeat heartbeat) {
     NodeAddress node = heartbeat.getNode();
-    // A gateway does not listen on its internal address.
+    // A gateway does not listen on its internal port, and its URL may have a wildcard host.
     String address =
         heartbeat.getHttpUrl().isEmpty()
             ? node.getAddress()
-            : URI.create(heartbeat.getHttpUrl()).getAuthority();
+            : HostAndPort.fromParts(
+                    Addresses.parse(node.getAddress()).getHost(),
+                    URI.create(heartbeat.getHttpUrl()).getPort())
+                .toString();
     return new NodeView(node.getNodeId(), heartbeat.getRole(), null, address, false, true, 0);
   }
 }

@@ -73,16 +73,25 @@ final class ResourceWriteRoutes {
 
   private ResourceView setClosed(ApiRequest request, ResourceKind kind, boolean closed)
       throws IOException {
-    String resourceId = resolveName(request, kind).getId();
-    CopyRecord copy = router.setClosed(resourceId, closed);
+    ResourceRoute resource = resolveName(request, kind);
+    CopyRecord copy = router.setClosed(resource.getId(), closed);
+    DirectoryCalls.recordCompletedAction(
+        directory, request, formatCloseAction(kind, closed), resource.getName(), "");
     DirectoryCommand.SetClosed.Builder hint =
         DirectoryCommand.SetClosed.newBuilder()
-            .setResourceId(resourceId)
+            .setResourceId(resource.getId())
             .setClosed(copy.getAttributes().getClosed())
             .setVersion(copy.getVersion());
     return ResourceView.from(
         DirectoryCalls.executeOrThrow(directory, request.createCommand().setSetClosed(hint))
             .getResource());
+  }
+
+  private static String formatCloseAction(ResourceKind kind, boolean closed) {
+    if (kind == ResourceKind.VOLUME) {
+      return closed ? "volume.close" : "volume.reopen";
+    }
+    return closed ? "repository.delete" : "repository.restore";
   }
 
   private AttachmentView attachVolume(ApiRequest request) throws IOException {

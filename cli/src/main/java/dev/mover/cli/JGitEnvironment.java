@@ -1,4 +1,4 @@
-package dev.mover.cli.importer;
+package dev.mover.cli;
 
 import org.eclipse.jgit.lib.ConfigConstants;
 import org.eclipse.jgit.lib.StoredConfig;
@@ -11,16 +11,20 @@ import org.jspecify.annotations.Nullable;
  * and measures the timestamp resolution for seconds by writing files into the source repository,
  * which an import must not modify.
  */
-final class JGitEnvironment extends SystemReader.Delegate {
+public final class JGitEnvironment extends SystemReader.Delegate {
   private final StoredConfig userConfig = new FixedConfig();
 
   private JGitEnvironment() {
     super(SystemReader.getInstance());
   }
 
-  /** Configures JGit for this process. */
-  static void install() {
+  public static void isolateConfiguration() {
     SystemReader.setInstance(new JGitEnvironment());
+  }
+
+  /** Also sizes the caches for reading local repositories. */
+  public static void configureForImport() {
+    isolateConfiguration();
     WindowCacheConfig cache = new WindowCacheConfig();
     cache.setPackedGitLimit(Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 8));
     cache.setPackedGitWindowSize(128 << 10);

@@ -13,6 +13,12 @@ import dev.mover.gateway.auth.Tokens;
 import dev.mover.rpc.ClusterSecret;
 import dev.mover.rpc.GroupMethods;
 import dev.mover.rpc.RpcClient;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,6 +91,24 @@ class AuthorizationAcceptanceTest extends ClusterTestBase {
             "admin /api/v1/volumes/reopen",
             "admin /api/v1/repositories/delete",
             "admin /api/v1/repositories/restore");
+  }
+
+  @Test
+  void aRefusalBeforeTheRequestBodyAnnouncesTheEndOfTheConnection() throws IOException {
+    URI url = URI.create(gateway.url());
+    try (Socket socket = new Socket(url.getHost(), url.getPort())) {
+      socket
+          .getOutputStream()
+          .write(
+              "POST /api/v1/sweeps HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2\r\n\r\n"
+                  .getBytes(StandardCharsets.UTF_8));
+      BufferedReader response =
+          new BufferedReader(
+              new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8));
+
+      assertThat(response.lines().takeWhile(line -> !line.isEmpty()))
+          .contains("HTTP/1.1 401 Unauthorized", "Connection: close");
+    }
   }
 
   @Test

@@ -121,6 +121,10 @@ final class ServiceDispatcher extends Handler.Abstract {
         LOGGER.warn("{} failed: {}", exchange.describeForLog(), error.getMessage());
       }
     }
+    // An unread body ends the connection. A client that is not told so would reuse it.
+    if (!response.getRequest().consumeAvailable()) {
+      response.getHeaders().put(HttpHeader.CONNECTION, "close");
+    }
     response.setStatus(error.getCode().status);
     service.sendError(exchange, error);
   }

@@ -5,13 +5,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.mover.protocol.AccessResponse;
 import dev.mover.rpc.RpcClient;
+import dev.mover.runtime.Conditions;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -93,6 +100,28 @@ class NonblockingGitServiceTest extends GitServiceFixture {
           .filteredOn(received -> received.endsWith(ByteString.copyFrom(body)))
           .hasSize(101);
     }
+  }
+
+  @Test
+  void limitsTheStreamedPushesThatAwaitAStalledNode() throws Exception {
+    startListener(8 << 20, 8 << 20, Duration.ofSeconds(60), 1000);
+    CompletableFuture<AccessResponse> stalledResponse = new CompletableFuture<>();
+    cluster.source.setReplies(stalledResponse::join);
+    List<CompletableFuture<HttpResponse<String>>> pushes =
+        Stream.generate(
+                () ->
+                    client.sendAsync(
+                        createChunkedPush(createPushBody(1000)).build(), BodyHandlers.ofString()))
+            .limit(50)
+            .toList();
+    Conditions.waitUntil(() -> cluster.source.writes.size() >= 32, Duration.ofSeconds(50));
+    Thread.sleep(500);
+    assertThat(cluster.source.writes).hasSize(32);
+
+    stalledResponse.complete(
+        ScriptedNamespace.replyWith(AccessResponse.Status.OK, 1).produceResponse());
+    assertThat(pushes)
+        .allSatisfy(push -> assertThat(push.join().body()).contains("ok refs/heads/main"));
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.mover.protocol.CopyState;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.rpc.ClusterSecret;
+import dev.mover.rpc.HandlerPool;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcMethod;
 import dev.mover.rpc.RpcServer;
@@ -34,6 +35,7 @@ final class ScriptedNamespace implements AutoCloseable {
   volatile ResourceAccess.RequestBody readResponse = output -> {};
 
   private final Deque<Reply> replies = new ArrayDeque<>();
+  private final HandlerPool pool = new HandlerPool(new HandlerPool.Limits(64, 32, 1024, 1 << 26));
   private final RpcServer server;
 
   ScriptedNamespace(ClusterSecret secret) throws IOException {
@@ -96,7 +98,8 @@ final class ScriptedNamespace implements AutoCloseable {
       RpcMethod<Q, AccessResponse> method, RpcServer.StreamingHandler<Q, AccessResponse> handler) {
     server.registerStreaming(method, handler);
     server.registerMultiplexed(
-        method, (request, exchange) -> exchange.submitHandler(method.name(), request, handler));
+        method,
+        (request, exchange) -> exchange.submitHandler(pool, method.name(), request, handler));
   }
 
   private synchronized Reply takeReply() {

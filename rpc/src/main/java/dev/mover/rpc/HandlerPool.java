@@ -8,16 +8,16 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs tasks on a bounded number of threads, with a bounded queue. Tasks with one key get a quarter
- * of each limit, and queued keys take turns, so a hot or blocked key does not starve the others.
- * Thread-safe.
+ * Runs tasks on a bounded number of threads, with a bounded queue. Tasks with one key get a part of
+ * the threads and a quarter of the queue, and queued keys take turns, so a hot or blocked key does
+ * not starve the others. Thread-safe.
  */
-final class HandlerPool {
+public final class HandlerPool {
   private static final int KEY_SHARE_DIVISOR = 4;
 
-  record Limits(int threadCount, int queuedTaskCount, long queuedBytes) {
-    static final Limits DEFAULT = new Limits(512, 8192, 64 << 20);
-  }
+  /** {@code threadCountPerKey} must be positive. */
+  public record Limits(
+      int threadCount, int threadCountPerKey, int queuedTaskCount, long queuedBytes) {}
 
   private record Task(KeyState owner, int sizeBytes, Runnable action) {}
 
@@ -45,7 +45,7 @@ final class HandlerPool {
   private int queuedCount;
   private long queuedBytes;
 
-  HandlerPool(Limits limits) {
+  public HandlerPool(Limits limits) {
     this.limits = limits;
   }
 
@@ -124,7 +124,7 @@ final class HandlerPool {
   private void updateReadiness(KeyState state) {
     if (!state.ready
         && !state.queuedTasks.isEmpty()
-        && state.runningCount < limits.threadCount() / KEY_SHARE_DIVISOR) {
+        && state.runningCount < limits.threadCountPerKey()) {
       state.ready = true;
       readyKeys.add(state);
     }

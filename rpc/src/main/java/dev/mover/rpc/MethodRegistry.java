@@ -25,7 +25,6 @@ final class MethodRegistry {
   private final Map<String, Registration<?, ?>> registrations = new ConcurrentHashMap<>();
   private final Map<String, MultiplexedRegistration<?, ?>> multiplexedRegistrations =
       new ConcurrentHashMap<>();
-  private final HandlerPool handlerPool = new HandlerPool(HandlerPool.Limits.DEFAULT);
 
   <Q extends MessageLite, R extends MessageLite> void register(
       RpcMethod<Q, R> method, StreamingHandler<Q, R> handler) {
@@ -47,8 +46,7 @@ final class MethodRegistry {
   void dispatchCall(MultiplexedFrames.Call call, MultiplexedSession session) {
     MultiplexedRegistration<?, ?> registration = multiplexedRegistrations.get(call.methodName());
     if (registration == null) {
-      new MultiplexedExchange<>(session, call, handlerPool)
-          .fail(createUnregisteredError(call.methodName()));
+      new MultiplexedExchange<>(session, call).fail(createUnregisteredError(call.methodName()));
     } else {
       invokeMultiplexedHandler(registration, call, session);
     }
@@ -58,7 +56,7 @@ final class MethodRegistry {
       MultiplexedRegistration<Q, R> registration,
       MultiplexedFrames.Call call,
       MultiplexedSession session) {
-    MultiplexedExchange<Q, R> exchange = new MultiplexedExchange<>(session, call, handlerPool);
+    MultiplexedExchange<Q, R> exchange = new MultiplexedExchange<>(session, call);
     try {
       registration
           .handler()

@@ -13,14 +13,12 @@ import org.jspecify.annotations.Nullable;
 public final class MultiplexedExchange<Q, R extends MessageLite> {
   private final MultiplexedSession session;
   private final MultiplexedFrames.Call call;
-  private final HandlerPool handlerPool;
+
   private final AtomicBoolean ended = new AtomicBoolean();
 
-  MultiplexedExchange(
-      MultiplexedSession session, MultiplexedFrames.Call call, HandlerPool handlerPool) {
+  MultiplexedExchange(MultiplexedSession session, MultiplexedFrames.Call call) {
     this.session = session;
     this.call = call;
-    this.handlerPool = handlerPool;
   }
 
   public ByteString getRequestBody() {
@@ -28,14 +26,12 @@ public final class MultiplexedExchange<Q, R extends MessageLite> {
   }
 
   /**
-   * Runs {@code handler}, which may block, on the server's bounded pool, or fails the call with
-   * OVERLOADED. Calls with an equal {@code fairnessKey} share a fraction of the pool and of its
-   * queue.
+   * Runs {@code handler}, which may block, on {@code pool}, or fails the call with OVERLOADED.
+   * Calls with an equal {@code fairnessKey} share a fraction of the pool and of its queue.
    */
   public void submitHandler(
-      String fairnessKey, Q request, RpcServer.StreamingHandler<Q, R> handler) {
-    if (!handlerPool.trySubmit(
-        fairnessKey, call.body().size(), () -> runHandler(request, handler))) {
+      HandlerPool pool, String fairnessKey, Q request, RpcServer.StreamingHandler<Q, R> handler) {
+    if (!pool.trySubmit(fairnessKey, call.body().size(), () -> runHandler(request, handler))) {
       fail(
           new RpcException(
               RpcException.Status.OVERLOADED,

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * CALL:  prefix, method name, request, body       An empty method name is a ping
  * REPLY: prefix, COMPLETE, response, body
- *      | prefix, BODY_TOO_LARGE, response, empty
+ *      | prefix, NEEDS_STREAM, response, empty
  *      | prefix, FAILED, status, message, leader address
  * </pre>
  */
@@ -24,7 +24,7 @@ final class MultiplexedFrames {
   static final String PING_METHOD = "";
 
   private static final int COMPLETE = 0;
-  private static final int BODY_TOO_LARGE = 1;
+  private static final int NEEDS_STREAM = 1;
   private static final int FAILED = 2;
   private static final int NO_RESULT = -1;
 
@@ -45,7 +45,7 @@ final class MultiplexedFrames {
   static byte[] encodeResponse(Prefix prefix, MessageLite response, @Nullable ByteString body) {
     return body == null
         ? encodeFrame(
-            FrameType.REPLY, prefix, BODY_TOO_LARGE, response.toByteString(), ByteString.EMPTY)
+            FrameType.REPLY, prefix, NEEDS_STREAM, response.toByteString(), ByteString.EMPTY)
         : encodeFrame(FrameType.REPLY, prefix, COMPLETE, response.toByteString(), body);
   }
 
@@ -75,7 +75,7 @@ final class MultiplexedFrames {
     if (resultCode == FAILED) {
       throw RpcException.decodeFields(payload);
     }
-    if (resultCode != COMPLETE && resultCode != BODY_TOO_LARGE) {
+    if (resultCode != COMPLETE && resultCode != NEEDS_STREAM) {
       throw new ProtocolException("unknown result code " + resultCode);
     }
     return new MultiplexedResponse<>(

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class HandlerPoolTest {
-  private final HandlerPool pool = new HandlerPool(new HandlerPool.Limits(4, 8, 4000));
+  private final HandlerPool pool = new HandlerPool(new HandlerPool.Limits(4, 1, 8, 4000));
   private final Semaphore completions = new Semaphore(0);
   private final BlockingQueue<String> startedKeys = new LinkedBlockingQueue<>();
 

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.Timeout;
 class MultiplexedCallTest extends RpcFixture {
   private static final Duration ONE_HOUR = Duration.ofHours(1);
 
+  private final HandlerPool.Limits limits = new HandlerPool.Limits(32, 8, 4000, 1L << 30);
+  private final HandlerPool pool = new HandlerPool(limits);
   private final CountDownLatch handlersReleased = new CountDownLatch(1);
   private final Semaphore startedHandlers = new Semaphore(0);
 
@@ -35,6 +37,7 @@ class MultiplexedCallTest extends RpcFixture {
         CUSTOM,
         (request, exchange) ->
             exchange.submitHandler(
+                pool,
                 request.getValue(),
                 request,
                 (_, call) -> {
@@ -74,12 +77,36 @@ class MultiplexedCallTest extends RpcFixture {
         ECHO,
         (request, exchange) ->
             exchange.submitHandler(
+                pool,
                 "key",
                 request,
                 (_, call) -> {
                   call.respond(request);
                   call.getResponseBody().write(new byte[RpcClient.MAX_MULTIPLEXED_BODY_BYTES]);
                   call.getResponseBody().write(1);
+                }));
+    assertThat(
+            client
+                .callMultiplexed(server.getAddress(), ECHO, REQUEST, ByteString.EMPTY, TIMEOUT)
+                .join())
+        .isEqualTo(new MultiplexedResponse<>(REQUEST, null));
+  }
+
+  @Test
+  void slowlyProducedResponseBodyIsLeftToAStream() {
+    server.registerMultiplexed(
+        ECHO,
+        (request, exchange) ->
+            exchange.submitHandler(
+                pool,
+                "key",
+                request,
+                (_, call) -> {
+                  call.respond(request);
+                  while (true) {
+                    call.getResponseBody().flush();
+                    Thread.sleep(100);
+                  }
                 }));
     assertThat(
             client
@@ -104,7 +131,7 @@ class MultiplexedCallTest extends RpcFixture {
 
   @Test
   void blockedKeyIsRefusedAtItsShareWhileOtherKeysAreServed() {
-    HandlerPool.Limits limits = HandlerPool.Limits.DEFAULT;
+
     List<CompletableFuture<MultiplexedResponse<StringValue>>> accepted =
         Stream.generate(() -> startBlockedCall(server.getAddress(), TIMEOUT))
             .limit((limits.threadCount() + limits.queuedTaskCount()) / 4)
@@ -164,6 +191,7 @@ class MultiplexedCallTest extends RpcFixture {
         ECHO_BODY,
         (request, exchange) ->
             exchange.submitHandler(
+                pool,
                 "echo",
                 request,
                 (_, call) -> {

@@ -6,6 +6,7 @@ import dev.mover.replication.LogStatus;
 import dev.mover.replication.RaftLog;
 import dev.mover.replication.RaftOptions;
 import dev.mover.rpc.ClusterSecret;
+import dev.mover.rpc.HandlerPool;
 import dev.mover.rpc.NamespaceLocator;
 import dev.mover.rpc.NodeMetrics;
 import dev.mover.rpc.RpcClient;
@@ -51,6 +52,10 @@ import java.util.List;
  * One member of a namespace. Wires the log, the replicas, the services and the background tasks.
  */
 public final class StorageNode implements Closeable {
+  /** A write occupies its thread until it commits, so most of these threads only wait. */
+  private static final HandlerPool.Limits WRITE_LIMITS =
+      new HandlerPool.Limits(512, 64, 8192, 64 << 20);
+
   private static final Duration WATCHDOG_INTERVAL = Duration.ofMillis(200);
   private static final Duration HOUSEKEEPING_INTERVAL = Duration.ofSeconds(1);
   private static final Duration RECEIPT_EVICTION_INTERVAL = Duration.ofMinutes(1);
@@ -162,11 +167,15 @@ public final class StorageNode implements Closeable {
 
     server.registerStreaming(StorageMethods.WRITE, writes::handleWrite);
     server.registerStreaming(StorageMethods.READ, reads::handleRead);
+    HandlerPool writePool = new HandlerPool(WRITE_LIMITS);
     server.registerMultiplexed(
         StorageMethods.WRITE,
         (request, exchange) ->
             exchange.submitHandler(
-                request.getCredential().getCopy().getResourceId(), request, writes::handleWrite));
+                writePool,
+                request.getCredential().getCopy().getResourceId(),
+                request,
+                writes::handleWrite));
     server.registerMultiplexed(StorageMethods.READ, readBatcher::enqueueRead);
     server.register(
         StorageMethods.EXECUTE, new CommandService(group, replicas, reports)::executeCommand);

@@ -51,6 +51,7 @@ final class RoutedRequest {
   private long knownVersion;
   private boolean mayBeApplied;
   private boolean metCutover;
+  private int attemptCount;
   private String holdReason = "";
 
   /** How far the storage clock is ahead; learned when storage finds a credential expired. */
@@ -150,6 +151,10 @@ final class RoutedRequest {
     throw createFailure(Reason.UNAVAILABLE, "timed out, please retry: " + holdReason);
   }
 
+  int getAttemptCount() {
+    return attemptCount;
+  }
+
   boolean hasMetCutover() {
     return metCutover;
   }
@@ -179,6 +184,7 @@ final class RoutedRequest {
             getCopyId(),
             knownVersion,
             System.currentTimeMillis() + clockOffsetMillis);
+    attemptCount++;
     long startNanos = System.nanoTime();
     try {
       return new SentAttempt(attempt, sender.sendAttempt(attempt));

@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,8 @@ public final class Router implements ResourceAccess {
           .<String, Long>build()
           .asMap();
 
+  private final StreamLimiter pushLimiter = new StreamLimiter();
+  private final StreamLimiter fetchLimiter = new StreamLimiter();
   private final long requestIdPrefix;
   private final AtomicLong requestIdSuffix;
 
@@ -81,8 +84,7 @@ public final class Router implements ResourceAccess {
   @Override
   public ByteString write(String resourceId, WriterFence fence, RequestBody body)
       throws IOException {
-    return commitWrite(resourceId, WriteRequest.newBuilder().setFence(fence), body, Duration.ZERO)
-        .getOutcome();
+    return commitWrite(resourceId, WriteRequest.newBuilder().setFence(fence), body).getOutcome();
   }
 
   /**
@@ -91,7 +93,8 @@ public final class Router implements ResourceAccess {
    */
   public ByteString writeWithAllowance(
       String resourceId, RequestBody body, Duration transferAllowance) throws IOException {
-    return commitWrite(resourceId, WriteRequest.newBuilder(), body, transferAllowance).getOutcome();
+    Write write = new Write(resourceId, WriteRequest.newBuilder(), transferAllowance);
+    return write.commit(pushLimiter.limitSender(write.createStreamSender(body))).getOutcome();
   }
 
   @Override
@@ -99,8 +102,7 @@ public final class Router implements ResourceAccess {
       String resourceId, WriteRequest.Operation operation, WriterFence fence) throws IOException {
     WriteRequest.Builder request =
         WriteRequest.newBuilder().setOperation(operation).setFence(fence);
-    return Attributes.parseFrom(
-        commitWrite(resourceId, request, output -> {}, Duration.ZERO).getOutcome());
+    return Attributes.parseFrom(commitWrite(resourceId, request, output -> {}).getOutcome());
   }
 
   /** Closes or reopens a resource, and returns its copy's record after the write. */
@@ -108,19 +110,30 @@ public final class Router implements ResourceAccess {
     WriteRequest.Builder request =
         WriteRequest.newBuilder()
             .setOperation(closed ? WriteRequest.Operation.CLOSE : WriteRequest.Operation.REOPEN);
-    return commitWrite(resourceId, request, output -> {}, Duration.ZERO).getRecord();
+    return commitWrite(resourceId, request, output -> {}).getRecord();
   }
 
   @Override
   public InputStream read(String resourceId, long attachment, RequestBody body) throws IOException {
+    return openStream(resourceId, createReadSender(attachment, body));
+  }
+
+  /** Like {@link #read}, with a bound on the concurrent calls. */
+  public InputStream readRepository(String resourceId, RequestBody body) throws IOException {
+    return openStream(resourceId, fetchLimiter.limitSender(createReadSender(0, body)));
+  }
+
+  private static AttemptSender createReadSender(long attachment, RequestBody body) {
     ReadRequest.Builder request = ReadRequest.newBuilder().setAttachment(attachment);
-    AttemptSender sender =
-        attempt ->
-            attempt.sendStreaming(
-                StorageMethods.READ,
-                request.setCopy(attempt.copy()).build(),
-                body,
-                READ_INACTIVITY_TIMEOUT);
+    return attempt ->
+        attempt.sendStreaming(
+            StorageMethods.READ,
+            request.setCopy(attempt.copy()).build(),
+            body,
+            READ_INACTIVITY_TIMEOUT);
+  }
+
+  private InputStream openStream(String resourceId, AttemptSender sender) throws IOException {
     Answer answer =
         createRead(resourceId, new HoldTimer(holdTimeout, Duration.ZERO)).sendUntilAnswered(sender);
     recordVersion(resourceId, answer.response());
@@ -129,7 +142,7 @@ public final class Router implements ResourceAccess {
 
   /**
    * Reads with a multiplexed call. Neither this method nor an action that depends on its result may
-   * block. The result is empty if the response is too large, and needs {@link #read}.
+   * block. The result is empty if the response is too large or too slow, and needs {@link #read}.
    */
   public CompletableFuture<Optional<ByteString>> readAsync(ResourceRoute resource, ByteString body)
       throws IOException {
@@ -141,12 +154,22 @@ public final class Router implements ResourceAccess {
                 ReadRequest.newBuilder().setCopy(attempt.copy()).build(),
                 body,
                 timer.getAttemptTimeout());
-    return createRead(resource.getId(), timer)
+    RoutedRequest routed = createRead(resource.getId(), timer);
+    return routed
         .sendAsync(resource.getRoute(), sender)
-        .thenApply(
-            answer -> {
-              recordVersion(resource.getId(), answer.response());
-              return Optional.ofNullable(answer.body());
+        .handle(
+            (answer, failure) -> {
+              if (failure == null) {
+                recordVersion(resource.getId(), answer.response());
+                return Optional.ofNullable(answer.body());
+              }
+              // A live node computed for the whole hold timeout, which does not limit a stream.
+              if (failure instanceof AccessException refusal
+                  && refusal.isTimeout()
+                  && routed.getAttemptCount() == 1) {
+                return Optional.empty();
+              }
+              throw new CompletionException(failure);
             });
   }
 
@@ -176,28 +199,9 @@ public final class Router implements ResourceAccess {
   }
 
   private AccessResponse commitWrite(
-      String resourceId, WriteRequest.Builder request, RequestBody body, Duration transferAllowance)
-      throws IOException {
-    Write write = new Write(resourceId, request, transferAllowance);
-    AttemptSender sender =
-        attempt -> {
-          Duration timeout = write.timer.getAttemptTimeout();
-          RequestBody observedBody =
-              output -> {
-                Failpoints.reachUnchecked(BEFORE_SEND_FAILPOINT, resourceId);
-                body.writeTo(output);
-              };
-          return attempt.sendStreaming(
-              StorageMethods.WRITE, write.createRequest(attempt), observedBody, timeout);
-        };
-    try (Answer answer = write.routed.sendUntilAnswered(sender)) {
-      AccessResponse response = write.acceptAnswer(answer);
-      write.recordOutcome(null);
-      return response;
-    } catch (IOException | RuntimeException e) {
-      write.recordOutcome(e);
-      throw e;
-    }
+      String resourceId, WriteRequest.Builder request, RequestBody body) throws IOException {
+    Write write = new Write(resourceId, request, Duration.ZERO);
+    return write.commit(write.createStreamSender(body));
   }
 
   /** One write, whose attempts share a request id. */
@@ -216,6 +220,30 @@ public final class Router implements ResourceAccess {
       routed =
           new RoutedRequest(
               routes, namespaces, resourceId, /* isWrite= */ true, knownVersion, timer);
+    }
+
+    AttemptSender createStreamSender(RequestBody body) {
+      RequestBody observedBody =
+          output -> {
+            Failpoints.reachUnchecked(BEFORE_SEND_FAILPOINT, resourceId);
+            body.writeTo(output);
+          };
+      return attempt -> {
+        Duration timeout = timer.getAttemptTimeout();
+        return attempt.sendStreaming(
+            StorageMethods.WRITE, createRequest(attempt), observedBody, timeout);
+      };
+    }
+
+    AccessResponse commit(AttemptSender sender) throws IOException {
+      try (Answer answer = routed.sendUntilAnswered(sender)) {
+        AccessResponse response = acceptAnswer(answer);
+        recordOutcome(null);
+        return response;
+      } catch (IOException | RuntimeException e) {
+        recordOutcome(e);
+        throw e;
+      }
     }
 
     WriteRequest createRequest(Attempt attempt) {

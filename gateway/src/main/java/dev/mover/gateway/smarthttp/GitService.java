@@ -1,5 +1,7 @@
 package dev.mover.gateway.smarthttp;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.protobuf.ByteString;
 import dev.mover.gateway.auth.Authenticator;
 import dev.mover.gateway.auth.Authorizer;
@@ -33,10 +35,7 @@ public final class GitService implements HttpService {
   private static final int SMALL_ADVERTISEMENT_BYTES = 8192;
 
   /** Git compresses a longer request. */
-  private static final int MAX_LS_REFS_BYTES = 1024;
-
-  private static final int PACKET_LENGTH_BYTES = 4;
-  private static final ByteString LS_REFS_COMMAND = ByteString.copyFromUtf8("command=ls-refs");
+  private static final int MAX_SMALL_FETCH_REQUEST_BYTES = 1024;
 
   /** A request whose token has the scope that its service needs. */
   private record GitRequest(GitPath path, String service, Claims claims) {}
@@ -85,7 +84,7 @@ public final class GitService implements HttpService {
           switch (request.path().endpoint()) {
             case ADVERTISEMENT ->
                 readAsync(repository, prepareAdvertisement(exchange, request.service()));
-            case UPLOAD_PACK -> listRefsAsync(exchange, repository);
+            case UPLOAD_PACK -> serveFetchAsync(exchange, repository);
             case RECEIVE_PACK -> pushes.servePushAsync(exchange, repository);
           };
     } catch (RuntimeException e) {
@@ -161,13 +160,10 @@ public final class GitService implements HttpService {
     }
   }
 
-  /** Serves version 2's ls-refs. A fetch is streamed, since it may be large or slow. */
-  private CompletableFuture<Optional<ByteString>> listRefsAsync(
+  private CompletableFuture<Optional<ByteString>> serveFetchAsync(
       Exchange exchange, ResourceRoute repository) {
     long sizeBytes = exchange.getRequestBodyLength();
-    if (getProtocolVersion(exchange) != 2
-        || sizeBytes < PACKET_LENGTH_BYTES
-        || sizeBytes > MAX_LS_REFS_BYTES) {
+    if (sizeBytes < 0 || sizeBytes > MAX_SMALL_FETCH_REQUEST_BYTES) {
       return HttpService.declineAsync();
     }
     exchange.setContentType(UPLOAD_PACK_RESULT_TYPE);
@@ -175,9 +171,16 @@ public final class GitService implements HttpService {
         .bufferRequestBody()
         .thenCompose(
             body ->
-                body.substring(PACKET_LENGTH_BYTES).startsWith(LS_REFS_COMMAND)
-                    ? readAsync(repository, GitRequests.encodeUploadPack(2, body::writeTo))
+                expectsSmallResponse(body.toString(ISO_8859_1))
+                    ? readAsync(
+                        repository,
+                        GitRequests.encodeUploadPack(getProtocolVersion(exchange), body::writeTo))
                     : HttpService.declineAsync());
+  }
+
+  /** Selects ref listings and incremental fetches. After a wrong guess, the request is streamed. */
+  private static boolean expectsSmallResponse(String request) {
+    return request.contains("command=ls-refs") || request.contains("have ");
   }
 
   private CompletableFuture<Optional<ByteString>> readAsync(
@@ -202,7 +205,7 @@ public final class GitService implements HttpService {
   private void serveAdvertisement(Exchange exchange, String service, String resourceId)
       throws IOException {
     ResourceAccess.RequestBody request = prepareAdvertisement(exchange, service);
-    try (InputStream response = router.read(resourceId, 0, request)) {
+    try (InputStream response = router.readRepository(resourceId, request)) {
       byte[] head = response.readNBytes(SMALL_ADVERTISEMENT_BYTES);
       if (head.length < SMALL_ADVERTISEMENT_BYTES) {
         exchange.finishResponse(head);
@@ -225,8 +228,8 @@ public final class GitService implements HttpService {
       try (InputStream body = exchange.openRequestBody()) {
         spool.readFrom(body, exchange.getRequestBodyLength(), MAX_FETCH_REQUEST_BYTES);
       }
-      return router.read(
-          resourceId, 0, GitRequests.encodeUploadPack(getProtocolVersion(exchange), spool));
+      return router.readRepository(
+          resourceId, GitRequests.encodeUploadPack(getProtocolVersion(exchange), spool));
     }
   }
 

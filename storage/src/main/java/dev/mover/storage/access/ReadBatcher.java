@@ -5,6 +5,7 @@ import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.ReadRequest;
 import dev.mover.protocol.namespace.Admission;
+import dev.mover.rpc.HandlerPool;
 import dev.mover.rpc.MultiplexedExchange;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcServer;
@@ -28,8 +29,12 @@ import java.util.concurrent.locks.LockSupport;
 public final class ReadBatcher implements Closeable {
   private static final int MAX_QUEUED_READS = 16_384;
 
+  /** Fetches are CPU-bound, so more threads would only delay the log's. */
+  private static final int THREAD_COUNT =
+      Math.max(16, 2 * Runtime.getRuntime().availableProcessors());
+
   /** Larger requests would make the memory bound of the queue ineffective. */
-  private static final int MAX_REQUEST_BYTES = 1024;
+  private static final int MAX_REQUEST_BYTES = 2048;
 
   /**
    * The minimum time between batches while reads are concurrent. A batch costs four thread
@@ -38,15 +43,12 @@ public final class ReadBatcher implements Closeable {
   private static final Duration BATCH_INTERVAL = Duration.ofMillis(1);
 
   private record QueuedRead(
-      ReadRequest request, MultiplexedExchange<ReadRequest, AccessResponse> exchange) {
-    void submitHandler(RpcServer.StreamingHandler<ReadRequest, AccessResponse> handler) {
-      // The key differs from that of writes, which occupy their threads during a pause.
-      exchange.submitHandler("read " + request.getCopy().getResourceId(), request, handler);
-    }
-  }
+      ReadRequest request, MultiplexedExchange<ReadRequest, AccessResponse> exchange) {}
 
   private final ReadService reads;
   private final ReplicaSet replicas;
+  private final HandlerPool pool =
+      new HandlerPool(new HandlerPool.Limits(THREAD_COUNT, THREAD_COUNT / 2, 4096, 16 << 20));
   private final BlockingQueue<QueuedRead> queue = new ArrayBlockingQueue<>(MAX_QUEUED_READS);
   private final Thread thread;
   private volatile boolean idle;
@@ -64,7 +66,7 @@ public final class ReadBatcher implements Closeable {
     if (closed
         || exchange.getRequestBody().size() > MAX_REQUEST_BYTES
         || ReadService.hasFailpoint()) {
-      read.submitHandler(reads::handleRead);
+      submitHandler(read, reads::handleRead);
     } else if (!queue.offer(read)) {
       exchange.fail(
           new RpcException(RpcException.Status.OVERLOADED, MAX_QUEUED_READS + " reads are queued"));
@@ -116,8 +118,14 @@ public final class ReadBatcher implements Closeable {
   private void serveRead(QueuedRead read) {
     Optional<Replica> replica = replicas.findReplica(read.request().getCopy());
     if (replica.isEmpty() || !tryServeFromMemory(read, replica.get())) {
-      read.submitHandler(reads::serveAfterReadIndex);
+      submitHandler(read, reads::serveAfterReadIndex);
     }
+  }
+
+  private void submitHandler(
+      QueuedRead read, RpcServer.StreamingHandler<ReadRequest, AccessResponse> handler) {
+    read.exchange()
+        .submitHandler(pool, read.request().getCopy().getResourceId(), read.request(), handler);
   }
 
   private static boolean tryServeFromMemory(QueuedRead read, Replica replica) {

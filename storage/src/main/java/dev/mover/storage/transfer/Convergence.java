@@ -7,12 +7,14 @@ import org.jspecify.annotations.Nullable;
  * Decides how much to slow a resource's writers so that its move ends. The limit drops to half the
  * copy rate or half its previous value whenever the copy falls behind: a pass fails to halve the
  * remainder, a repeated restore is not half as large as the previous one, or the source grows
- * faster than it is copied.
+ * faster than it is copied. The duration of a short pass reflects latency, not bandwidth, so
+ * writers are unlimited until such passes have taken {@link #GRACE_NANOS} in all.
  */
 final class Convergence {
   private static final long MIN_LIMIT_BYTES_PER_SECOND = 64 << 10;
   private static final long NEGLIGIBLE_BYTES = 1 << 20;
   private static final int MAX_REDUCTION_COUNT = 3;
+  private static final long GRACE_NANOS = Duration.ofSeconds(5).toNanos();
 
   private static final long MIN_GROWTH_WINDOW_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -25,6 +27,7 @@ final class Convergence {
   private long previousNanos;
   private long limitBytesPerSecond;
   private int reductionCount;
+  private long laggingNanos;
 
   /** Records that {@code remainingBytes} are still to be copied at {@code nowNanos}. */
   synchronized void recordRemainder(long remainingBytes, long nowNanos) {
@@ -74,6 +77,7 @@ final class Convergence {
     previousRestoreBytes = Long.MAX_VALUE;
     previousRemainingBytes = 0;
     limitBytesPerSecond = 0;
+    laggingNanos = 0;
     reductionCount = 0;
   }
 
@@ -91,6 +95,10 @@ final class Convergence {
   }
 
   private void reduceLimit(long copiedBytes, long elapsedNanos) {
+    laggingNanos += elapsedNanos;
+    if (laggingNanos < GRACE_NANOS) {
+      return;
+    }
     long copyBytesPerSecond = (long) (copiedBytes * 1e9 / Math.max(elapsedNanos, 1));
     long ceiling =
         reductionCount == 0

@@ -33,7 +33,10 @@ class ConvergenceTest {
   @Test
   void restoresThatDoNotShrinkLimitWritersAndThenLiftTheBandwidthLimit() {
     convergence.recordObsoleteRestore(100 * MIB, SECOND_NANOS);
-    convergence.recordObsoleteRestore(16 * MIB, SECOND_NANOS);
+    // The first of these shrinks, and the other four are within the grace period.
+    for (int count = 0; count < 5; count++) {
+      convergence.recordObsoleteRestore(16 * MIB, SECOND_NANOS);
+    }
     assertThat(convergence.getWriterLimitBytesPerSecond()).isZero();
     for (long expectedLimit = 8 * MIB; expectedLimit >= MIB; expectedLimit /= 2) {
       assertThat(convergence.isBandwidthLimitLifted()).isFalse();

@@ -29,6 +29,7 @@ public final class PeriodicTask implements Closeable {
   private final Action action;
   private final Thread thread;
   private volatile boolean closed;
+  private volatile int intervalFactor = 1;
   private String previousFailure = "";
 
   private PeriodicTask(String name, Duration initialDelay, Duration interval, Action action) {
@@ -57,6 +58,15 @@ public final class PeriodicTask implements Closeable {
     }
   }
 
+  /** Multiplies the interval by {@code factor} from now on. A reduction triggers a run. */
+  public void setIntervalFactor(int factor) {
+    boolean isReduced = factor < intervalFactor;
+    intervalFactor = factor;
+    if (isReduced) {
+      trigger();
+    }
+  }
+
   /** Stops the schedule and waits up to five seconds for a run in progress. */
   @Override
   public void close() {
@@ -68,7 +78,9 @@ public final class PeriodicTask implements Closeable {
   }
 
   private void runLoop(Duration initialDelay) {
-    for (Duration delay = initialDelay; awaitNextRun(delay); delay = interval) {
+    for (Duration delay = initialDelay;
+        awaitNextRun(delay);
+        delay = interval.multipliedBy(intervalFactor)) {
       try {
         action.run();
         previousFailure = "";

@@ -84,6 +84,7 @@ public final class StorageNode implements Closeable {
   private final ReadService reads;
   private final ReadBatcher readBatcher;
   private final List<PeriodicTask> tasks = new ArrayList<>();
+  private final IdleBackoff idleBackoff = new IdleBackoff();
 
   private StorageNode(
       NodeConfig config, List<ResourceStore> stores, RpcClient client, NamespaceLocator namespaces)
@@ -204,15 +205,6 @@ public final class StorageNode implements Closeable {
     startTask("compaction", HOUSEKEEPING_INTERVAL, maintenance::compactReplicas);
     startTask("repair", HOUSEKEEPING_INTERVAL, repairer::startRepairs);
     startTask("recheck", HOUSEKEEPING_INTERVAL, repairer::runScheduledChecks);
-    Duration scrubInterval = settings.get(Settings.SCRUB_INTERVAL);
-    tasks.add(
-        PeriodicTask.start(
-            "scrub",
-            Comparators.min(scrubInterval, MAX_FIRST_SCRUB_DELAY),
-            scrubInterval,
-            scrubber::scrubReplicas));
-    startTask(
-        "receipt-eviction", RECEIPT_EVICTION_INTERVAL, () -> state.getRecords().evictOldReceipts());
     startTask(
         "unlink",
         HOUSEKEEPING_INTERVAL,
@@ -224,9 +216,32 @@ public final class StorageNode implements Closeable {
         });
     tasks.add(
         PeriodicTask.start("close-idle", HOUSEKEEPING_INTERVAL, maintenance::closeIdleReplicas));
+    List<PeriodicTask> frequentTasks = List.copyOf(tasks);
+    Duration scrubInterval = settings.get(Settings.SCRUB_INTERVAL);
     tasks.add(
         PeriodicTask.start(
-            "report", HOUSEKEEPING_INTERVAL, () -> reportSink.send(reporter.createReport())));
+            "scrub",
+            Comparators.min(scrubInterval, MAX_FIRST_SCRUB_DELAY),
+            scrubInterval,
+            scrubber::scrubReplicas));
+    startTask(
+        "receipt-eviction", RECEIPT_EVICTION_INTERVAL, () -> state.getRecords().evictOldReceipts());
+    tasks.add(
+        PeriodicTask.start(
+            "report",
+            HOUSEKEEPING_INTERVAL,
+            () -> {
+              adjustIntervals(frequentTasks);
+              reportSink.send(reporter.createReport());
+            }));
+  }
+
+  private void adjustIntervals(List<PeriodicTask> frequentTasks) {
+    boolean hasPendingWork = !state.getCutovers().isEmpty() || repairer.getBacklogCount() > 0;
+    int factor =
+        idleBackoff.computeIntervalFactor(
+            group.getStatus().appliedIndex(), hasPendingWork, System.nanoTime());
+    frequentTasks.forEach(task -> task.setIntervalFactor(factor));
   }
 
   /** Starts a task that runs only while the member is ready. */

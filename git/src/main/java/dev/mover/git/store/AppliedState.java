@@ -38,6 +38,10 @@ final class AppliedState {
   record FlushBatch(RepositoryState state, List<RefUpdate> updates) {}
 
   private final PackDirectory packDirectory;
+
+  /** Held from linking a payload's pack until the state lists it. Precedes the monitor. */
+  private final Object linkLock = new Object();
+
   private volatile RepositoryState state;
   private List<RefUpdate> unflushedUpdates = new ArrayList<>();
 
@@ -53,8 +57,19 @@ final class AppliedState {
     return state;
   }
 
-  synchronized View openView() {
-    return new View(state, state.openReader());
+  /**
+   * Takes no lock that the apply thread needs. A pack is deleted only after it has left the state,
+   * so the reader is valid if its packs are still listed once it has retained them.
+   */
+  View openView() {
+    while (true) {
+      RepositoryState current = state;
+      ObjectReader reader = current.openReader();
+      if (state.packs().equals(current.packs())) {
+        return new View(current, reader);
+      }
+      reader.close();
+    }
   }
 
   /** Calls are serialized, and nothing else changes refs, so they are updated without the lock. */
@@ -82,7 +97,14 @@ final class AppliedState {
               .minus(RefDigests.hashHead(previous.headTarget()))
               .plus(RefDigests.hashHead(next.headTarget()));
     }
-    publishChange(decoded, updates, new VersionedDigest(version, digest), next);
+    VersionedDigest versionedDigest = new VersionedDigest(version, digest);
+    if (change.getPayloadsCount() == 0) {
+      publishChange(decoded, updates, versionedDigest, next);
+    } else {
+      synchronized (linkLock) {
+        publishChange(decoded, updates, versionedDigest, next);
+      }
+    }
   }
 
   /** Takes the state of {@code other}, whose directory was renamed to this object's. */
@@ -120,8 +142,10 @@ final class AppliedState {
   }
 
   /** Holds the lock so that no change links a pack meanwhile. No flush or merge may be running. */
-  synchronized void deleteUnlistedPacks() throws IOException {
-    packDirectory.deletePacksExcept(state.packs());
+  void deleteUnlistedPacks() throws IOException {
+    synchronized (linkLock) {
+      packDirectory.deletePacksExcept(state.packs());
+    }
   }
 
   private synchronized void publishChange(

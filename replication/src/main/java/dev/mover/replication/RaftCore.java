@@ -61,6 +61,8 @@ final class RaftCore {
   /** Delays pre-votes while the candidate that this member voted for may still win. */
   private long earliestPreVoteNanos = System.nanoTime();
 
+  private long leaderMessageNanos = System.nanoTime();
+
   RaftCore(
       RestoredRaftState restoredState,
       StoreAdapter store,
@@ -115,6 +117,9 @@ final class RaftCore {
       return;
     }
     node.handle(message);
+    if (message.getSender().equals(getLeader())) {
+      leaderMessageNanos = System.nanoTime();
+    }
     if (getLeader() != null) {
       earliestPreVoteNanos = System.nanoTime();
     }
@@ -136,8 +141,14 @@ final class RaftCore {
     return state.leaderState() != null;
   }
 
+  /** Returns the leader, unless it has been silent for so long that a client should not try it. */
+  @Nullable Endpoint getLeaderHint() {
+    boolean silent = System.nanoTime() - leaderMessageNanos > leaderTimeout.toNanos() / 2;
+    return silent && !isLeader() ? null : getLeader();
+  }
+
   RpcException createNotLeaderException() {
-    Endpoint leader = getLeader();
+    Endpoint leader = getLeaderHint();
     return RpcException.notLeader(leader == null ? null : leader.member().getAddress());
   }
 

@@ -121,7 +121,7 @@ final class ReadQueue {
     Leadership current =
         new Leadership(
             core.getTerm(),
-            core.getLeader(),
+            core.getLeaderHint(),
             core.isLeader(),
             core.hasCommittedAsLeader(),
             context.store().getLatestMembership());

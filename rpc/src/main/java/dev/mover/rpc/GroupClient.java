@@ -3,6 +3,7 @@ package dev.mover.rpc;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.MessageLite;
 import dev.mover.rpc.RpcException.Status;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -18,6 +19,12 @@ public final class GroupClient {
   private static final long BACKOFF_STEP_MILLIS = 5;
   private static final long MAX_BACKOFF_MILLIS = 100;
 
+  /** Covers the rest of the election that a silent leader causes. */
+  private static final Duration EXCLUSION_DURATION = Duration.ofSeconds(1);
+
+  /** A member that timed out. Until {@code endNanos} it is selected only by a hint. */
+  private record Exclusion(String address, long endNanos) {}
+
   private final RpcClient client;
   private final Supplier<List<String>> addresses;
   private final AtomicReference<@Nullable String> leaderAddress = new AtomicReference<>();
@@ -26,6 +33,8 @@ public final class GroupClient {
    * The next hint to this member is ignored, so that a stale hint cannot hide the other members.
    */
   private volatile @Nullable String unresponsiveAddress;
+
+  private volatile @Nullable Exclusion exclusion;
 
   public GroupClient(RpcClient client, Supplier<List<String>> addresses) {
     this.client = client;
@@ -99,9 +108,17 @@ public final class GroupClient {
     if (!memberFailed || !address.equals(current)) {
       return;
     }
-    List<String> members = addresses.get();
-    String next =
-        members.isEmpty() ? null : members.get((members.indexOf(address) + 1) % members.size());
+    if (exception.getStatus() == Status.TIMEOUT
+        || exception.getCause() instanceof SocketTimeoutException) {
+      exclusion = new Exclusion(address, System.nanoTime() + EXCLUSION_DURATION.toNanos());
+    }
+    String next = findNextMember(address);
+    Exclusion excluded = exclusion;
+    if (excluded != null
+        && excluded.address().equals(next)
+        && System.nanoTime() - excluded.endNanos() < 0) {
+      next = findNextMember(excluded.address());
+    }
     leaderAddress.compareAndSet(
         current,
         exception
@@ -109,6 +126,11 @@ public final class GroupClient {
             .filter(hint -> !hint.equals(address) && !hint.equals(unresponsiveAddress))
             .orElse(next));
     unresponsiveAddress = exception.getStatus() == Status.NOT_LEADER ? null : address;
+  }
+
+  private @Nullable String findNextMember(String address) {
+    List<String> members = addresses.get();
+    return members.isEmpty() ? null : members.get((members.indexOf(address) + 1) % members.size());
   }
 
   private <Q extends MessageLite, R extends MessageLite> R callOnce(

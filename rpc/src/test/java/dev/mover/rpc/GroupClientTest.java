@@ -38,6 +38,15 @@ class GroupClientTest extends RpcFixture {
   }
 
   @Test
+  void memberThatTimedOutIsStillSelectedByALaterHint() throws IOException {
+    GroupClient group = new GroupClient(client, () -> List.of("a", "b", "c"));
+    group.reportFailure(group.getLeaderAddress(), new RpcException(Status.TIMEOUT, "no keepalive"));
+    group.reportFailure(group.getLeaderAddress(), RpcException.notLeader(null));
+    group.reportFailure(group.getLeaderAddress(), RpcException.notLeader("a"));
+    assertThat(group.getLeaderAddress()).isEqualTo("a");
+  }
+
+  @Test
   void invalidRequestIsNotRetried() {
     server.register(
         CUSTOM,

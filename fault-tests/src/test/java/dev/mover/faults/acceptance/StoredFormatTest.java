@@ -1,0 +1,123 @@
+package dev.mover.faults.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import dev.mover.cli.cluster.ClusterSpec;
+import dev.mover.cli.cluster.LocalCluster;
+import dev.mover.cli.cluster.LocalNode;
+import dev.mover.faults.fixture.GatewayClient;
+import dev.mover.faults.fixture.GitClient;
+import dev.mover.faults.fixture.Polling;
+import dev.mover.faults.fixture.Processes;
+import dev.mover.faults.fixture.QemuIo;
+import dev.mover.runtime.NodeConfig;
+import dev.mover.runtime.NodeRole;
+import dev.mover.runtime.Settings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Starts a cluster on the data directories that {@code create-data-fixture} saved for a release.
+ */
+final class StoredFormatTest {
+  private static final Settings SETTINGS =
+      Settings.DEFAULTS
+          .with("sweep.oldCopyRetention", "0s")
+          .with("sweep.deletedRetention", "36500d");
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = "0.1.0")
+  void opensEverythingThatAReleaseStored(String release) throws IOException {
+    String archive = "src/test/resources/data-fixtures/" + release + ".tar.gz";
+    Processes.runCommand(List.of("tar", "-xzf", archive, "-C", directory.toString()), Map.of())
+        .assertSuccess();
+    LocalCluster cluster = createCluster();
+    try {
+      cluster.start();
+      GatewayClient gateway =
+          new GatewayClient(
+              cluster.getGatewayUrls().getFirst().toString(), readValue("admin.token"));
+      String nbdAddress = cluster.getNodes(NodeRole.GATEWAY).getFirst().getConfig().nbdAddress();
+      QemuIo volume = new QemuIo("nbd://" + nbdAddress + "/" + readValue("export.name"));
+
+      assertRepositories(gateway);
+      assertVolumeContent(volume);
+      assertThat(
+              gateway
+                  .withToken(readValue("revoked.token"))
+                  .sendRequest("GET", "/api/v1/nodes", "")
+                  .body())
+          .contains("revoked");
+      assertThat(gateway.getJson("/events").findValuesAsText("action")).contains("token.revoke");
+      completeMoves(gateway);
+      assertVolumeContent(volume);
+    } finally {
+      cluster.kill();
+    }
+  }
+
+  /** The nodes get unused ports, and dial those in place of the stored addresses. */
+  private LocalCluster createCluster() throws IOException {
+    LocalCluster cluster =
+        LocalCluster.create(directory.resolve("cluster"), new ClusterSpec(2, 1, 1, 1, SETTINGS));
+    Map<String, String> overrides = new HashMap<>();
+    for (Path stored : MoreFiles.listFiles(directory.resolve("nodes"))) {
+      NodeConfig config = cluster.getNode(stored.getFileName().toString()).getConfig();
+      Files.move(
+          stored.resolve("data"), config.dataDirectory(), StandardCopyOption.REPLACE_EXISTING);
+      overrides.put(Files.readString(stored.resolve("address")).strip(), config.listenAddress());
+    }
+    for (LocalNode node : cluster.getNodes()) {
+      node.updateConfig(config -> config.setAddressOverrides(overrides));
+    }
+    for (String name : List.of("cluster.secret", "admin.token")) {
+      Files.writeString(cluster.getDirectory().resolve(name), readValue(name));
+    }
+    return cluster;
+  }
+
+  private void assertRepositories(GatewayClient gateway) throws IOException {
+    GitClient clone = GitClient.cloneRepository(directory, gateway.getRepositoryUrl("acme/web"));
+    assertThat(clone.runGit("ls-remote", "origin")).isEqualTo(readValue("refs.txt"));
+    clone.runGit("fsck", "--strict");
+    clone.pushCommit(1024);
+    assertThat(gateway.getJson("/repositories/show?name=acme/deleted").get("closed").asBoolean())
+        .isTrue();
+    gateway.postJson("/repositories/restore", Map.of("name", "acme/deleted"));
+  }
+
+  private static void assertVolumeContent(QemuIo volume) {
+    volume.runCommands("read -P 1 0 32k", "read -P 2 32k 64k", "read -P 0 96k 8096k");
+  }
+
+  /** The sweep checks the stored digests and checksums of the old and the current copies. */
+  private void completeMoves(GatewayClient gateway) throws IOException {
+    String heldMove = "/moves/" + readValue("held-move.id");
+    gateway.postJson(heldMove + "/release", Map.of());
+    for (String move : List.of(heldMove, "/moves/" + readValue("switched-move.id"))) {
+      Polling.waitUntil(
+          move + " is completed",
+          () -> {
+            gateway.postJson("/sweeps", Map.of());
+            return gateway.getJson(move).get("state").asText().equals("COMPLETED");
+          });
+    }
+  }
+
+  private String readValue(String fileName) throws IOException {
+    return Files.readString(directory.resolve(fileName)).strip();
+  }
+}

@@ -184,7 +184,7 @@ public final class StorageNode implements Closeable {
     server.register(StorageMethods.LIST_COPIES, queries::listCopies);
     server.register(
         StorageMethods.CATCH_UP,
-        new CatchUpService(group, state, replicas, namespaces)::handleCatchUp);
+        new CatchUpService(group, state, replicas, namespaces, diskSpace)::handleCatchUp);
     server.register(StorageMethods.INSPECT, reports::inspectCopy);
     server.register(StorageMethods.RECONCILE, reconciliation::reconcileNamespace);
     server.register(StorageMethods.GET_STATUS, request -> reporter.createReport());

@@ -87,10 +87,7 @@ final class CorruptionRepairTest extends RecoveryTestBase {
   @Test
   void destinationThatLostEveryReplicaBeforeSealIsRebuiltFromOldCopyAndLog() throws IOException {
     TestResource repository = createResource(Kind.REPOSITORY, source, 4096);
-    Map<String, ?> fields =
-        Map.of("name", repository.getName(), "to", destination.name(), "hold", true);
-    String movePath = "/moves/" + gateway.postJson("/moves", fields).get("id").asText();
-    awaitMove(movePath, "HELD");
+    String movePath = holdMove(repository);
     awaitCompleteReplicas(repository, destination);
     List<Path> replicas = new ArrayList<>();
     for (String nodeId : destination.getMemberIds()) {

@@ -197,6 +197,7 @@ final class DiskFailureTest extends RecoveryTestBase {
   void leaderRefusesWritesWhileBothFollowersAreFull(@TempDir Path mountPoint) throws IOException {
     assumeTrue(SmallFileSystem.isSupported(mountPoint), "requires root and Linux 6.6 or later");
     TestResource repository = createResource(Kind.REPOSITORY, destination, 4096);
+    String inboundMovePath = holdMove(createResource(Kind.VOLUME, source, 4096));
     try (Closer mounts = Closer.create()) {
       for (String nodeId : destination.getPeerIds(destination.awaitLeader())) {
         SmallFileSystem fileSystem = mounts.register(new SmallFileSystem(cluster, nodeId));
@@ -205,6 +206,9 @@ final class DiskFailureTest extends RecoveryTestBase {
       }
 
       assertWritesFail(List.of(repository));
+      waitUntil(
+          "the inbound move is aborted",
+          () -> gateway.getJson(inboundMovePath).get("state").asText().equals("ABORTED"));
 
       awaitMove(startMove(repository, source), "SWITCHED");
       repository.completeWrite();

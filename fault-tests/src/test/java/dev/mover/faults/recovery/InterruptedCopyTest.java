@@ -43,10 +43,7 @@ final class InterruptedCopyTest extends RecoveryTestBase {
   @Test
   void failedSecondBulkCopyIsCompletedBeforeCutover() throws IOException {
     TestResource volume = createResource(Kind.VOLUME, source, MEBIBYTE);
-    Map<String, ?> fields =
-        Map.of("name", volume.getName(), "to", destination.name(), "hold", true);
-    String movePath = "/moves/" + gateway.postJson("/moves", fields).get("id").asText();
-    awaitMove(movePath, "HELD");
+    String movePath = holdMove(volume);
     awaitCompleteReplicas(volume, destination);
     List<Path> stateFiles = new ArrayList<>();
     for (String nodeId : destination.getMemberIds()) {

@@ -154,6 +154,15 @@ abstract class RecoveryTestBase {
     return "/moves/" + gateway.postJson("/moves", fields).get("id").asText();
   }
 
+  /** Returns the API path of a new move to the destination, once it is held. */
+  String holdMove(TestResource resource) throws IOException {
+    Map<String, ?> fields =
+        Map.of("name", resource.getName(), "to", destination.name(), "hold", true);
+    String movePath = "/moves/" + gateway.postJson("/moves", fields).get("id").asText();
+    awaitMove(movePath, "HELD");
+    return movePath;
+  }
+
   /** Waits until the move has switched or aborted, and asserts which. */
   @CanIgnoreReturnValue
   JsonNode awaitMove(String movePath, String expectedState) throws IOException {

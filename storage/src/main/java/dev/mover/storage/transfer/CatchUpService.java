@@ -7,8 +7,10 @@ import dev.mover.protocol.CatchUpResponse;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.NamespaceLocator;
 import dev.mover.storage.peer.NamespaceGroup;
+import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.state.NamespaceState;
@@ -21,6 +23,7 @@ public final class CatchUpService {
   private final NamespaceState state;
   private final ReplicaSet replicas;
   private final NamespaceLocator namespaces;
+  private final DiskSpace diskSpace;
   private final SharedJobs<CatchUpRound> rounds = new SharedJobs<>();
   private final Cache<CopyId, InboundMove> moves =
       CacheBuilder.newBuilder().expireAfterAccess(Duration.ofMinutes(1)).build();
@@ -29,10 +32,12 @@ public final class CatchUpService {
       NamespaceGroup group,
       NamespaceState state,
       ReplicaSet replicas,
-      NamespaceLocator namespaces) {
+      NamespaceLocator namespaces,
+      DiskSpace diskSpace) {
     this.group = group;
     this.state = state;
     this.replicas = replicas;
+    this.diskSpace = diskSpace;
     this.namespaces = namespaces;
   }
 
@@ -46,6 +51,13 @@ public final class CatchUpService {
       return CatchUpResponse.newBuilder().setRecord(state.getRecords().getRecord(id)).build();
     }
     CopyRecord record = replica.getRecord();
+    if (Copies.isVerified(record) && !diskSpace.acceptsContent()) {
+      return CatchUpResponse.newBuilder()
+          .setRecord(record)
+          .setFailure("the destination is out of disk space")
+          .setFailureIsPermanent(true)
+          .build();
+    }
     InboundMove move =
         moves
             .asMap()

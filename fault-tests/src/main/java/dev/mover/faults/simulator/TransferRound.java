@@ -83,6 +83,7 @@ final class TransferRound {
     } else if (appendOnly || !restoreFiles(destination, source)) {
       failRound("the bulk copy is incomplete");
     } else {
+      scheduleDelayedRestores(source);
       ChangeRange range = createRange(source, log.getFiles(id).getChanges().size());
       command
           .getVerifyBuilder()
@@ -92,6 +93,21 @@ final class TransferRound {
           .setReceipts(source.receipts());
       proposeRange(command, range);
     }
+  }
+
+  /** A deposed leader's restore request reaches the members later, whatever the record then is. */
+  private void scheduleDelayedRestores(SourceSnapshot source) {
+    cluster
+        .getLoop()
+        .scheduleAction(
+            cluster.getNetwork().drawDelayMillis(),
+            () -> {
+              if (log.getRecord(id).getState() == CopyState.STAGING
+                  && cluster.getNetwork().drawFault(0.95)) {
+                var _ = restoreFiles(log.getRecord(id), source);
+                scheduleDelayedRestores(source);
+              }
+            });
   }
 
   /** Returns whether the files are complete, at a version that {@code source} has reached. */

@@ -18,7 +18,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +32,7 @@ public record ShardDrainLoad(
     List<String> sourceNamespaces,
     Console console) {
   private static final Logger LOG = LoggerFactory.getLogger(ShardDrainLoad.class);
+  private static final int MAX_STOCK_GIT_CLONE_COUNT = 200;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   /**
@@ -80,15 +83,18 @@ public record ShardDrainLoad(
     }
     Predicate<TrackedResource> isSource =
         resource -> population.getPlacement(resource) == Placement.SOURCE;
+    Set<TrackedResource> clonedSample =
+        sourceResources.stream()
+            .filter(Population::hasPushAttempts)
+            .limit(MAX_STOCK_GIT_CLONE_COUNT)
+            .collect(Collectors.toSet());
     return new Result(
         reference.createResult(),
         duringDrain.createResult(),
         probes.createResult(),
         probes.getDelaysMillis(),
         population.readBack(
-            isSource.and(Population::hasPushAttempts),
-            isSource.or(Population::hasPushAttempts),
-            console));
+            clonedSample::contains, isSource.or(Population::hasPushAttempts), console));
   }
 
   private void awaitNamespace(

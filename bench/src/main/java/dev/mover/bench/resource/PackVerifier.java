@@ -1,27 +1,23 @@
 package dev.mover.bench.resource;
 
 import com.google.protobuf.ByteString;
+import dev.mover.bench.client.PackDecoder;
+import dev.mover.bench.client.PackDecoder.GitObject;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.eclipse.jgit.errors.MissingObjectException;
-import org.eclipse.jgit.internal.storage.dfs.DfsRepositoryDescription;
-import org.eclipse.jgit.internal.storage.dfs.InMemoryRepository;
 import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.NullProgressMonitor;
 import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.lib.ObjectInserter;
-import org.eclipse.jgit.lib.ObjectLoader;
-import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.treewalk.CanonicalTreeParser;
 
-/** Checks a fetched pack in memory with JGit, which shares no parsing code with the servers. */
+/** Checks a fetched pack in memory. */
 final class PackVerifier {
   private PackVerifier() {}
 
@@ -31,35 +27,34 @@ final class PackVerifier {
    */
   static Optional<String> findDefect(
       ByteString pack, Collection<ObjectId> tips, Collection<ObjectId> boundary) {
-    try (InMemoryRepository repository = new InMemoryRepository(new DfsRepositoryDescription());
-        ObjectInserter inserter = repository.newObjectInserter();
-        ObjectReader reader = repository.newObjectReader()) {
-      inserter.newPackParser(pack.newInput()).parse(NullProgressMonitor.INSTANCE);
-      inserter.flush();
+    try {
+      Map<ObjectId, GitObject> objects = PackDecoder.decodePack(pack);
       Set<ObjectId> visited = new HashSet<>(boundary);
       Deque<ObjectId> pending = new ArrayDeque<>(tips);
       while (!pending.isEmpty()) {
         ObjectId id = pending.pop();
         if (visited.add(id)) {
-          addLinks(reader.open(id), pending);
+          GitObject object = objects.get(id);
+          if (object == null) {
+            return Optional.of("the fetched pack lacks the object " + id.name());
+          }
+          addLinks(object, pending);
         }
       }
       return Optional.empty();
-    } catch (MissingObjectException e) {
-      return Optional.of("the fetched pack lacks the object " + e.getObjectId().name());
     } catch (IOException e) {
       return Optional.of("the fetched pack is corrupt: " + e.getMessage());
     }
   }
 
-  private static void addLinks(ObjectLoader object, Deque<ObjectId> links) throws IOException {
-    if (object.getType() == Constants.OBJ_COMMIT) {
-      RevCommit commit = RevCommit.parse(object.getCachedBytes());
+  private static void addLinks(GitObject object, Deque<ObjectId> links) {
+    if (object.type() == Constants.OBJ_COMMIT) {
+      RevCommit commit = RevCommit.parse(object.content().toByteArray());
       links.add(commit.getTree());
       Collections.addAll(links, commit.getParents());
-    } else if (object.getType() == Constants.OBJ_TREE) {
+    } else if (object.type() == Constants.OBJ_TREE) {
       CanonicalTreeParser entries = new CanonicalTreeParser();
-      for (entries.reset(object.getCachedBytes()); !entries.eof(); entries.next(1)) {
+      for (entries.reset(object.content().toByteArray()); !entries.eof(); entries.next(1)) {
         links.add(entries.getEntryObjectId());
       }
     }

@@ -85,6 +85,7 @@ class TrackedRepositoryTest {
     repository.createStockGitWriter(directory.resolve("writer")).pushCommit();
     repository.fetchLatestCommit();
     git.run(bare, "fsck", "--strict");
+    git.run(bare, "repack", "-adf"); // The read-back then receives deltas.
     assertThat(repository.readBack(directory)).isEqualTo(new ReadBack(10 + 7, 0, List.of()));
     assertThat(repository.readBackInMemory()).isEqualTo(new ReadBack(10 + 7, 0, List.of()));
   }

@@ -1,6 +1,5 @@
 package dev.mover.runtime;
 
-import com.google.common.util.concurrent.RateLimiter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -23,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** File operations whose effect survives a power loss once they return. */
 public final class DurableFiles {
   private static final int SYNC_CONCURRENCY = 16;
-
-  /** Above this many paths per second, shared syncfs calls cost the disk less than fsyncs. */
-  private static final RateLimiter FSYNC_LIMITER = RateLimiter.create(100);
 
   private static final Map<Object, FileSystemSync> GROUP_SYNCS_BY_DEVICE =
       new ConcurrentHashMap<>();
@@ -154,9 +150,7 @@ public final class DurableFiles {
   /** Returns false if {@code paths} still need their fsyncs. */
   private static boolean syncFileSystem(Collection<Path> paths) throws IOException {
     FileSystemSync groupSync = GROUP_SYNCS_BY_DEVICE.get(getDevice(paths.iterator().next()));
-    return groupSync != null
-        && (groupSync.hasWaitingCaller() || !FSYNC_LIMITER.tryAcquire(paths.size()))
-        && groupSync.awaitSync();
+    return groupSync != null && groupSync.recordDemand(paths.size()) && groupSync.awaitSync();
   }
 
   private static Object getDevice(Path path) throws IOException {

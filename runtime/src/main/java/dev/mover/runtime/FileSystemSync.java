@@ -4,6 +4,7 @@ import static dev.mover.runtime.NativeCalls.invokeFunction;
 import static dev.mover.runtime.NativeCalls.linkFunction;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
@@ -34,13 +35,24 @@ final class FileSystemSync {
   private static final MethodHandle SYNCFS = linkFunction("syncfs", ValueLayout.JAVA_INT);
   private static final MethodHandle FSYNC = linkFunction("fsync", ValueLayout.JAVA_INT);
 
-  /** Lets callers accumulate: the blocks of one round are adjacent, and merge into few writes. */
-  private static final Duration ROUND_DELAY = Duration.ofMillis(30);
+  /** Above this many paths per second, shared rounds cost the disk less than fsyncs. */
+  private static final int MAX_FSYNCS_PER_SECOND = 100;
+
+  private static final Duration BUSY_PERIOD = Duration.ofSeconds(1);
+
+  /**
+   * Rounds start at multiples of this on the monotonic clock, so the processes of one host also
+   * share them. The blocks of a round are adjacent, and merge into few writes.
+   */
+  private static final long ROUND_INTERVAL_NANOS = Duration.ofMillis(125).toNanos();
+
+  private final RateLimiter fsyncLimiter = RateLimiter.create(MAX_FSYNCS_PER_SECOND);
 
   private final Path directory;
   private final int descriptor;
   private @Nullable CompletableFuture<Boolean> nextRound;
   private boolean isRunning;
+  private long busyUntilNanos = System.nanoTime();
   private volatile boolean isDisabled;
 
   /** Errors are reported from now on, so construct it before writing below {@code directory}. */
@@ -70,9 +82,13 @@ final class FileSystemSync {
     return !isDisabled && joinNextRound().join();
   }
 
-  /** Returns whether another round is already due, so that joining it adds no I/O. */
-  synchronized boolean hasWaitingCaller() {
-    return nextRound != null;
+  /** Counts {@code pathCount} paths to flush, and returns whether they should share a round. */
+  synchronized boolean recordDemand(int pathCount) {
+    long nowNanos = System.nanoTime();
+    if (!fsyncLimiter.tryAcquire(pathCount)) {
+      busyUntilNanos = nowNanos + BUSY_PERIOD.toNanos();
+    }
+    return busyUntilNanos - nowNanos > 0;
   }
 
   /** Sends every later caller back to fsync. */
@@ -98,8 +114,14 @@ final class FileSystemSync {
     return round;
   }
 
+  private @Nullable CompletableFuture<Boolean> awaitRound() {
+    Uninterruptibles.sleepUninterruptibly(
+        Duration.ofNanos(Math.floorMod(-System.nanoTime(), ROUND_INTERVAL_NANOS)));
+    return takeRound();
+  }
+
   private void runRounds() {
-    for (CompletableFuture<Boolean> round = takeRound(); round != null; round = takeRound()) {
+    for (CompletableFuture<Boolean> round = awaitRound(); round != null; round = awaitRound()) {
       // Without a journal, ext4 writes the last metadata after syncfs has flushed the device's
       // cache. The fsync flushes the cache again.
       if (!isDisabled
@@ -108,7 +130,6 @@ final class FileSystemSync {
         isDisabled = true;
       }
       round.complete(!isDisabled);
-      Uninterruptibles.sleepUninterruptibly(ROUND_DELAY);
     }
   }
 }

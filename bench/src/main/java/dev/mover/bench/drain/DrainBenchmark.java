@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the main job on a fresh cluster: import, reference window, drain and sweeps, read-back. */
 public final class DrainBenchmark {
-  private static final int SHOW_CONCURRENCY = 32;
+  private static final int SHOW_CONCURRENCY = 128;
 
   /**
    * {@code concurrency} overrides the drain's default, which makes the run invalid as a benchmark.

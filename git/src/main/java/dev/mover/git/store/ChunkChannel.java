@@ -3,6 +3,7 @@ package dev.mover.git.store;
 import com.google.common.collect.Sets;
 import com.google.common.io.ByteStreams;
 import dev.mover.git.store.ChunkedFile.Chunk;
+import dev.mover.runtime.BulkIo;
 import dev.mover.runtime.DirectIo;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.Closeable;
@@ -27,12 +28,16 @@ import java.util.zip.CRC32C;
 final class ChunkChannel implements Closeable {
   private static final int MIN_DIRECT_FILE_BYTES = 4 << 20;
 
-  private static final int DIRECT_BUFFER_BYTES = 2 << 20;
-  private static final Semaphore DIRECT_BUFFER_PERMITS = new Semaphore(24, true);
+  private static final int DIRECT_BUFFER_BYTES = 2 * BulkIo.MAX_TRANSFER_BYTES;
+
+  // A bandwidth limit can make a writer hold its buffer for long, so readers have their own.
+  private static final Semaphore WRITE_BUFFER_PERMITS = new Semaphore(12, true);
+  private static final Semaphore READ_BUFFER_PERMITS = new Semaphore(4, true);
   private static final Queue<ByteBuffer> IDLE_DIRECT_BUFFERS = new ConcurrentLinkedQueue<>();
 
   private final Chunk chunk;
   private final FileChannel channel;
+  private final Semaphore bufferPermits;
   private final ByteBuffer buffer;
 
   private ChunkChannel(Path path, Chunk chunk, Set<OpenOption> options) throws IOException {
@@ -41,7 +46,10 @@ final class ChunkChannel implements Closeable {
     this.channel =
         FileChannel.open(
             path, direct ? Sets.union(options, Set.of(DirectIo.OPEN_OPTION)) : options);
-    this.buffer = direct ? acquireDirectBuffer() : ByteBuffer.wrap(chunk.allocateCopyBuffer());
+    this.bufferPermits =
+        options.contains(StandardOpenOption.WRITE) ? WRITE_BUFFER_PERMITS : READ_BUFFER_PERMITS;
+    this.buffer =
+        direct ? acquireDirectBuffer(bufferPermits) : ByteBuffer.wrap(chunk.allocateCopyBuffer());
   }
 
   static ChunkChannel openForWriting(Path path, Chunk chunk) throws IOException {
@@ -83,7 +91,7 @@ final class ChunkChannel implements Closeable {
   public void close() throws IOException {
     if (buffer.isDirect()) {
       IDLE_DIRECT_BUFFERS.add(buffer);
-      DIRECT_BUFFER_PERMITS.release();
+      bufferPermits.release();
     }
     channel.close();
   }
@@ -94,7 +102,9 @@ final class ChunkChannel implements Closeable {
     }
     int length = buffer.flip().limit();
     while (buffer.hasRemaining()) {
-      channel.write(buffer, position + buffer.position());
+      long offset = position + buffer.position();
+      var _ =
+          buffer.isDirect() ? BulkIo.write(channel, buffer, offset) : channel.write(buffer, offset);
     }
     buffer.clear();
     return length;
@@ -106,7 +116,10 @@ final class ChunkChannel implements Closeable {
     }
     CRC32C checksum = new CRC32C();
     for (int position = 0; position < chunk.getSizeBytes(); ) {
-      int length = channel.read(buffer.clear(), chunk.getOffset() + position);
+      long offset = chunk.getOffset() + position;
+      buffer.clear();
+      int length =
+          buffer.isDirect() ? BulkIo.read(channel, buffer, offset) : channel.read(buffer, offset);
       if (length <= 0) {
         throw new CorruptCopyException(chunk.file().name() + " is truncated");
       }
@@ -116,8 +129,8 @@ final class ChunkChannel implements Closeable {
     return checksum;
   }
 
-  private static ByteBuffer acquireDirectBuffer() {
-    DIRECT_BUFFER_PERMITS.acquireUninterruptibly();
+  private static ByteBuffer acquireDirectBuffer(Semaphore permits) {
+    permits.acquireUninterruptibly();
     ByteBuffer idle = IDLE_DIRECT_BUFFERS.poll();
     if (idle != null) {
       return idle.clear();

@@ -142,7 +142,7 @@ final class Flusher {
       if (files.isInitialized()) {
         files.commitState(state, updates);
       } else {
-        files.initialize(state);
+        files.initialize(state, /* verifyRefs= */ false);
       }
     } catch (IOException e) {
       commitOutcomeUnknown = true;

@@ -109,10 +109,11 @@ final class RepositoryFiles {
     }
   }
 
-  /** Writes a whole replica around the packs of {@code state}, and the state file last. */
-  void initialize(RepositoryState state) throws IOException {
+  /** Writes a whole replica around the packs of {@code state}, and the state record last. */
+  void initialize(RepositoryState state, boolean verifyRefs) throws IOException {
     List<Path> paths = new ArrayList<>(refFiles.createFiles(state.refState()));
     paths.add(Files.writeString(directory.resolve("config"), CONFIG));
+    paths.add(stateFile.createEmptyFile());
     paths.addAll(Lists.transform(PackDirectory.listFiles(state.packs()), packs::getPath));
     Collections.addAll(
         paths,
@@ -120,10 +121,14 @@ final class RepositoryFiles {
         DurableFiles.getParent(packs.getDirectory()),
         directory,
         DurableFiles.getParent(directory));
+    Manifest newManifest = state.toManifest();
+    if (verifyRefs) {
+      // A read updates the inode's access time, which after the sync would cost another write.
+      new RefVerifier(refFiles, newManifest).verifyRefs(state.refState().refs());
+    }
     DurableFiles.sync(paths);
     Failpoints.reach("git.initialize.synced");
-    Manifest newManifest = state.toManifest();
-    stateFile.createFile(newManifest);
+    stateFile.appendFirstRecord(newManifest);
     manifest = newManifest;
   }
 

@@ -75,19 +75,14 @@ final class RepositoryRestore {
       packs.deletePacksExcept(state.packs());
     }
     try {
-      files.initialize(state);
+      files.initialize(state, /* verifyRefs= */ true);
     } catch (IOException e) {
       // After a failed fsync, the next attempt would verify cached pages that are not on disk.
       files.deleteMetadata();
       packs.deletePacksExcept(selectPacks(state.packs(), verifiedPackIds::contains));
       throw e;
     }
-    try {
-      files.verifyMetadata(state.refState().refs());
-    } catch (CorruptCopyException e) {
-      files.deleteMetadata();
-      throw e;
-    }
+
     return state;
   }
 

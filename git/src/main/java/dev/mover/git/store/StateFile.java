@@ -1,6 +1,7 @@
 package dev.mover.git.store;
 
 import com.google.common.primitives.Ints;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.git.proto.Manifest;
 import dev.mover.git.proto.StateRecord;
 import dev.mover.runtime.DurableFiles;
@@ -56,12 +57,17 @@ final class StateFile {
     return completed ? wrapManifest(record.getManifest()) : record;
   }
 
-  /** Durably creates the file; everything that {@code manifest} describes must be durable. */
-  void createFile(Manifest manifest) throws IOException {
-    byte[] frame = encodeFrame(0, wrapManifest(manifest).toByteArray());
-    Files.write(path, frame);
-    DurableFiles.sync(List.of(path, DurableFiles.getParent(path)));
-    setLastFrame(0, frame);
+  /** Creates the file without a record or an fsync, and returns its path. */
+  @CanIgnoreReturnValue
+  Path createEmptyFile() throws IOException {
+    validBytes = 0;
+    lastChecksum = 0;
+    return Files.write(path, new byte[0]);
+  }
+
+  /** Everything that {@code manifest} describes must be durable, as must the file's name. */
+  void appendFirstRecord(Manifest manifest) throws IOException {
+    appendRecord(wrapManifest(manifest));
   }
 
   void deleteFile() throws IOException {

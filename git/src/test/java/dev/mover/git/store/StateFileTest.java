@@ -47,7 +47,8 @@ class StateFileTest {
     for (int version = 0; version < 5; version++) {
       Manifest manifest = Manifest.newBuilder().setFormatVersion(1).setVersion(version).build();
       if (version == 0) {
-        stateFile.createFile(manifest);
+        stateFile.createEmptyFile();
+        stateFile.appendFirstRecord(manifest);
       } else {
         stateFile.appendRecord(StateRecord.newBuilder().setManifest(manifest).build());
       }

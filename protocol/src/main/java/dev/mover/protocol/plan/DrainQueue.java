@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * remaining concurrency, smallest first, so that their per-move work overlaps those transfers.
  */
 final class DrainQueue {
-  static final long MIN_LARGE_BYTES = 4 << 20;
+  static final long MIN_LARGE_BYTES = 1 << 20;
   static final int MIN_LARGE_CONCURRENCY = 50;
   private static final int MOVES_PER_LARGE_MOVE = 5;
 

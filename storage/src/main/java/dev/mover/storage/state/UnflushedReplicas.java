@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /** The replicas whose latest changes are durable only in the log, which must therefore be kept. */
 final class UnflushedReplicas {
   private static final Logger LOG = LoggerFactory.getLogger(UnflushedReplicas.class);
-  private static final int FLUSH_CONCURRENCY = 128;
+  private static final int FLUSH_CONCURRENCY = 256;
 
   /**
    * A checkpoint spreads its flushes over up to this time, so that requests do not queue behind

@@ -10,6 +10,15 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    configureProcess();
+    System.exit(
+        MoverCommand.execute(
+            new PrintWriter(System.out, false, StandardCharsets.UTF_8),
+            new PrintWriter(System.err, true, StandardCharsets.UTF_8),
+            arguments));
+  }
+
+  static void configureProcess() {
     // File I/O and pack processing occupy carrier threads, so a small host needs more than its
     // cores.
     System.getProperties()
@@ -21,10 +30,5 @@ public final class Main {
     System.getProperties().putIfAbsent("jdk.pollerMode", "1");
     // Registering converters that no option uses delays every command.
     System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
-    System.exit(
-        MoverCommand.execute(
-            new PrintWriter(System.out, false, StandardCharsets.UTF_8),
-            new PrintWriter(System.err, true, StandardCharsets.UTF_8),
-            arguments));
   }
 }

@@ -2,6 +2,7 @@ package dev.mover.cli;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.ObjectArrays;
+import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.cli.output.ErrorMessages;
 import java.io.PrintWriter;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
+import java.util.concurrent.FutureTask;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -35,8 +37,11 @@ public final class MoverCommand {
   /** Runs one command line and returns its exit status: 0, 1 (failed) or 2 (usage error). */
   public static int execute(
       PrintWriter standardOutput, PrintWriter standardError, String... arguments) {
-    // Jackson's initialization loads locale data, which can overlap with building the commands.
+    // Jackson loads locale data and the service loader opens every jar; both overlap with picocli.
     Thread jsonInitializer = Thread.ofPlatform().name("json-initializer").start(ObjectMapper::new);
+    FutureTask<Map<String, Class<?>>> commands =
+        new FutureTask<>(() -> selectCommands(List.of(arguments)));
+    Thread.ofPlatform().name("command-loader").start(commands);
     CommandLine commandLine = new CommandLine(new MoverCommand());
     commandLine
         .getCommandSpec()
@@ -44,7 +49,7 @@ public final class MoverCommand {
             "mover "
                 + Objects.requireNonNullElse(
                     MoverCommand.class.getPackage().getImplementationVersion(), "(unpackaged)"));
-    selectCommands(List.of(arguments)).forEach(commandLine::addSubcommand);
+    Objects.requireNonNull(Futures.getUnchecked(commands)).forEach(commandLine::addSubcommand);
     Uninterruptibles.joinUninterruptibly(jsonInitializer);
     try {
       return commandLine

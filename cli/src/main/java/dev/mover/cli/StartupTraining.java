@@ -14,54 +14,94 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.eclipse.jgit.api.Git;
+import org.eclipse.jgit.api.errors.GitAPIException;
 
 /**
- * The training run for the JVM's ahead-of-time class cache: runs a small cluster and the common
- * commands in this process. The only argument is a scratch directory.
+ * The training runs for the JVM's ahead-of-time class caches. The JVM loads every class in a cache
+ * at its start, so short commands have a cache without the nodes' classes.
  */
 public final class StartupTraining {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
-  private static final List<String> COMMANDS =
-      List.of(
-          "--help",
-          "cluster status",
-          "cluster status --json",
-          "namespace list",
-          "node list --json",
-          "token create --scope read --resource * --json",
-          "repo create training/web --namespace ns-1",
-          "volume create training/disk --size 1MiB --namespace ns-2",
-          "volume attach training/disk",
-          "repo set-head training/web develop",
-          "repo show training/web --json",
-          "move start training/disk --to ns-1 --wait",
-          "drain start ns-1 --wait",
-          "sweep run");
+
+  /**
+   * Trains the cache of short commands. The only argument is the directory of a running cluster.
+   */
+  public static final class Client {
+    private Client() {}
+
+    public static void main(String[] arguments) {
+      Main.configureProcess();
+      for (String command :
+          List.of(
+              "--help",
+              "cluster status",
+              "cluster status --json",
+              "namespace list",
+              "node list --json",
+              "token create --scope read --resource * --json",
+              "repo create training/web --namespace ns-1",
+              "volume create training/disk --size 1MiB --namespace ns-2",
+              "volume attach training/disk",
+              "repo set-head training/web develop",
+              "repo show training/web",
+              "repo show training/web --json",
+              "move start training/disk --to ns-1 --wait",
+              "drain start ns-1 --wait",
+              "sweep run")) {
+        runCommand(arguments[0], Splitter.on(' ').splitToList(command));
+      }
+      System.exit(0);
+    }
+  }
 
   private StartupTraining() {}
 
-  public static void main(String[] arguments) throws IOException {
+  /**
+   * Trains the cache of nodes and imports by running a small cluster in this process. The arguments
+   * are a scratch directory, then the command line that runs {@link Client} on it.
+   */
+  public static void main(String[] arguments)
+      throws IOException, GitAPIException, InterruptedException {
+    Main.configureProcess();
+    JGitEnvironment.isolateConfiguration();
     LocalCluster cluster =
-        LocalCluster.create(Path.of(arguments[0]), new ClusterSpec(2, 1, 1, 3, Settings.DEFAULTS));
+        LocalCluster.create(Path.of(arguments[0]), new ClusterSpec(2, 2, 1, 3, Settings.DEFAULTS));
     for (LocalNode node : cluster.getNodes()) {
       RunningNode.start(node.getConfig());
     }
-    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-    PrintWriter log = new PrintWriter(System.err, true, StandardCharsets.UTF_8);
-    for (String command : COMMANDS) {
-      String[] commandLine =
-          Stream.concat(
-                  Splitter.on(' ').splitToStream(command), Stream.of("--cluster", arguments[0]))
-              .toArray(String[]::new);
-      // The first commands fail until the groups have elected their leaders.
-      while (MoverCommand.execute(log, log, commandLine) != 0) {
-        if (System.nanoTime() - deadlineNanos > 0) {
-          Runtime.getRuntime().halt(1);
-        }
-        Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
-      }
+    Path repository = cluster.getDirectory().resolve("repository");
+    try (Git git = Git.init().setDirectory(repository.toFile()).call()) {
+      git.commit().setMessage("Training").setAllowEmpty(true).call();
     }
-    System.exit(0);
+    runCommand(
+        arguments[0],
+        List.of(
+            "repo",
+            "import",
+            repository.toString(),
+            "--name=training/imported",
+            "--namespace=ns-1"));
+    System.exit(
+        new ProcessBuilder(List.of(arguments).subList(1, arguments.length))
+            .inheritIO()
+            .start()
+            .waitFor());
+  }
+
+  private static void runCommand(String clusterDirectory, List<String> command) {
+    String[] commandLine =
+        Stream.concat(command.stream(), Stream.of("--cluster", clusterDirectory))
+            .toArray(String[]::new);
+    PrintWriter log = new PrintWriter(System.err, true, StandardCharsets.UTF_8);
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    // The first commands fail until the groups have elected their leaders.
+    while (MoverCommand.execute(log, log, commandLine) != 0) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        Runtime.getRuntime().halt(1);
+      }
+      Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
+    }
   }
 }

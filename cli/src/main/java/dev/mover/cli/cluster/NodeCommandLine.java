@@ -3,18 +3,16 @@ package dev.mover.cli.cluster;
 import com.google.common.base.Splitter;
 import dev.mover.runtime.NodeRole;
 import java.io.File;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** Builds the process of a local node from this JVM's installation and class path. */
 final class NodeCommandLine {
   private static final String MAIN_CLASS = "dev.mover.cli.Main";
   private static final String OPTIONS_VARIABLE = "MOVER_NODE_JAVA_OPTIONS";
-  private static final List<String> INHERITED_OPTION_PREFIXES =
-      List.of("-XX:AOTCache=", "-Djava.library.path=");
 
   // Many nodes share the host, so none sizes its heap or its thread pools by the whole machine.
   private static final List<String> DEFAULT_OPTIONS =
@@ -59,9 +57,9 @@ final class NodeCommandLine {
     command.addAll(servesRequests && !hasHeapOption ? SERVING_HEAP_OPTIONS : List.of("-Xms64m"));
     command.add("-Xmx" + getMaxHeapSize(role));
     command.add("-Djava.io.tmpdir=" + temporaryDirectory);
-    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-        .filter(option -> INHERITED_OPTION_PREFIXES.stream().anyMatch(option::startsWith))
-        .forEach(command::add);
+    command.add("-Djava.library.path=" + System.getProperty("java.library.path"));
+    Optional.ofNullable(System.getProperty("mover.nodeStartupCache"))
+        .ifPresent(file -> command.add("-XX:AOTCache=" + file));
     command.addAll(userOptions);
     command.addAll(List.of(MAIN_CLASS, "node", "run", "--config", configFile.toString()));
 

@@ -44,8 +44,26 @@ about doubles every figure. Compare only within a row.
 | One uncompressed jar instead of 39 | 0.62 | 0.64 | No |
 | The whole launcher, with both choices and Jackson initialized in parallel | 0.93 | 0.68 | |
 
-What remains is spread out: annotation proxies, picocli's model and locale data. Whether 300 ms is met on an idle
-host has not been measured. Untried: a native image.
+A third series timed `repo show` against a running cluster on 8 reserved cores of the loaded host (medians of seven). It
+reversed the second row above, which noise had hidden: `java -version` took 50 ms without the cache and 201 ms through the
+launcher with it, because the JVM loads all 7,500 cached classes first.
+
+| Variant, without the launcher script | Wall, ms | User CPU, ms | Chosen |
+|---|---|---|---|
+| The nodes' cache (first and last run) | 450, 458 | 621, 666 | |
+| A cache trained on the client alone | 335 | 518 | Yes |
+| + no relocation of the archive (the base of the rows below) | 369 | 557 | No |
+| Serial collector | 363 | 543 | No |
+| Transparent huge pages | 331 | 555 | No |
+| Interpreter only | 675 | 661 | No |
+| One compiler thread | 337 | 422 | Yes |
+
+Through the launcher, the two choices took `repo show` from 419–459 ms to 315–332 ms. Training an import and disabling the
+replay for it took an import of one commit from 1,102 to 858 ms. Loading the command providers on another thread gave
+323–329 ms against 310–364 ms, which is within the noise.
+
+What remains is spread out: 150 ms until `main`, then annotation proxies, picocli's model and locale data. Untried: a
+native image.
 
 ## Process identity and ports
 

@@ -11,9 +11,9 @@ export GIT_CONFIG_NOSYSTEM=1 GIT_CONFIG_GLOBAL=/dev/null
 SCRIPT="$(readlink -f "${BASH_SOURCE[0]}")"
 REPLICAS=(1 2 3)
 
-# Calls function $2 on batches of $1 lines of stdin, with one worker per core.
+# Calls function $2, with any further arguments, on batches of $1 lines of stdin, with two workers per core.
 run_parallel() {
-  xargs --no-run-if-empty --max-procs="$(nproc)" --max-lines="$1" bash "$SCRIPT" "$2"
+  xargs --no-run-if-empty --max-procs="$((2 * $(nproc)))" --max-lines="$1" bash "$SCRIPT" "${@:2}"
 }
 
 # Calls function $1 for all replicas concurrently, with the replica as its first argument.
@@ -44,7 +44,7 @@ move_volume() {
 
 run_rsync() {
   local names=("${@:2}")
-  rsync --archive --delete "${names[@]/#/source/$1/}" "destination/$1/"
+  rsync --archive --inplace --delete "${names[@]/#/source/$1/}" "destination/$1/"
 }
 
 verify_checksums() {
@@ -61,7 +61,8 @@ move_with_rsync() {
   run_on_replicas run_rsync "$@"
   # Lock.
   run_on_replicas run_rsync "$@"
-  run_on_replicas sync_copies "$@"
+  # One syncfs is faster than an fsync per file, except for a single repository.
+  if (($# > 1)); then sync --file-system .; else run_on_replicas sync_copies "$@"; fi
   run_on_replicas verify_checksums "$@"
   # Switch.
 }
@@ -69,7 +70,6 @@ move_with_rsync() {
 clone_repository() {
   local source_refs destination_refs
   git -c core.fsync=none clone --quiet --mirror --no-local --template= "source/$1/$2" "destination/$1/$2"
-  sync_copies "$@"
   source_refs="$(git -C "source/$1/$2" show-ref)"
   destination_refs="$(git -C "destination/$1/$2" show-ref)"
   [[ "$source_refs" == "$destination_refs" ]]
@@ -78,22 +78,24 @@ clone_repository() {
 move_with_clone() {
   # The repository is locked for the whole copy.
   run_on_replicas clone_repository "$1"
+  sync --file-system .
 }
 
-delete_sources() {
-  local replica
-  for replica in "${REPLICAS[@]}"; do rm -rf "${@/#/source/$replica/}"; done
+# Moves resources with function $1, then deletes their sources.
+move_and_delete() {
+  local replica names=("${@:2}")
+  "$@"
+  for replica in "${REPLICAS[@]}"; do rm -rf "${names[@]/#/source/$replica/}"; done
 }
 
 # Moves the repositories in batches of $1 with function $2, beside the volumes.
 drain_source() {
-  sed -n '/\.img$/p' names.txt | run_parallel 1 move_volume &
+  sed -n '/\.img$/p' names.txt | run_parallel 1 move_and_delete move_volume &
   # Round-robin assignment puts the largest repositories in different batches.
   local batch_count=$((($(wc -l <names.txt) + $1 - 1) / $1))
   awk -v count="$batch_count" '/\.git$/ { print line_index++ % count, $0 }' names.txt |
-    sort --stable --numeric-sort --key=1,1 | cut -d ' ' -f 2 | run_parallel "$1" "$2"
+    sort --stable --numeric-sort --key=1,1 | cut -d ' ' -f 2 | run_parallel "$1" move_and_delete "$2"
   wait $!
-  run_parallel 32 delete_sources <names.txt
 }
 
 copy_template() {

@@ -1,7 +1,10 @@
 package dev.mover.protocol;
 
 import com.google.protobuf.ByteString;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.HexFormat;
 
 /**
@@ -19,11 +22,32 @@ public record Digest(long word0, long word1, long word2, long word3) {
 
   private static final byte FORMAT_VERSION = 1;
   private static final int ENCODED_BYTES = 33;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   /** Returns the digest of the one element whose SHA-256 hash starts at {@code offset}. */
   public static Digest fromHash(byte[] hashes, int offset) {
     ByteBuffer buffer = ByteBuffer.wrap(hashes, offset, 32);
     return new Digest(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getLong());
+  }
+
+  /** Returns the digest of the elements whose SHA-256 hashes fill {@code hashes}. */
+  public static Digest fromHashes(byte[] hashes) {
+    long[] words = new long[4];
+    long carry = 0;
+    for (int index = 3; index >= 0; index--) {
+      // Each half of the word has 32 spare bits, so the loop needs no carry.
+      long low = carry;
+      long high = 0;
+      for (int offset = index * Long.BYTES; offset < hashes.length; offset += 32) {
+        long word = (long) WORDS.get(hashes, offset);
+        low += word & 0xffffffffL;
+        high += word >>> 32;
+      }
+      words[index] = (high << 32) + low;
+      carry = (high + (low >>> 32)) >>> 32;
+    }
+    return new Digest(words[0], words[1], words[2], words[3]);
   }
 
   /** Parses the result of {@link #toBytes}. */

@@ -53,6 +53,15 @@ class DigestTest {
     assertThat(sum).isEqualTo(Digest.EMPTY);
   }
 
+  @Property(seed = "4", tries = 200)
+  void sumOfPackedHashesMatchesRepeatedAddition(@ForAll List<@From("digests") Digest> elements) {
+    ByteString hashes =
+        ByteString.copyFrom(
+            elements.stream().map(element -> element.toBytes().substring(1)).toList());
+    assertThat(Digest.fromHashes(hashes.toByteArray()))
+        .isEqualTo(elements.stream().reduce(Digest.EMPTY, Digest::plus));
+  }
+
   @Property(seed = "3")
   void encodingRoundTrips(@ForAll("digests") Digest digest) {
     assertThat(Digest.fromBytes(digest.toBytes())).isEqualTo(digest);

@@ -5,9 +5,16 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
-/** The body of a read that a gateway sends to storage. */
+/**
+ * One read. A gateway sends a batch of them as one request body, and storage answers them in order.
+ */
 public record BlockRead(Type type, long offset, long length) {
+  public static final int MAX_BATCH_COUNT = 256;
+
   private static final byte FORMAT_VERSION = 1;
   private static final int ENCODED_BYTES = 18;
 
@@ -25,9 +32,22 @@ public record BlockRead(Type type, long offset, long length) {
     output.write(buffer.array());
   }
 
-  /** Parses a request and checks that its range is non-empty and inside the volume. */
-  public static BlockRead readFrom(InputStream input, VolumeGeometry geometry) throws IOException {
-    byte[] bytes = input.readNBytes(ENCODED_BYTES + 1);
+  /** Parses a batch and checks that each range is non-empty and inside the volume. */
+  public static List<BlockRead> readBatch(InputStream input, VolumeGeometry geometry)
+      throws IOException {
+    byte[] bytes = input.readNBytes(MAX_BATCH_COUNT * ENCODED_BYTES + 1);
+    List<BlockRead> reads = new ArrayList<>();
+    for (int offset = 0; offset == 0 || offset < bytes.length; offset += ENCODED_BYTES) {
+      reads.add(
+          parseRead(
+              Arrays.copyOfRange(bytes, offset, Math.min(bytes.length, offset + ENCODED_BYTES)),
+              geometry));
+    }
+    return reads;
+  }
+
+  private static BlockRead parseRead(byte[] bytes, VolumeGeometry geometry)
+      throws InvalidRequestException {
     if (bytes.length != ENCODED_BYTES || bytes[0] != FORMAT_VERSION || (bytes[1] & ~1) != 0) {
       throw new InvalidRequestException("volume read has an unsupported encoding");
     }

@@ -4,13 +4,10 @@ import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.concurrent.BlockingDeque;
-import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.IntToLongFunction;
 
@@ -22,9 +19,10 @@ public final class SparseFile implements Closeable {
   /** The result of {@link #findData} if only a hole follows. */
   public static final long NO_DATA = Long.MAX_VALUE;
 
-  private static final int BUFFER_BYTES = 1 << 20;
-  private static final int ALIGNMENT_BYTES = 4096;
-  private static final BlockingDeque<MemorySegment> IDLE_BUFFERS = new LinkedBlockingDeque<>(64);
+  private static final BufferPool SMALL_BUFFERS = new BufferPool(128 << 10, 256);
+
+  /** Backed by huge pages. */
+  private static final BufferPool LARGE_BUFFERS = new BufferPool(2 << 20, 24);
 
   /** How a file is opened. */
   public enum Mode {
@@ -78,10 +76,11 @@ public final class SparseFile implements Closeable {
   /** Reads exactly {@code length} bytes, or throws {@link EOFException}. */
   public byte[] read(long offset, int length) throws IOException {
     byte[] bytes = new byte[length];
-    MemorySegment buffer = acquireBuffer();
+    BufferPool pool = selectPool(length);
+    MemorySegment buffer = pool.acquireBuffer();
     try {
       for (int index = 0; index < length; ) {
-        MemorySegment slice = buffer.asSlice(0, Math.min(BUFFER_BYTES, length - index));
+        MemorySegment slice = buffer.asSlice(0, Math.min(pool.getBufferBytes(), length - index));
         long position = offset + index;
         int count =
             (int)
@@ -97,15 +96,16 @@ public final class SparseFile implements Closeable {
       }
       return bytes;
     } finally {
-      IDLE_BUFFERS.offerFirst(buffer);
+      pool.releaseBuffer(buffer);
     }
   }
 
   public void write(long offset, ByteString bytes) throws IOException {
-    MemorySegment buffer = acquireBuffer();
+    BufferPool pool = selectPool(bytes.size());
+    MemorySegment buffer = pool.acquireBuffer();
     try {
       for (int index = 0; index < bytes.size(); ) {
-        int length = Math.min(BUFFER_BYTES, bytes.size() - index);
+        int length = Math.min(pool.getBufferBytes(), bytes.size() - index);
         MemorySegment slice = buffer.asSlice(0, length);
         bytes.substring(index, index + length).copyTo(slice.asByteBuffer());
         long position = offset + index;
@@ -117,7 +117,7 @@ public final class SparseFile implements Closeable {
                     path);
       }
     } finally {
-      IDLE_BUFFERS.offerFirst(buffer);
+      pool.releaseBuffer(buffer);
     }
   }
 
@@ -142,6 +142,23 @@ public final class SparseFile implements Closeable {
         path);
   }
 
+  public void disableReadahead() throws IOException {
+    adviseAccess(0, 0, SystemCalls.POSIX_FADV_RANDOM);
+  }
+
+  /** Starts reading a range into the page cache. */
+  public void prefetchRange(long offset, long length) throws IOException {
+    adviseAccess(offset, length, SystemCalls.POSIX_FADV_WILLNEED);
+  }
+
+  /**
+   * Starts writing the dirty pages. This makes nothing durable, and leaves write errors to the next
+   * sync.
+   */
+  public void startWriteback() throws IOException {
+    checkResult(callWithDescriptor(SystemCalls::startWriteback), "sync_file_range", path);
+  }
+
   public void sync() throws IOException {
     checkResult(callWithDescriptor(SystemCalls::fsync), "fsync", path);
   }
@@ -164,6 +181,13 @@ public final class SparseFile implements Closeable {
     return path.toString();
   }
 
+  private void adviseAccess(long offset, long length, int advice) throws IOException {
+    checkResult(
+        callWithDescriptor(file -> SystemCalls.fadvise(file, offset, length, advice)),
+        "posix_fadvise",
+        path);
+  }
+
   private long callWithDescriptor(IntToLongFunction call) {
     long stamp = descriptorLock.readLock();
     try {
@@ -173,9 +197,8 @@ public final class SparseFile implements Closeable {
     }
   }
 
-  private static MemorySegment acquireBuffer() {
-    MemorySegment buffer = IDLE_BUFFERS.pollFirst();
-    return buffer != null ? buffer : Arena.ofAuto().allocate(BUFFER_BYTES, ALIGNMENT_BYTES);
+  private static BufferPool selectPool(int lengthBytes) {
+    return lengthBytes > SMALL_BUFFERS.getBufferBytes() ? LARGE_BUFFERS : SMALL_BUFFERS;
   }
 
   private static long checkResult(long result, String function, Path path) throws IOException {

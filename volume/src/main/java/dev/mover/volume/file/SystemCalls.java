@@ -22,6 +22,8 @@ final class SystemCalls {
   static final int SEEK_END = 2;
   static final int SEEK_DATA = 3;
   static final int SEEK_HOLE = 4;
+  static final int POSIX_FADV_RANDOM = 1;
+  static final int POSIX_FADV_WILLNEED = 3;
   static final int ENOENT = 2;
   static final int ENXIO = 6;
 
@@ -29,6 +31,7 @@ final class SystemCalls {
   private static final int O_CLOEXEC = 0x80000;
   private static final int OWNER_READ_WRITE = 0x180;
   private static final int PUNCH_HOLE_KEEP_SIZE = 3;
+  private static final int SYNC_FILE_RANGE_WRITE = 2;
 
   private static final Linker LINKER = Linker.nativeLinker();
   private static final Linker.Option ERRNO = Linker.Option.captureCallState("errno");
@@ -59,6 +62,15 @@ final class SystemCalls {
           ERRNO);
   private static final MethodHandle FSYNC =
       linkFunction("fsync", FunctionDescriptor.of(JAVA_INT, JAVA_INT), ERRNO);
+  private static final MethodHandle SYNC_FILE_RANGE =
+      linkFunction(
+          "sync_file_range",
+          FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT),
+          ERRNO);
+  private static final MethodHandle FADVISE =
+      linkFunction(
+          "posix_fadvise",
+          FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
   private static final MethodHandle STRERROR =
       linkFunction("strerror", FunctionDescriptor.of(JAVA_LONG, JAVA_INT));
 
@@ -109,6 +121,16 @@ final class SystemCalls {
 
   static long fsync(int descriptor) {
     return invokeFunction(state -> (int) FSYNC.invokeExact(state, descriptor));
+  }
+
+  static long startWriteback(int descriptor) {
+    return invokeFunction(
+        state ->
+            (int) SYNC_FILE_RANGE.invokeExact(state, descriptor, 0L, 0L, SYNC_FILE_RANGE_WRITE));
+  }
+
+  static long fadvise(int descriptor, long offset, long length, int advice) {
+    return -invokeFunction(_ -> (int) FADVISE.invokeExact(descriptor, offset, length, advice));
   }
 
   static String describeError(int errno) {

@@ -52,7 +52,12 @@ final class NbdConnection {
       Negotiation negotiation =
           new NbdHandshake(transport, authenticator, this::openExport).negotiateExport();
       exportName = negotiation.exportName();
-      VolumeReader reader = new VolumeReader(access, negotiation.export());
+      SessionRegistry.Writer currentWriter = writer;
+      VolumeReader reader =
+          new VolumeReader(
+              access,
+              negotiation.export(),
+              currentWriter == null ? null : currentWriter.batcher().getSession());
       new NbdTransmission(transport, negotiation, replies, barrier, reader, writer).serveRequests();
       transport.shutdownTls();
     } finally {

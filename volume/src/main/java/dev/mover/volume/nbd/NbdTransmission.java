@@ -33,6 +33,7 @@ final class NbdTransmission {
   private final ReplyQueue replies;
   private final WriteBarrier barrier;
   private final VolumeReader reader;
+  private final ReadBatcher readBatcher;
 
   /** Null for a read-only export. */
   private final SessionRegistry.@Nullable Writer writer;
@@ -51,6 +52,7 @@ final class NbdTransmission {
     this.replies = replies;
     this.barrier = barrier;
     this.reader = reader;
+    readBatcher = new ReadBatcher(reader);
     this.writer = writer;
   }
 
@@ -93,8 +95,10 @@ final class NbdTransmission {
       startWrite(request, payload, position);
     } else if (request.command() == CMD_FLUSH) {
       sendReply(request, NbdReply.ofSuccess(request));
+    } else if (request.command() == CMD_READ) {
+      startRead(request);
     } else {
-      Thread.ofVirtual().name("nbd-read").start(() -> serveRead(request));
+      Thread.ofVirtual().name("nbd-extents").start(() -> serveExtents(request));
     }
   }
 
@@ -126,20 +130,26 @@ final class NbdTransmission {
                 });
   }
 
-  private void serveRead(NbdRequest request) {
+  private void startRead(NbdRequest request) {
+    var _ =
+        readBatcher
+            .submitRead(request.offset(), request.length())
+            .whenComplete(
+                (data, failure) -> {
+                  if (failure == null) {
+                    sendReply(
+                        request, NbdReply.ofData(request, data, negotiation.structuredReplies()));
+                  } else {
+                    sendFailure(request, failure);
+                  }
+                });
+  }
+
+  private void serveExtents(NbdRequest request) {
     try {
-      if (writer != null) {
-        writer.batcher().getSession().awaitFence();
-      }
       sendReply(
           request,
-          request.command() == CMD_READ
-              ? NbdReply.ofData(
-                  request,
-                  reader.readData(request.offset(), (int) request.length()),
-                  negotiation.structuredReplies())
-              : NbdReply.ofExtents(
-                  request, reader.readExtents(request.offset(), request.length())));
+          NbdReply.ofExtents(request, reader.readExtents(request.offset(), request.length())));
     } catch (IOException | RuntimeException e) {
       sendFailure(request, e);
     }

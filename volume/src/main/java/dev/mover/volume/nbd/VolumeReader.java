@@ -11,7 +11,9 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one export from storage, and repeats a read whose node fails during the response. */
 final class VolumeReader {
@@ -26,31 +28,51 @@ final class VolumeReader {
   private final ResourceAccess access;
   private final NbdExport export;
 
-  VolumeReader(ResourceAccess access, NbdExport export) {
+  /** Null for a read-only export. */
+  private final @Nullable WriteSession session;
+
+  VolumeReader(ResourceAccess access, NbdExport export, @Nullable WriteSession session) {
+    this.session = session;
     this.access = access;
     this.export = export;
   }
 
-  ByteString readData(long offset, int length) throws IOException {
-    return length == 0
-        ? ByteString.EMPTY
-        : sendRead(
-            new BlockRead(BlockRead.Type.DATA, offset, length),
-            response -> ByteStrings.readExactly(response, length));
+  /** Returns the data of each of {@code reads}, which have the type DATA. */
+  List<ByteString> readData(List<BlockRead> reads) throws IOException {
+    return sendReads(
+        reads,
+        response -> {
+          List<ByteString> results = new ArrayList<>(reads.size());
+          for (BlockRead read : reads) {
+            results.add(ByteStrings.readExactly(response, (int) read.length()));
+          }
+          return results;
+        });
   }
 
   List<Extent> readExtents(long offset, long length) throws IOException {
-    return sendRead(new BlockRead(BlockRead.Type.EXTENTS, offset, length), Extent::readList);
+    return sendReads(
+        List.of(new BlockRead(BlockRead.Type.EXTENTS, offset, length)), Extent::readList);
   }
 
-  private <T> T sendRead(BlockRead request, ResponseParser<T> parser) throws IOException {
+  private <T> T sendReads(List<BlockRead> reads, ResponseParser<T> parser) throws IOException {
+    if (session != null) {
+      session.awaitFence();
+    }
     long startNanos = System.nanoTime();
     while (true) {
       try (InputStream response =
-          access.read(export.resourceId(), export.attachment(), request::writeTo)) {
+          access.read(
+              export.resourceId(),
+              export.attachment(),
+              output -> {
+                for (BlockRead read : reads) {
+                  read.writeTo(output);
+                }
+              })) {
         T result = parser.parseResponse(new DataInputStream(response));
         if (response.read() >= 0) {
-          throw new IOException("the response to " + request + " has trailing bytes");
+          throw new IOException("the response to " + reads + " has trailing bytes");
         }
         return result;
       } catch (IOException e) {

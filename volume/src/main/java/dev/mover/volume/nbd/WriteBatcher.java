@@ -1,5 +1,6 @@
 package dev.mover.volume.nbd;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.volume.BlockWrite;
 import java.io.IOException;
 import java.time.Duration;
@@ -8,11 +9,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 
 /**
  * Merges the queued writes of one session into batches and keeps a few batches in flight. The
  * connections' memory budgets bound the queue.
+ *
+ * <p>Storage commits one entry of a volume at a time, so small batches in flight together would
+ * each wait for two commits. A sender therefore waits for the batch in flight, and then briefly for
+ * the writes with which the client replaces the acknowledged ones.
  */
 final class WriteBatcher {
   static final int MAX_BATCHES_IN_FLIGHT = 4;
@@ -28,6 +37,14 @@ final class WriteBatcher {
 
   private static final int MAX_OVERDUE_BATCHES_IN_FLIGHT = 16;
 
+  /** A batch of this size is sent at once, so that its transfer overlaps the previous commit. */
+  private static final int BULK_BATCH_BYTES = 1 << 20;
+
+  private static final long MAX_IN_FLIGHT_WAIT_NANOS = Duration.ofMillis(10).toNanos();
+
+  /** The wait for replacement writes also ends after half the latency of the last batch. */
+  private static final long MAX_REFILL_WAIT_NANOS = Duration.ofMillis(2).toNanos();
+
   private record QueuedWrite(
       BlockWrite write,
       BooleanSupplier cancelled,
@@ -36,8 +53,17 @@ final class WriteBatcher {
 
   private final WriteSession session;
   private final Queue<QueuedWrite> queue = new ArrayDeque<>();
+  private final Lock lock = new ReentrantLock();
+  private final Condition batchReady = lock.newCondition();
+  private long queuedBytes;
   private int senderCount;
-  private volatile int maxSenderCount = MAX_BATCHES_IN_FLIGHT;
+  private int maxSenderCount = MAX_BATCHES_IN_FLIGHT;
+  private int inFlightBatchCount;
+
+  /** The writes that the last batch acknowledged, plus those that were queued at that time. */
+  private int expectedWriteCount;
+
+  private long sendDeadlineNanos = System.nanoTime();
 
   WriteBatcher(WriteSession session) {
     this.session = session;
@@ -65,29 +91,54 @@ final class WriteBatcher {
     return CompletableFuture.allOf(results);
   }
 
-  private synchronized void enqueueWrite(QueuedWrite write) {
-    queue.add(write);
-    startSender();
+  private void enqueueWrite(QueuedWrite write) {
+    lock.lock();
+    try {
+      queue.add(write);
+      queuedBytes += write.write.data().size();
+      if (senderCount == inFlightBatchCount) {
+        startSender();
+      } else if (isBatchReady()) {
+        batchReady.signal();
+      }
+    } finally {
+      lock.unlock();
+    }
   }
 
-  private synchronized void startSender() {
+  private void startSender() {
     if (senderCount < getSenderLimit()) {
       senderCount++;
       Thread.ofVirtual().name("nbd-batch").start(this::sendBatches);
     }
   }
 
-  private synchronized int getSenderLimit() {
-    return isQueueOverdue() ? MAX_OVERDUE_BATCHES_IN_FLIGHT : maxSenderCount;
+  private int getSenderLimit() {
+    boolean overdue =
+        !queue.isEmpty()
+            && System.nanoTime() - queue.element().queuedNanos > MAX_QUEUE_DELAY.toNanos();
+    return overdue ? MAX_OVERDUE_BATCHES_IN_FLIGHT : maxSenderCount;
   }
 
-  private synchronized boolean isQueueOverdue() {
-    return !queue.isEmpty()
-        && System.nanoTime() - queue.element().queuedNanos > MAX_QUEUE_DELAY.toNanos();
+  private boolean isBatchReady() {
+    return queuedBytes >= BULK_BATCH_BYTES
+        || (inFlightBatchCount == 0 && queue.size() >= expectedWriteCount);
   }
 
   private void sendBatches() {
     for (List<QueuedWrite> batch = takeBatch(); !batch.isEmpty(); batch = takeBatch()) {
+      try {
+        sendBatch(batch);
+        batch.forEach(queued -> queued.result.complete(null));
+      } catch (IOException | RuntimeException e) {
+        batch.forEach(queued -> queued.result.completeExceptionally(e));
+      }
+    }
+  }
+
+  private void sendBatch(List<QueuedWrite> batch) throws IOException {
+    long startNanos = System.nanoTime();
+    try {
       List<BlockWrite> writes = new ArrayList<>(batch.size());
       for (QueuedWrite queued : batch) {
         if (queued.cancelled.getAsBoolean()) {
@@ -96,37 +147,68 @@ final class WriteBatcher {
           writes.add(queued.write);
         }
       }
-      try {
-        if (!writes.isEmpty()) {
-          sendBatch(writes);
-        }
-        batch.forEach(queued -> queued.result.complete(null));
-      } catch (IOException | RuntimeException e) {
-        batch.forEach(queued -> queued.result.completeExceptionally(e));
+      if (!writes.isEmpty()) {
+        session.writeBatch(writes);
       }
+    } finally {
+      recordCompletion(batch.size(), System.nanoTime() - startNanos);
     }
   }
 
-  private void sendBatch(List<BlockWrite> writes) throws IOException {
-    long startNanos = System.nanoTime();
-    session.writeBatch(writes);
-    boolean slow = System.nanoTime() - startNanos > SLOW_BATCH_LATENCY.toNanos();
-    maxSenderCount = slow ? 1 : MAX_BATCHES_IN_FLIGHT;
+  private void recordCompletion(int writeCount, long latencyNanos) {
+    lock.lock();
+    try {
+      maxSenderCount = latencyNanos > SLOW_BATCH_LATENCY.toNanos() ? 1 : MAX_BATCHES_IN_FLIGHT;
+      if (--inFlightBatchCount == 0) {
+        expectedWriteCount = writeCount + queue.size();
+        sendDeadlineNanos = System.nanoTime() + Math.min(latencyNanos / 2, MAX_REFILL_WAIT_NANOS);
+        batchReady.signalAll();
+      }
+    } finally {
+      lock.unlock();
+    }
   }
 
   /** Returns the next batch. If it is empty, the calling sender must exit. */
-  private synchronized List<QueuedWrite> takeBatch() {
-    List<QueuedWrite> batch = new ArrayList<>();
-    BlockWrite.BatchSize size = new BlockWrite.BatchSize();
-    boolean permitted = senderCount <= getSenderLimit();
-    while (permitted && !queue.isEmpty() && size.tryAdd(queue.element().write)) {
-      batch.add(queue.remove());
+  private List<QueuedWrite> takeBatch() {
+    lock.lock();
+    try {
+      List<QueuedWrite> batch = new ArrayList<>();
+      if (!awaitBatch()) {
+        senderCount--;
+        return batch;
+      }
+      BlockWrite.BatchSize size = new BlockWrite.BatchSize();
+      while (!queue.isEmpty() && size.tryAdd(queue.element().write)) {
+        batch.add(queue.remove());
+        queuedBytes -= batch.getLast().write.data().size();
+      }
+      inFlightBatchCount++;
+      sendDeadlineNanos = System.nanoTime() + MAX_IN_FLIGHT_WAIT_NANOS;
+      if (!queue.isEmpty()) {
+        startSender();
+      }
+      return batch;
+    } finally {
+      lock.unlock();
     }
-    if (batch.isEmpty()) {
-      senderCount--;
-    } else if (isQueueOverdue()) {
-      startSender();
+  }
+
+  /**
+   * Returns false if no write is queued, another sender is idle too, or the senders exceed their
+   * limit.
+   */
+  private boolean awaitBatch() {
+    while (!queue.isEmpty()
+        && senderCount == inFlightBatchCount + 1
+        && senderCount <= getSenderLimit()) {
+      long remainingNanos = sendDeadlineNanos - System.nanoTime();
+      if (remainingNanos <= 0 || isBatchReady()) {
+        return true;
+      }
+      var _ =
+          Uninterruptibles.awaitUninterruptibly(batchReady, remainingNanos, TimeUnit.NANOSECONDS);
     }
-    return batch;
+    return false;
   }
 }

@@ -94,8 +94,7 @@ final class ChangePlanner {
     byte[] page = getHashPage(part.getFirstGroup()).clone();
     int offset = ChunkHashes.getPageOffset(part.start());
     byte[] oldHashes = Arrays.copyOfRange(page, offset, offset + newHashes.length);
-    digest =
-        digest.minus(ChunkHashes.computeSum(oldHashes)).plus(ChunkHashes.computeSum(newHashes));
+    digest = digest.minus(Digest.fromHashes(oldHashes)).plus(Digest.fromHashes(newHashes));
     allocatedChunkCount +=
         ChunkHashes.countAllocated(newHashes) - ChunkHashes.countAllocated(oldHashes);
     System.arraycopy(newHashes, 0, page, offset, newHashes.length);

@@ -29,17 +29,9 @@ final class ChunkHashes {
     return count;
   }
 
-  static Digest computeSum(byte[] hashes) {
-    Digest sum = Digest.EMPTY;
-    for (int offset = 0; offset < hashes.length; offset += HASH_BYTES) {
-      sum = sum.plus(Digest.fromHash(hashes, offset));
-    }
-    return sum;
-  }
-
   /** Returns the sum of a group's page of hashes, encoded like a hash. */
   static GroupSum computeGroupSum(int group, byte[] page) {
-    Digest sum = computeSum(page);
+    Digest sum = Digest.fromHashes(page);
     ByteBuffer bytes = ByteBuffer.allocate(HASH_BYTES).putLong(sum.word0()).putLong(sum.word1());
     bytes.putLong(sum.word2()).putLong(sum.word3());
     return GroupSum.newBuilder().setGroup(group).setSum(ByteString.copyFrom(bytes.flip())).build();

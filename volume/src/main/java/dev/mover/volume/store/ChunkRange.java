@@ -11,6 +11,8 @@ import java.util.stream.IntStream;
 
 /** The chunks from {@code start}, inclusive, to {@code end}, exclusive. */
 record ChunkRange(long start, long end) {
+  static final ChunkRange ALL = new ChunkRange(0, VolumeGeometry.MAX_SIZE_BYTES / CHUNK_BYTES);
+
   static ChunkRange ofRun(ChunkRun run) {
     return new ChunkRange(run.getStartChunk(), run.getStartChunk() + run.getChunkCount());
   }

@@ -27,7 +27,19 @@ final class ReplicaReader {
     files = replica.getFiles();
   }
 
-  void serveRead(BlockRead read, OutputStream response) throws IOException {
+  void serveReads(List<BlockRead> reads, OutputStream response) throws IOException {
+    // The device then serves the batch's cache misses concurrently.
+    for (BlockRead read : reads.subList(1, reads.size())) {
+      if (read.type() == BlockRead.Type.DATA) {
+        files.prefetchData(read.offset(), read.length());
+      }
+    }
+    for (BlockRead read : reads) {
+      serveRead(read, response);
+    }
+  }
+
+  private void serveRead(BlockRead read, OutputStream response) throws IOException {
     long endOffset = read.offset() + read.length();
     switch (read.type()) {
       case DATA -> writeData(read.offset(), endOffset, response);
@@ -42,7 +54,7 @@ final class ReplicaReader {
       ChunkRange range = getChunksInFirstGroup(offset, endOffset);
       ByteString data =
           replica
-              .readContent(files, range, VolumeFiles.Caching.BUFFERED)
+              .readContent(files, range, VolumeFiles.Caching.forBulkTransfer(range))
               .getVerifiedData(files.getHasher(), files.getDirectory());
       ByteString requested =
           data.substring(

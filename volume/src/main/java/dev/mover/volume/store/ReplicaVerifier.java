@@ -78,7 +78,7 @@ final class ReplicaVerifier {
   /** Reads {@code pages} into {@code pageSums} and returns the total of the map. */
   private Digest updatePageSums(BitSet pages, Map<Integer, Digest> pageSums) throws IOException {
     for (int pageIndex : pages.stream().toArray()) {
-      pageSums.put(pageIndex, ChunkHashes.computeSum(files.readSumPage(pageIndex)));
+      pageSums.put(pageIndex, Digest.fromHashes(files.readSumPage(pageIndex)));
     }
     return pageSums.values().stream().reduce(Digest.EMPTY, Digest::plus);
   }

@@ -135,7 +135,7 @@ final class VolumeCopyStore implements CopyStore {
   public void read(InputStream request, OutputStream response) throws IOException {
     verifySumsOnce();
     new ReplicaReader(replica)
-        .serveRead(BlockRead.readFrom(request, files.getGeometry()), response);
+        .serveReads(BlockRead.readBatch(request, files.getGeometry()), response);
   }
 
   @Override

@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The three sparse files of a replica: the raw data, a hash for each chunk, and a sum of hashes for
@@ -60,9 +61,20 @@ final class VolumeFiles implements Closeable {
   private final SparseFile directData;
   private final SparseFile hashes;
   private final SparseFile sums;
+  private final BackgroundWriter writer;
 
   /** Opens the files. With {@code Mode.CREATE}, it also creates them and corrects their sizes. */
   VolumeFiles(Path directory, VolumeGeometry geometry, ChunkHasher hasher, SparseFile.Mode mode)
+      throws IOException {
+    this(directory, geometry, hasher, mode, null);
+  }
+
+  private VolumeFiles(
+      Path directory,
+      VolumeGeometry geometry,
+      ChunkHasher hasher,
+      SparseFile.Mode mode,
+      @Nullable BackgroundWriter sharedWriter)
       throws IOException {
     this.directory = directory;
     this.geometry = geometry;
@@ -75,9 +87,10 @@ final class VolumeFiles implements Closeable {
       hashes = openFile(HASH_FILE, mode, groupCount * PAGE_BYTES);
       sums = openFile(SUM_FILE, mode, Math.ceilDiv(groupCount, SUMS_PER_PAGE) * PAGE_BYTES);
     } catch (IOException e) {
-      close();
+      openFiles.forEach(SparseFile::close);
       throw e;
     }
+    writer = sharedWriter != null ? sharedWriter : new BackgroundWriter(data, this::writeData);
   }
 
   Path getDirectory() {
@@ -94,7 +107,7 @@ final class VolumeFiles implements Closeable {
 
   /** Opens the files again, which detects one that was deleted or replaced. */
   VolumeFiles reopenReadOnly() throws IOException {
-    return new VolumeFiles(directory, geometry, hasher, SparseFile.Mode.READ_ONLY);
+    return new VolumeFiles(directory, geometry, hasher, SparseFile.Mode.READ_ONLY, writer);
   }
 
   /** Reads a group whose hashes may not match its sum. Nothing is verified. */
@@ -108,6 +121,7 @@ final class VolumeFiles implements Closeable {
 
   /** Reads a range within one group, except for its long holes. */
   ByteString readData(ChunkRange range, Caching caching) throws IOException {
+    writer.awaitWrites(range);
     return ChunkContent.readSparseData(
         range,
         findStoredRuns(range),
@@ -132,7 +146,7 @@ final class VolumeFiles implements Closeable {
   byte[] readHashPage(int group) throws IOException {
     byte[] page = readBytes(hashes, (long) group * PAGE_BYTES, PAGE_BYTES);
     Digest expectedSum = Digest.fromHash(readBytes(sums, (long) group * HASH_BYTES, HASH_BYTES), 0);
-    if (!ChunkHashes.computeSum(page).equals(expectedSum)) {
+    if (!Digest.fromHashes(page).equals(expectedSum)) {
       throw new CorruptCopyException(
           "%s: the hashes of %s do not match their sum"
               .formatted(directory, ChunkRange.ofGroup(group, geometry)));
@@ -179,18 +193,24 @@ final class VolumeFiles implements Closeable {
     return (int) Math.min(Math.min(nextWithHashes, nextWithSum), geometry.getGroupCount());
   }
 
+  void prefetchData(long offsetBytes, long lengthBytes) throws IOException {
+    data.prefetchRange(offsetBytes, lengthBytes);
+  }
+
+  /**
+   * Like {@link #writeRun}, but returns before the data is written; reads and syncs wait for it.
+   */
+  void startRuns(List<ChunkRun> runs) throws IOException {
+    writer.startWrites(runs);
+    for (ChunkRun run : runs) {
+      writeHashes(run);
+    }
+  }
+
   /** Writes data and hashes. A run of zeros also clears the sums of the groups that it covers. */
   void writeRun(ChunkRun run, Caching caching) throws IOException {
-    ChunkRange range = ChunkRange.ofRun(run);
-    if (run.getData().isEmpty()) {
-      clearUnits(data, range.start(), range.end(), CHUNK_BYTES);
-      clearUnits(hashes, range.start(), range.end(), HASH_BYTES);
-      clearUnits(
-          sums, Math.ceilDiv(range.start(), GROUP_CHUNKS), range.end() / GROUP_CHUNKS, HASH_BYTES);
-    } else {
-      getDataFile(caching).write(range.getOffsetBytes(), run.getData());
-      hashes.write(range.start() * HASH_BYTES, run.getHashes());
-    }
+    writeData(run, caching);
+    writeHashes(run);
   }
 
   /** Writes a group's sum, and frees its page of hashes if the group is empty. */
@@ -220,6 +240,7 @@ final class VolumeFiles implements Closeable {
 
   /** Makes the files durable in one round with {@code otherPaths}. */
   void syncFiles(List<Path> otherPaths) throws IOException {
+    writer.awaitWrites(ChunkRange.ALL);
     DurableFiles.sync(
         Stream.concat(
                 Stream.of(DATA_FILE, HASH_FILE, SUM_FILE).map(directory::resolve),
@@ -229,7 +250,28 @@ final class VolumeFiles implements Closeable {
 
   @Override
   public void close() {
+    writer.awaitIdle();
     openFiles.forEach(SparseFile::close);
+  }
+
+  private void writeData(ChunkRun run, Caching caching) throws IOException {
+    ChunkRange range = ChunkRange.ofRun(run);
+    if (run.getData().isEmpty()) {
+      clearUnits(data, range.start(), range.end(), CHUNK_BYTES);
+    } else {
+      getDataFile(caching).write(range.getOffsetBytes(), run.getData());
+    }
+  }
+
+  private void writeHashes(ChunkRun run) throws IOException {
+    ChunkRange range = ChunkRange.ofRun(run);
+    if (run.getData().isEmpty()) {
+      clearUnits(hashes, range.start(), range.end(), HASH_BYTES);
+      clearUnits(
+          sums, Math.ceilDiv(range.start(), GROUP_CHUNKS), range.end() / GROUP_CHUNKS, HASH_BYTES);
+    } else {
+      hashes.write(range.start() * HASH_BYTES, run.getHashes());
+    }
   }
 
   /** The hashes only suggest where holes are. The file system confirms each one. */
@@ -281,6 +323,8 @@ final class VolumeFiles implements Closeable {
           : new CorruptCopyException(e.getFile() + " is missing", e);
     }
     openFiles.add(file);
+    // Readahead creates large folios, in which a small write is slow. Clients do their own.
+    file.disableReadahead();
     if (mode == SparseFile.Mode.CREATE) {
       file.setSizeBytes(expectedBytes);
     } else if (file.getSizeBytes() != expectedBytes) {

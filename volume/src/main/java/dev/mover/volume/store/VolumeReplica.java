@@ -97,8 +97,8 @@ final class VolumeReplica {
         stripeVersions[group % STRIPE_COUNT] = version;
       }
       tracker.recordRun(version, run);
-      files.writeRun(run, VolumeFiles.Caching.forBulkTransfer(range));
     }
+    files.startRuns(change.getRunsList());
     for (GroupSum sum : change.getSumsList()) {
       files.writeSum(sum);
     }

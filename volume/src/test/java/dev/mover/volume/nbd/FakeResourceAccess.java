@@ -7,6 +7,7 @@ import dev.mover.protocol.Attributes;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.WriterFence;
 import dev.mover.storage.spi.AccessException;
+import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.ResourceAccess;
 import dev.mover.volume.TestVolume;
@@ -33,8 +34,18 @@ final class FakeResourceAccess implements ResourceAccess {
   private final Queue<HeldWrite> holds = new ConcurrentLinkedQueue<>();
   private WriterFence current = WriterFence.newBuilder().setAttachment(1).build();
 
+  private int readCount;
+
   FakeResourceAccess(TestVolume volume) {
     this.volume = volume;
+  }
+
+  synchronized int getReadCount() {
+    return readCount;
+  }
+
+  synchronized void runWhileBlocked(Runnable action) {
+    action.run();
   }
 
   HeldWrite holdNextWrite() {
@@ -77,7 +88,12 @@ final class FakeResourceAccess implements ResourceAccess {
   public synchronized InputStream read(String resourceId, long attachment, RequestBody body)
       throws IOException {
     checkFence(attachment == 0 || attachment == current.getAttachment());
-    return new ByteArrayInputStream(volume.serveRead(body));
+    readCount++;
+    try {
+      return new ByteArrayInputStream(volume.serveRead(body));
+    } catch (CorruptCopyException e) {
+      throw new AccessException(AccessException.Reason.UNAVAILABLE, e.toString());
+    }
   }
 
   private synchronized ByteString commitWrite(WriterFence fence, PreparedWrite prepared)

@@ -161,6 +161,7 @@ class VolumeCopyStoreTest extends TemporaryDirectoryTest {
           .containsExactly(new Extent(offset, false), new Extent(length, true));
       assertThat(TestCommands.getAllocatedBytes(directory)).isLessThan(length + 100_000L);
       volume.write(BlockWrite.ofZeros(offset, length));
+      volume.getStore().flush();
       assertThat(TestCommands.getAllocatedBytes(directory)).isLessThan(100_000);
       assertThat(volume.getStore().getVersionedDigest().digest()).isEqualTo(Digest.EMPTY);
     }

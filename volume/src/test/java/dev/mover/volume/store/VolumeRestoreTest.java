@@ -193,6 +193,7 @@ class VolumeRestoreTest extends TemporaryDirectoryTest {
     for (int index = 0; index < 10; index++) {
       source.write(createWrite(index * 4L * MIB, 4 * MIB, index + 1));
     }
+    source.getStore().flush();
     return source;
   }
 

@@ -1,0 +1,158 @@
+package dev.mover.volume.store;
+
+import com.google.common.base.Throwables;
+import dev.mover.runtime.WorkerThreads;
+import dev.mover.volume.file.SparseFile;
+import dev.mover.volume.store.VolumeFiles.Caching;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the data of a replica's changes on worker threads, so that the next change waits neither
+ * for the disk nor for the file's lock, which a direct read holds. Long runs are written directly.
+ * Short ones go to the page cache, whose writeback starts early, so that neither a flush nor
+ * another replica's {@code syncfs} finds much to write.
+ *
+ * <p>One thread at a time calls {@link #startWrites}. Every other access to a range of the file
+ * must follow {@link #awaitWrites}, which any thread may call. A failure is permanent.
+ */
+final class BackgroundWriter {
+  /** The data that all replicas may have in flight. */
+  private static final Semaphore MEMORY_BUDGET = new Semaphore(64 << 20, true);
+
+  /** Makes the budget also bound the number of tasks. */
+  private static final int MIN_TASK_BYTES = 256 << 10;
+
+  private static final int WRITEBACK_BYTES = 1 << 20;
+
+  /** Writes the data of one run. */
+  @FunctionalInterface
+  interface RunWriter {
+    void writeData(ChunkRun run, Caching caching) throws IOException;
+  }
+
+  private record Task(List<ChunkRun> runs, Caching caching, CompletableFuture<Void> completion) {
+    boolean overlapsRange(ChunkRange range) {
+      for (ChunkRun run : runs) {
+        if (run.getStartChunk() < range.end()
+            && range.start() < run.getStartChunk() + run.getChunkCount()) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
+  private final SparseFile file;
+  private final RunWriter writer;
+  private final List<Task> tasks = new CopyOnWriteArrayList<>();
+  private final AtomicLong dirtyBytes = new AtomicLong();
+  private volatile CompletableFuture<Void> writeback = CompletableFuture.completedFuture(null);
+  private volatile @Nullable Throwable failure;
+
+  BackgroundWriter(SparseFile file, RunWriter writer) {
+    this.file = file;
+    this.writer = writer;
+  }
+
+  /** The result is that of writing {@code runs} in order, after those of earlier calls. */
+  void startWrites(List<ChunkRun> runs) throws IOException {
+    checkFailure();
+    int startIndex = 0;
+    for (int index = 0; index < runs.size(); index++) {
+      ChunkRun run = runs.get(index);
+      if (!run.getData().isEmpty()
+          && Caching.forBulkTransfer(ChunkRange.ofRun(run)) == Caching.DIRECT) {
+        startTask(runs.subList(startIndex, index), Caching.BUFFERED);
+        startTask(List.of(run), Caching.DIRECT);
+        startIndex = index + 1;
+      }
+    }
+    startTask(runs.subList(startIndex, runs.size()), Caching.BUFFERED);
+  }
+
+  /** Waits for the writes started so far that overlap {@code range}. */
+  void awaitWrites(ChunkRange range) throws IOException {
+    for (Task task : tasks) {
+      if (task.overlapsRange(range)) {
+        task.completion.join();
+      }
+    }
+    checkFailure();
+  }
+
+  /** Waits until no worker thread uses the file. */
+  void awaitIdle() {
+    tasks.forEach(task -> task.completion.join());
+    writeback.join();
+  }
+
+  private void startTask(List<ChunkRun> runs, Caching caching) {
+    if (runs.isEmpty()) {
+      return;
+    }
+    int dataBytes = runs.stream().mapToInt(run -> run.getData().size()).sum();
+    MEMORY_BUDGET.acquireUninterruptibly(Math.max(dataBytes, MIN_TASK_BYTES));
+    // Only disjoint direct writes run together: a direct write cannot invalidate a large folio that
+    // a buffered one dirties meanwhile.
+    CompletableFuture<?>[] predecessors =
+        tasks.stream()
+            .filter(
+                other ->
+                    caching == Caching.BUFFERED
+                        || other.caching == Caching.BUFFERED
+                        || other.overlapsRange(ChunkRange.ofRun(runs.getFirst())))
+            .map(Task::completion)
+            .toArray(CompletableFuture<?>[]::new);
+    Task task = new Task(runs, caching, new CompletableFuture<>());
+    tasks.add(task);
+    var _ =
+        CompletableFuture.allOf(predecessors)
+            .thenRunAsync(() -> runTask(task, dataBytes), WorkerThreads::startTask)
+            .whenComplete(
+                (_, error) -> {
+                  if (error != null) {
+                    failure = Throwables.getRootCause(error);
+                  }
+                  MEMORY_BUDGET.release(Math.max(dataBytes, MIN_TASK_BYTES));
+                  task.completion.complete(null);
+                  tasks.removeIf(other -> other.completion.isDone());
+                });
+  }
+
+  private void runTask(Task task, int dataBytes) {
+    try {
+      for (ChunkRun run : task.runs) {
+        writer.writeData(run, task.caching);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (task.caching == Caching.BUFFERED
+        && dirtyBytes.addAndGet(dataBytes) >= WRITEBACK_BYTES
+        && writeback.isDone()) {
+      dirtyBytes.set(0);
+      writeback = CompletableFuture.runAsync(this::startWriteback, WorkerThreads::startTask);
+    }
+  }
+
+  private void checkFailure() throws IOException {
+    if (failure != null) {
+      throw new IOException("an earlier write to " + file + " failed: " + failure, failure);
+    }
+  }
+
+  private void startWriteback() {
+    try {
+      file.startWriteback();
+    } catch (IOException e) {
+      failure = e;
+    }
+  }
+}

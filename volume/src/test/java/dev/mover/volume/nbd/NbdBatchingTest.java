@@ -1,0 +1,93 @@
+package dev.mover.volume.nbd;
+
+import static dev.mover.volume.TestVolume.createBytes;
+import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.mover.runtime.ParallelTasks;
+import dev.mover.storage.spi.AccessException;
+import dev.mover.volume.TestVolume;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class NbdBatchingTest extends AbstractNbdTest {
+  private static final int REQUEST_COUNT = 24;
+
+  @Test
+  void concurrentCallersOfOneConnectionReadTheirOwnWrites() throws IOException {
+    NbdClient client = connectClient(server);
+
+    ParallelTasks.runAll(
+        IntStream.range(0, REQUEST_COUNT).boxed().toList(),
+        REQUEST_COUNT,
+        index -> {
+          for (int round = 0; round < 8; round++) {
+            byte[] data = createBytes((index + round) % 8 == 0 ? 200_000 : 5000, index * 8 + round);
+            client.write(index * 200_000L, data);
+            assertThat(client.read(index * 200_000L, data.length)).isEqualTo(data);
+          }
+        });
+
+    volume.getStore().verify(true);
+  }
+
+  @Test
+  void queuedReadsShareCalls() throws IOException {
+    fillChunks();
+
+    List<CompletableFuture<ByteString>> results = submitReadsWhileStorageIsBlocked();
+
+    for (int index = 0; index < REQUEST_COUNT; index++) {
+      assertChunk(results.get(index), index);
+    }
+    assertThat(access.getReadCount()).isLessThanOrEqualTo(ReadBatcher.MAX_BATCHES_IN_FLIGHT + 1);
+  }
+
+  @Test
+  void damagedChunkFailsOnlyItsOwnRead() throws IOException {
+    fillChunks();
+    try (RandomAccessFile data =
+        new RandomAccessFile(directory.resolve("replica/data").toFile(), "rw")) {
+      data.seek((REQUEST_COUNT - 1L) * CHUNK_BYTES);
+      data.write(0);
+    }
+
+    List<CompletableFuture<ByteString>> results = submitReadsWhileStorageIsBlocked();
+
+    for (int index = 0; index < REQUEST_COUNT - 1; index++) {
+      assertChunk(results.get(index), index);
+    }
+    assertThatThrownBy(results.getLast()::join).hasCauseInstanceOf(AccessException.class);
+  }
+
+  private void fillChunks() throws IOException {
+    for (int index = 0; index < REQUEST_COUNT; index++) {
+      volume.write(TestVolume.createWrite((long) index * CHUNK_BYTES, CHUNK_BYTES, index + 1));
+    }
+    volume.getStore().flush();
+  }
+
+  private List<CompletableFuture<ByteString>> submitReadsWhileStorageIsBlocked() {
+    ReadBatcher batcher =
+        new ReadBatcher(new VolumeReader(access, exports.get(READ_ONLY_EXPORT_NAME), null));
+    List<CompletableFuture<ByteString>> results = new ArrayList<>();
+    access.runWhileBlocked(
+        () -> {
+          for (int index = 0; index < REQUEST_COUNT; index++) {
+            results.add(batcher.submitRead((long) index * CHUNK_BYTES, CHUNK_BYTES - index));
+          }
+        });
+    return results;
+  }
+
+  private static void assertChunk(CompletableFuture<ByteString> result, int index) {
+    assertThat(result.join().toByteArray()).isEqualTo(createBytes(CHUNK_BYTES - index, index + 1));
+  }
+}

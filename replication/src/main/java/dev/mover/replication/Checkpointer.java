@@ -13,6 +13,9 @@ import java.util.concurrent.ThreadLocalRandom;
 final class Checkpointer {
   private static final double MAX_OFFSET_FRACTION = 0.75;
 
+  /** A state machine may keep what it has applied on the heap until a checkpoint. */
+  private static final long MAX_TRIGGER_BYTES = Runtime.getRuntime().maxMemory() / 5;
+
   private final ReplicatedStateMachine<?> stateMachine;
   private final Lifecycle lifecycle;
   private final Runnable completionListener;
@@ -29,7 +32,7 @@ final class Checkpointer {
     this.stateMachine = stateMachine;
     this.completionListener = completionListener;
     lifecycle = context.lifecycle();
-    triggerBytes = context.getSetting(Settings.LOG_CHECKPOINT_SIZE);
+    triggerBytes = Math.min(context.getSetting(Settings.LOG_CHECKPOINT_SIZE), MAX_TRIGGER_BYTES);
     intervalNanos = context.getSetting(Settings.LOG_CHECKPOINT_INTERVAL).toNanos();
     durableIndex = stateMachine.getDurableIndex();
     appliedBytes = drawOffsetBytes();

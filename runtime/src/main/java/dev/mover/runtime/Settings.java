@@ -101,13 +101,13 @@ public final class Settings {
   public static final Setting<Long> LOG_CHECKPOINT_SIZE =
       define(
           "log.checkpointSize",
-          "192MiB",
+          "512MiB",
           Sizes::parse,
-          "Applied log bytes that trigger a checkpoint.");
+          "Applied log bytes that trigger a checkpoint; at most a fifth of the heap.");
   public static final Setting<Duration> LOG_CHECKPOINT_INTERVAL =
       define(
           "log.checkpointInterval",
-          "1m",
+          "3m",
           SettingParsers::parsePositiveDuration,
           "Time after which applied log entries trigger a checkpoint.");
   public static final Setting<Long> LOG_RETENTION_SIZE =

@@ -75,9 +75,9 @@ final class NodeCommandLine {
 
   private static String getMaxHeapSize(NodeRole role) {
     return switch (role) {
-      case STORAGE, COORDINATOR -> "1g";
+      case COORDINATOR -> "1g";
       case DIRECTORY -> "2g";
-      case GATEWAY -> "3g";
+      case STORAGE, GATEWAY -> "3g";
     };
   }
 

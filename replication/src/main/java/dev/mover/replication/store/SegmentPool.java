@@ -22,7 +22,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
  * skip the file system's journal (journal/log-store.md). Thread-safe.
  */
 final class SegmentPool implements Closeable {
-  private static final int MAX_SPARE_COUNT = 12;
+  private static final int MAX_SPARE_COUNT = 32;
   private static final int ZERO_CHUNK_BYTES = 256 << 10;
   private static final ByteBuffer ZEROS = DirectIo.allocateBuffer(ZERO_CHUNK_BYTES);
   private static final String SUFFIX = ".segment";

@@ -31,7 +31,7 @@ final class UnflushedReplicas {
    * A checkpoint spreads its flushes over up to this time, so that requests do not queue behind
    * them.
    */
-  private static final double MAX_SPREAD_SECONDS = 10;
+  private static final double MAX_SPREAD_SECONDS = 20;
 
   private static final double MIN_FLUSHES_PER_SECOND = 100;
 

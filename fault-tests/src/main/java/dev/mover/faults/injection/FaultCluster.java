@@ -1,5 +1,6 @@
 package dev.mover.faults.injection;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.Empty;
 import dev.mover.cli.cluster.ClusterSpec;
@@ -32,6 +33,13 @@ import java.util.stream.Stream;
  * Closing it kills every node. Thread-safe.
  */
 public final class FaultCluster implements Closeable {
+  /** Such a process would spend most of its CPU time verifying and optimizing its classes. */
+  public static final ImmutableList<String> SHORT_LIVED_JVM_OPTIONS =
+      ImmutableList.of(
+          "-XX:TieredStopAtLevel=1",
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:-BytecodeVerificationRemote");
+
   /** The group name of the directory's members. A namespace's group has the namespace's name. */
   public static final String DIRECTORY_GROUP = "directory";
 
@@ -190,8 +198,7 @@ public final class FaultCluster implements Closeable {
   private LaunchOptions createLaunchOptions(NodeConfig config) {
     Map<String, String> environment = new HashMap<>(getClock(config.id()).getEnvironment());
     environment.put(Failpoints.DIRECTORY_VARIABLE, createControlDirectory(config.id()).toString());
-    // Short-lived processes would spend most of their CPU time in the optimizing compiler.
-    return new LaunchOptions(environment, List.of("-XX:TieredStopAtLevel=1"));
+    return new LaunchOptions(environment, SHORT_LIVED_JVM_OPTIONS);
   }
 
   private Path createControlDirectory(String nodeId) {

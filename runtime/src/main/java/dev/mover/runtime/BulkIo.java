@@ -19,7 +19,23 @@ public final class BulkIo {
     int transferBytes(ByteBuffer buffer, long position) throws IOException;
   }
 
+  /** One direct read or write of at most {@link #MAX_TRANSFER_BYTES}. */
+  @FunctionalInterface
+  public interface Operation<T> {
+    T runOperation() throws IOException;
+  }
+
   private BulkIo() {}
+
+  /** Runs {@code operation} as the transfer that this process has in flight. */
+  public static <T> T runExclusively(Operation<T> operation) throws IOException {
+    DEVICE_LOCK.lock();
+    try {
+      return operation.runOperation();
+    } finally {
+      DEVICE_LOCK.unlock();
+    }
+  }
 
   /** Has the contract of {@link FileChannel#read(ByteBuffer, long)}. */
   public static int read(FileChannel channel, ByteBuffer target, long position) throws IOException {
@@ -36,11 +52,9 @@ public final class BulkIo {
       throws IOException {
     int limit = buffer.limit();
     buffer.limit(buffer.position() + Math.min(buffer.remaining(), MAX_TRANSFER_BYTES));
-    DEVICE_LOCK.lock();
     try {
-      return transfer.transferBytes(buffer, position);
+      return runExclusively(() -> transfer.transferBytes(buffer, position));
     } finally {
-      DEVICE_LOCK.unlock();
       buffer.limit(limit);
     }
   }

@@ -122,7 +122,10 @@ public final class SparseFile implements Closeable {
   }
 
   /** Makes a range read as zeros and frees the file system blocks that it covers entirely. */
-  public void punchHole(long offset, long length) throws IOException {
+  public void clearRange(long offset, long length) throws IOException {
+    if (length <= 0 || findData(offset) >= offset + length) {
+      return;
+    }
     checkResult(
         callWithDescriptor(file -> SystemCalls.punchHole(file, offset, length)), "fallocate", path);
   }

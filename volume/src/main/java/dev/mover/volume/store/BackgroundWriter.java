@@ -3,7 +3,6 @@ package dev.mover.volume.store;
 import com.google.common.base.Throwables;
 import dev.mover.runtime.WorkerThreads;
 import dev.mover.volume.file.SparseFile;
-import dev.mover.volume.store.VolumeFiles.Caching;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -68,7 +67,7 @@ final class BackgroundWriter {
     for (int index = 0; index < runs.size(); index++) {
       ChunkRun run = runs.get(index);
       if (!run.getData().isEmpty()
-          && Caching.forBulkTransfer(ChunkRange.ofRun(run)) == Caching.DIRECT) {
+          && Caching.forClientAccess(ChunkRange.ofRun(run)) == Caching.DIRECT) {
         startTask(runs.subList(startIndex, index), Caching.BUFFERED);
         startTask(List.of(run), Caching.DIRECT);
         startIndex = index + 1;

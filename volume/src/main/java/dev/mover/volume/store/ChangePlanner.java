@@ -135,7 +135,7 @@ final class ChangePlanner {
       }
     }
     return files
-        .readContent(new ChunkRange(chunk, chunk + 1), VolumeFiles.Caching.BUFFERED)
+        .readContent(new ChunkRange(chunk, chunk + 1), Caching.BUFFERED)
         .getVerifiedData(files.getHasher(), files.getDirectory())
         .toByteArray();
   }

@@ -54,7 +54,7 @@ final class ReplicaReader {
       ChunkRange range = getChunksInFirstGroup(offset, endOffset);
       ByteString data =
           replica
-              .readContent(files, range, VolumeFiles.Caching.forBulkTransfer(range))
+              .readContent(files, range, Caching.forClientAccess(range))
               .getVerifiedData(files.getHasher(), files.getDirectory());
       ByteString requested =
           data.substring(

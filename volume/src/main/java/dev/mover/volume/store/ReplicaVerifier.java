@@ -104,7 +104,7 @@ final class ReplicaVerifier {
     ChunkContent content =
         tornChunks.intersects(Range.closedOpen(range.start(), range.end()))
             ? files.readUnverifiedGroup(group)
-            : replica.readContent(files, range, VolumeFiles.Caching.DIRECT);
+            : replica.readContent(files, range, Caching.BULK);
     for (ChunkRange mismatch : content.findMismatches(files.getHasher())) {
       mismatch
           .selectChunks(index -> !tornChunks.contains(mismatch.start() + index))

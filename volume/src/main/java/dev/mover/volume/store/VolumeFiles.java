@@ -7,7 +7,6 @@ import static dev.mover.volume.store.ChunkHashes.HASH_BYTES;
 import static dev.mover.volume.store.ChunkHashes.PAGE_BYTES;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.mover.protocol.Digest;
 import dev.mover.runtime.DurableFiles;
 import dev.mover.storage.spi.CorruptCopyException;
@@ -40,25 +39,12 @@ final class VolumeFiles implements Closeable {
   /** Reading a shorter hole costs less than a second request to the device. */
   private static final int MIN_SKIPPED_CHUNKS = 16;
 
-  /** Whether data passes through the page cache. */
-  enum Caching {
-    BUFFERED,
-    DIRECT;
-
-    /** Below this length, a device round trip costs more than the page cache does. */
-    private static final int MIN_DIRECT_BYTES = 128 << 10;
-
-    static Caching forBulkTransfer(ChunkRange range) {
-      return range.getLengthBytes() >= MIN_DIRECT_BYTES ? DIRECT : BUFFERED;
-    }
-  }
-
   private final Path directory;
   private final VolumeGeometry geometry;
   private final ChunkHasher hasher;
   private final List<SparseFile> openFiles = new ArrayList<>();
   private final SparseFile data;
-  private final SparseFile directData;
+  private final DataFile dataFile;
   private final SparseFile hashes;
   private final SparseFile sums;
   private final BackgroundWriter writer;
@@ -83,14 +69,14 @@ final class VolumeFiles implements Closeable {
     long groupCount = geometry.getGroupCount();
     try {
       data = openFile(DATA_FILE, mode, dataBytes);
-      directData = openFile(DATA_FILE, SparseFile.Mode.DIRECT, dataBytes);
+      dataFile = new DataFile(data, openFile(DATA_FILE, SparseFile.Mode.DIRECT, dataBytes));
       hashes = openFile(HASH_FILE, mode, groupCount * PAGE_BYTES);
       sums = openFile(SUM_FILE, mode, Math.ceilDiv(groupCount, SUMS_PER_PAGE) * PAGE_BYTES);
     } catch (IOException e) {
       openFiles.forEach(SparseFile::close);
       throw e;
     }
-    writer = sharedWriter != null ? sharedWriter : new BackgroundWriter(data, this::writeData);
+    writer = sharedWriter != null ? sharedWriter : new BackgroundWriter(data, dataFile::writeRun);
   }
 
   Path getDirectory() {
@@ -116,18 +102,14 @@ final class VolumeFiles implements Closeable {
     return new ChunkContent(
         range,
         readBytes(hashes, (long) group * PAGE_BYTES, PAGE_BYTES),
-        readData(range, Caching.DIRECT));
+        readData(range, Caching.BULK));
   }
 
   /** Reads a range within one group, except for its long holes. */
   ByteString readData(ChunkRange range, Caching caching) throws IOException {
     writer.awaitWrites(range);
     return ChunkContent.readSparseData(
-        range,
-        findStoredRuns(range),
-        run ->
-            UnsafeByteOperations.unsafeWrap(
-                readBytes(getDataFile(caching), run.getOffsetBytes(), (int) run.getLengthBytes())));
+        range, findStoredRuns(range), run -> dataFile.readRange(run, caching));
   }
 
   /** Reads a range within one group. The hashes are verified, and the data is not. */
@@ -209,7 +191,7 @@ final class VolumeFiles implements Closeable {
 
   /** Writes data and hashes. A run of zeros also clears the sums of the groups that it covers. */
   void writeRun(ChunkRun run, Caching caching) throws IOException {
-    writeData(run, caching);
+    dataFile.writeRun(run, caching);
     writeHashes(run);
   }
 
@@ -233,8 +215,8 @@ final class VolumeFiles implements Closeable {
 
   /** Derives all hashes and sums from the data. Only a restore, which checks them, does this. */
   void recomputeHashes() throws IOException {
-    hashes.punchHole(0, hashes.getSizeBytes());
-    sums.punchHole(0, sums.getSizeBytes());
+    hashes.clearRange(0, hashes.getSizeBytes());
+    sums.clearRange(0, sums.getSizeBytes());
     BulkTasks.runAll(findOccupiedGroups().stream().iterator(), this::recomputeGroupHashes);
   }
 
@@ -252,15 +234,6 @@ final class VolumeFiles implements Closeable {
   public void close() {
     writer.awaitIdle();
     openFiles.forEach(SparseFile::close);
-  }
-
-  private void writeData(ChunkRun run, Caching caching) throws IOException {
-    ChunkRange range = ChunkRange.ofRun(run);
-    if (run.getData().isEmpty()) {
-      clearUnits(data, range.start(), range.end(), CHUNK_BYTES);
-    } else {
-      getDataFile(caching).write(range.getOffsetBytes(), run.getData());
-    }
   }
 
   private void writeHashes(ChunkRun run) throws IOException {
@@ -298,7 +271,7 @@ final class VolumeFiles implements Closeable {
   private void recomputeGroupHashes(int group) throws IOException {
     ChunkRange range = ChunkRange.ofGroup(group, geometry);
     for (ChunkRun run :
-        ChunkContent.ofData(hasher, range.start(), readData(range, Caching.DIRECT)).toRuns()) {
+        ChunkContent.ofData(hasher, range.start(), readData(range, Caching.BULK)).toRuns()) {
       if (run.getData().isEmpty()) {
         writeRun(run, Caching.BUFFERED);
       } else {
@@ -306,10 +279,6 @@ final class VolumeFiles implements Closeable {
       }
     }
     recomputeSum(group);
-  }
-
-  private SparseFile getDataFile(Caching caching) {
-    return caching == Caching.DIRECT ? directData : data;
   }
 
   private SparseFile openFile(String name, SparseFile.Mode mode, long expectedBytes)
@@ -334,7 +303,7 @@ final class VolumeFiles implements Closeable {
     return file;
   }
 
-  private static byte[] readBytes(SparseFile file, long offset, int length) throws IOException {
+  static byte[] readBytes(SparseFile file, long offset, int length) throws IOException {
     try {
       return file.read(offset, length);
     } catch (EOFException e) {
@@ -344,9 +313,7 @@ final class VolumeFiles implements Closeable {
 
   private static void clearUnits(SparseFile file, long start, long end, int unitBytes)
       throws IOException {
-    if (start < end && file.findData(start * unitBytes) < end * unitBytes) {
-      file.punchHole(start * unitBytes, (end - start) * unitBytes);
-    }
+    file.clearRange(start * unitBytes, (end - start) * unitBytes);
   }
 
   private static BitSet findAllocatedUnits(SparseFile file, int unitBytes) throws IOException {

@@ -79,7 +79,7 @@ final class VolumeReplica {
    *
    * @param source this replica's files, possibly opened again
    */
-  ChunkContent readContent(VolumeFiles source, ChunkRange range, VolumeFiles.Caching caching)
+  ChunkContent readContent(VolumeFiles source, ChunkRange range, Caching caching)
       throws IOException {
     long startVersion = state.version();
     ByteString data = source.readData(range, caching);
@@ -87,7 +87,7 @@ final class VolumeReplica {
         () ->
             stripeVersions[range.getFirstGroup() % STRIPE_COUNT] <= startVersion
                 ? new ChunkContent(range, source.readHashes(range), data)
-                : source.readContent(range, VolumeFiles.Caching.BUFFERED));
+                : source.readContent(range, Caching.BUFFERED));
   }
 
   private VolumeState writeChange(long version, VolumeChange change) throws IOException {

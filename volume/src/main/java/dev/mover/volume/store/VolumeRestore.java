@@ -73,7 +73,7 @@ final class VolumeRestore {
         throw new EOFException("the source sent no delta since version " + sinceVersion);
       }
       for (ChunkRange range : ChunkRange.decodeAll(delta.getZeroed())) {
-        files.writeRun(range.toZeroRun(), VolumeFiles.Caching.BUFFERED);
+        files.writeRun(range.toZeroRun(), Caching.BUFFERED);
         files.recomputeSum(range.getFirstGroup());
         files.recomputeSum(range.getLastGroup());
       }
@@ -143,9 +143,9 @@ final class VolumeRestore {
     for (ChunkRange range : ranges) {
       ChunkContent received = ChunkContent.readFrom(response, range);
       for (ChunkRun run : received.toRuns()) {
-        files.writeRun(run, VolumeFiles.Caching.forBulkTransfer(ChunkRange.ofRun(run)));
+        files.writeRun(run, Caching.forBulkTransfer(ChunkRange.ofRun(run)));
       }
-      ByteString stored = files.readData(range, VolumeFiles.Caching.forBulkTransfer(range));
+      ByteString stored = files.readData(range, Caching.forBulkTransfer(range));
       if (!received.withData(stored).findMismatches(files.getHasher()).isEmpty()) {
         received.getVerifiedData(files.getHasher(), "the source replica");
         throw new IOException(

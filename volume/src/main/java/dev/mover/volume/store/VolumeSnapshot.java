@@ -46,9 +46,7 @@ final class VolumeSnapshot implements CopySnapshot {
       }
       case CHUNKS -> {
         for (ChunkRange range : ChunkRange.decodeAll(request.getRanges())) {
-          replica
-              .readContent(files, range, VolumeFiles.Caching.forBulkTransfer(range))
-              .writeTo(response);
+          replica.readContent(files, range, Caching.forBulkTransfer(range)).writeTo(response);
         }
       }
       case TYPE_UNSPECIFIED, UNRECOGNIZED ->
@@ -113,7 +111,7 @@ final class VolumeSnapshot implements CopySnapshot {
     if (extendDelta(delta, dirty)) {
       delta.setCoverage(SnapshotDelta.Coverage.CAPTURED);
       for (ChunkRange range : dirty.getWrittenRanges()) {
-        captured.add(files.readContent(range, VolumeFiles.Caching.BUFFERED));
+        captured.add(files.readContent(range, Caching.BUFFERED));
       }
     }
     return captured;

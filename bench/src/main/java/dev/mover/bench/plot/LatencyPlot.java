@@ -20,6 +20,7 @@ public final class LatencyPlot {
   private static final int RIGHT = 880;
   private static final int TOP = 100;
   private static final int BOTTOM = 395;
+  private static final int MAX_LABELED_EVENT_COUNT = 25;
   private static final int LABEL_ROW_COUNT = 4;
   private static final int LABEL_ROW_HEIGHT = 15;
   private static final int CHARACTER_WIDTH = 7;
@@ -99,6 +100,22 @@ public final class LatencyPlot {
    * Each label takes the first row in which it overlaps no other, and is omitted if there is none.
    */
   private void addEvents() {
+    if (events.size() > MAX_LABELED_EVENT_COUNT) {
+      events.forEach(
+          event ->
+              addLine(
+                  computeX(event.offsetSeconds()),
+                  TOP - 10,
+                  computeX(event.offsetSeconds()),
+                  TOP,
+                  EVENT_STYLE));
+      addText(
+          LEFT,
+          TOP - LABEL_ROW_HEIGHT,
+          "start",
+          "%s, and %d later events".formatted(events.getFirst().label(), events.size() - 1));
+      return;
+    }
     double[] rowEnds = new double[LABEL_ROW_COUNT];
     for (Event event : events) {
       double x = computeX(event.offsetSeconds());

@@ -105,7 +105,4 @@ defeated the writer throttle, which delays a batch by at most 2 s: four batches 
 42 s with no effect, and the run was stopped. The gateway now keeps one batch in flight after a slow one.
 The same move then finished in 52 s, and the slowest write took 8.2 s (one run each).
 
-The target of 10,000 writes a second at depth 32 is not met: about 5,000 were measured on a shared
-machine. The path is bound by latency. One write takes 2.6 to 3.7 ms against 0.4 ms for an fdatasync, a
-copy has one log entry in flight, and so most writes wait for two commits. A profile of the leader
-showed no hot method in the store. Pipelining entries of one copy has not been tried.
+[volume-speed.md](volume-speed.md) has the later work on throughput.

@@ -1,0 +1,93 @@
+# The speed of volumes
+
+## Problem
+
+On a quiet machine, 4 KiB writes at depth 32 reached 3,907/s against a target of 10,000, sequential writes 16% of the raw
+3-way rate against 40%, and 4 KiB reads 14,553/s against `qemu-nbd`'s 21,078.
+
+Unless stated, the figures below come from fio against one namespace and one gateway, on a 32-core VM whose cores and disk
+ran other builds and benchmarks (load average 40 to 130). A run lasted 2 to 6 s. A temporary switch changed one thing in
+the running cluster, so compare figures only within a row or a table. [volumes.md](../docs/volumes.md#measurements) has the result.
+
+## Small writes
+
+The first guess, hashing, was wrong: a chunk is 4 KiB, only the leader hashes it, and that took 2% of its CPU. The path is
+bound by latency. The log has one entry in flight, so a client's 32 writes split into two groups that each waited for two commits.
+
+| Gateway policy | Writes/s | Leader CPU per write |
+|---|---|---|
+| 4, 2 or 1 batches in flight, sent at once (one run each) | 5,487, 5,025, 4,558 | 223, 216, 199 µs |
+| 4 batches, sent at once (three alternating runs) | 4,099, 4,536, 5,665 | 298, 245, 197 µs |
+| **Gather: wait for the batch in flight, then for the replacements of its writes** (the same runs) | 5,583, 6,834, 9,150 | 150, 129, 89 µs |
+
+One batch in flight is not enough by itself: the first replacement leaves alone and the other 31 wait for it. The gathering
+costs an open-loop writer up to half a commit, and only if it has several writes outstanding.
+
+| Writeback of small writes (one run each) | Writes/s | p99 |
+|---|---|---|
+| Only at a checkpoint, up to 192 MiB dirty | 5,184 | 22.4 ms |
+| **`sync_file_range` after each MiB** | 5,025 | 13.7 ms |
+| After each 128 KiB | 5,379 | 12.4 ms |
+
+After a sequential read with readahead, the leader spent 248 and 256 µs on a write, and 176 and 164 µs without readahead,
+while the followers' cost stayed the same. Readahead creates large folios, which is the presumed cause. Without readahead a cold
+buffered sequential read fell from 965 to 241 MiB/s, so long reads are now direct: 1,008 and 1,056 MiB/s. The price is that they
+never hit the page cache (1,081 and 1,172 MiB/s), and that they do not warm it for small reads.
+
+## Small reads
+
+Each read was a call with its own thread wake-ups. Hashing was 3% of the leader's profile.
+
+| Calls in flight (one run each, 30 cores) | Reads/s | CPU per read: gateway, leader |
+|---|---|---|
+| 32, with one read each | 22,568 | 271, 211 µs |
+| 1 batch | 17,808 | 45, 33 µs |
+| 2 batches | 24,689 | 58, 42 µs |
+| 4 batches | 23,072 | 75, 55 µs |
+
+Batching mainly saves CPU. The limit is 3, between the two best. Storage serves a batch on one thread, so it first asks the
+kernel to prefetch every range, which keeps cache misses concurrent.
+
+## Sequential writes
+
+| Change | Without | With |
+|---|---|---|
+| Worker threads write the data, so the next change does not wait for the disk | 142, 119 MiB/s | 186, 175 MiB/s |
+| Direct I/O from huge pages; median of one 1 MiB write in a test program | 1.26, 0.80, 0.57 ms | 0.39, 0.46, 0.40 ms |
+| Batches of 1 MiB, 16 in flight (not kept) | 186, 175 MiB/s | 207, 150 MiB/s |
+| Batches of 2 MiB, 8 in flight (not kept) | 186, 175 MiB/s | 222, 148 MiB/s |
+
+The log's direct writes took 2.6 ms for each MiB, which led to the second row. The virtio queue has 256 descriptors and a
+request needs one for each physically contiguous piece, so one MiB of small pages can fill it.
+
+Short runs and trims also go to the worker threads. On ext4 a direct read holds the file's lock, so a buffered write on the
+apply thread could otherwise make a whole namespace wait for a move's read.
+
+**What limits it now.** A 4 MiB entry passes through its stages one after another. A wall-clock profile at 244 MiB/s gives, for each
+MiB, about 0.7 ms for the leader's decision and three serializations, 1.3 ms for the transfer and 1.4 ms for the follower's checksum,
+copy, write and sync, out of 4.1 ms. The host's BBR congestion control doubles the transfer on loopback: 0.67 and 0.70 ms for each MiB
+in a test program, against 0.38 and 0.35 ms with CUBIC. Two designs would overlap the stages; neither was built.
+
+| Design | What it needs |
+|---|---|
+| Several entries of one volume in flight | Decisions against uncommitted changes; a guard that names the previous entry, because another leader can reach the same base version; several requests in flight to each follower. The follower's 2 ms for each MiB would then be the limit |
+| Data as payloads outside the log | Each byte read back at apply, a file for each batch, and its deletion, measured at 0.7 ms for each MiB with `discard` |
+
+## Moving a sparse volume
+
+Restore to an empty directory, verify and delete of an 8 GiB volume, in one process with the source, on ext4. Times are medians,
+of three alternating runs where three are given. Bytes read include the source's and those from the page cache.
+
+| Data | Restore before, ms | After, ms | Read before, after | Verify before, ms | After, ms | Read before, after | Delete, ms |
+|---|---|---|---|---|---|---|---|
+| 64 KiB | 7.9, 8.2, 7.8 | 6.3, 7.0, 6.4 | 1,048, 160 KiB | 2.3, 2.3, 2.3 | 1.9, 1.9, 1.8 | 524, 80 KiB | 1.8 |
+| 1 MiB in one extent | 16, 16, 23 | 16, 15, 17 | 2.0, 2.1 MiB | 4.7, 4.6, 4.8 | 3.8, 4.0, 4.2 | 1.0, 1.0 MiB | 3.1 |
+| 1 MiB in 256 extents | 177, 159, 159 | 124, 119, 124 | 261, 8.5 MiB | 40, 39, 36 | 23, 20, 24 | 130, 4.0 MiB | 137 |
+| 256 MiB in 256 extents | 693 | | 520 MiB | 216 | | 259 MiB | 177 |
+
+The logical size already cost nothing. The worst gap was that every occupied group was read whole, holes included. The "after"
+columns combine three changes: holes of 64 KiB or more are skipped, the first flush waits for 2 rounds of fsync instead of 5
+(7 fsyncs either way), and bulk steps use pooled threads. The rounds matter under load, where each one waits for a shared `syncfs`.
+A replica is a directory and four files; merging `hashes`, `sums` and `state` would save two inodes and was not done. Deletion
+follows the number of extents, which this file system discards one at a time. These runs precede `BulkIo`, which limits a node
+to one long transfer at a time.

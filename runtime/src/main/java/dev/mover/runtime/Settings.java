@@ -174,7 +174,7 @@ public final class Settings {
           "gateway.maxRequests",
           "16384",
           SettingParsers::parsePositiveInteger,
-          "Git requests in progress on one gateway; one repository may use a quarter.");
+          "Git requests in progress on one gateway; one namespace may use half, and one repository a quarter.");
 
   // Security
   public static final Setting<Boolean> SECURITY_ALLOW_PLAINTEXT =

@@ -44,7 +44,7 @@ Safety depends on three details:
 - Terms are read from the log store, which has a new term before the vote is sent. The published status can be older.
 - A response counts only for the round that caused its request.
 
-## CPU
+## CPU with a thread per request
 
 Five gateways in one cluster, each at about 240 pushes/s:
 
@@ -69,6 +69,6 @@ Two suspected costs were small, and the code is unchanged:
 ## Overload
 
 The five-gateway run, 1,200 pushes/s at a load average near 175, failed during its drain: 12% of the pushes were
-acknowledged within 2 s, and gateways reported a namespace as `UNREACHABLE`. No acknowledged write was lost. The cause
-is not established. One candidate is that each waiting request opens its own storage connection, whose handshake times
-out after 2 s and is retried.
+acknowledged within 2 s. The collapse was later reproduced without a drain, and had three causes: a connection and a
+thread per waiting call, spool files, and page faults. [multiplexing.md](multiplexing.md) covers the first two, which
+also took small requests off virtual threads, and [jvm-flags.md](jvm-flags.md) the third.

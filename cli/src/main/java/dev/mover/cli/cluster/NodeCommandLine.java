@@ -28,6 +28,9 @@ final class NodeCommandLine {
           "-XX:MaxInlineLevel=4",
           "-XX:FreqInlineSize=70",
           "-XX:InlineSmallCode=500",
+          // The SHA instructions are used only after the optimizing compiler has compiled these.
+          "-XX:CompileCommand=quiet",
+          "-XX:CompileCommand=CompileThresholdScaling,sun.security.provider.*::implCompress*,0.01",
           "-XX:+PerfDisableSharedMem");
 
   /**

@@ -38,5 +38,5 @@ Reused segments. Reuse creates the risks that the format answers:
 - **Order is in the header**, so starting a reused segment needs no rename or directory sync on the write path.
 - **Each entry stores the commit index**, so a restart can apply the committed prefix without loading it into MicroRaft.
 
-Zero-filling doubles the bytes written, so it is skipped for a log that fills a segment within a second, and for one below
+Zero-filling doubles the bytes written, so it is skipped for a log whose syncs average over 128 KiB, and for one below
 64 KiB: 180 idle members preallocate nothing.

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * header is written, and starts with the latest state record, so older ones can be released.
  */
 final class SegmentLog implements Closeable {
-  /** A log that fills segments faster is limited by bandwidth, which preallocation would halve. */
-  private static final Duration MIN_PREALLOCATION_AGE = Duration.ofSeconds(1);
+  /** A log with larger syncs is limited by bandwidth, which preallocation would halve. */
+  private static final long MAX_PREALLOCATED_SYNC_BYTES = 128 << 10;
 
   private static final Duration SPARE_IDLE_TIMEOUT = Duration.ofMinutes(1);
 
@@ -30,6 +30,7 @@ final class SegmentLog implements Closeable {
   private ByteString latestState = ByteString.EMPTY;
   private boolean writable;
   private long allocatedBytes;
+  private long segmentSyncCount;
   private long segmentStartNanos = System.nanoTime();
 
   SegmentLog(Path directory, long segmentBytes) {
@@ -72,6 +73,7 @@ final class SegmentLog implements Closeable {
 
   synchronized void sync() throws IOException {
     buffer.drain();
+    segmentSyncCount++;
     Failpoints.reach("log.sync");
     segments.getLast().file.sync();
   }
@@ -86,12 +88,15 @@ final class SegmentLog implements Closeable {
   /** Preallocates the next segment of a log in use, and frees the spare files of an idle one. */
   void maintainSpares() throws IOException {
     Duration age;
-    boolean inUse;
+    boolean needsSpare;
     synchronized (this) {
       age = Duration.ofNanos(System.nanoTime() - segmentStartNanos);
-      inUse = segments.getLast().getLength() > Math.max(segmentBytes / 256, allocatedBytes / 2);
+      long length = segments.getLast().getLength();
+      needsSpare =
+          length > Math.max(segmentBytes / 256, allocatedBytes / 8)
+              && length < segmentSyncCount * MAX_PREALLOCATED_SYNC_BYTES;
     }
-    if (inUse && !pool.hasSpare() && age.compareTo(MIN_PREALLOCATION_AGE) > 0) {
+    if (needsSpare && !pool.hasSpare()) {
       pool.preallocateSpare(segmentBytes);
     } else if (age.compareTo(SPARE_IDLE_TIMEOUT) > 0) {
       pool.trimSpares();
@@ -138,6 +143,7 @@ final class SegmentLog implements Closeable {
     segment.appendRecord(new LogRecord(LogRecord.Type.STATE, 0, 0, 0, latestState), buffer);
     segments.add(segment);
     segmentStartNanos = System.nanoTime();
+    segmentSyncCount = 0;
     writable = true;
   }
 }

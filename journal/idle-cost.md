@@ -29,3 +29,15 @@ threads they halved those wakeups (54 per second) but used the same 1.0%, so tha
 A follower therefore still uses about 2% without compilation on that host, which misses the target. Neither that figure nor
 the fingerprint has been measured with 60 namespaces or on an idle host. Untried: one timer for all housekeeping, and slower
 heartbeats for an idle group.
+
+## Fewer periodic runs
+
+Each variant ran beside the unchanged build: one namespace, the mean of its three nodes over 20 s, a minute after the start, on a
+shared host. The figures exclude the JIT compilers, which still used 0.4%.
+
+| Variant | Share of a core, unchanged / variant | Wakeups per second | Decision |
+|---|---|---|---|
+| Periodic tasks aligned to common times | 1.79% / 1.67% | 125 / 113 | Dropped |
+| Five times the interval after 30 s without a log entry, a cutover or a repair | 1.55% / 1.29% | 113 / 84 | Kept |
+
+Extrapolated, 180 nodes use 2.3 cores, or 3.0 while they compile.

@@ -1,0 +1,106 @@
+# The commit path
+
+## Problem
+
+At 4,000 pushes/s the servers used 4.0 ms of CPU per push, most of it in the storage nodes. Counted from the code, one
+commit woke about 37 threads (proposer, Raft thread, senders, receivers, flusher, appliers, and most of them again for the
+message that carries only the commit index), and one ReadIndex round woke 7.
+
+## Method
+
+All figures are measured, in single runs unless stated, on a 32-vCPU virtual machine shared with builds and other
+benchmarks (load average 80–180, one disk). The same code varied by 20% in CPU time and more in tail latency, so context
+switches are the most reliable figure. Both come from `/proc/PID/task/*/schedstat` of the three storage nodes of one namespace
+during `bench push`. There was no alternating comparison on a quiet host.
+
+## Changes to the log
+
+| Change | Replaces |
+|---|---|
+| A. Raft tasks run on the submitting thread, and small messages are written by it | Four hand-offs per message and its response |
+| B. One uncommitted entry; waiting commands form the next | One entry per wake-up, and a leader that synced continuously |
+| C. The second follower, commit indexes and the followers' apply are batched every 5 ms | Three syncs and eight messages per commit |
+| D. A read queries one voter on the reader's thread, and hedges after 3 ms | Two query threads per round |
+| E. Direct I/O for segments | Buffered writes |
+
+With one ref listing per push and a fetch per ten, before and after A–D, side by side on tmpfs at 300 pushes/s, during JIT warm-up:
+
+| Threads | Switches per push, before | After | CPU per push, before | After |
+|---|---|---|---|---|
+| Raft, send, receive, flush, apply (A–C) | 15.1 | 6.8 | 2.23 ms | 1.83 ms |
+| ReadIndex queries (D) | 4.7 | 1.4 | 0.31 ms | 0.13 ms |
+| All but the JIT compiler's CPU time | 34.1 | 21.6 | 4.55 ms | 4.10 ms |
+
+`LogBenchmark load` on 8 cores and the disk, two rounds of 2 s each. A and B were not measured separately.
+
+| Build | One writer, p50 | 64 writers, commands/s | 8 MiB commands | 64 readers, reads/s |
+|---|---|---|---|---|
+| Before | 1.22, 1.57 ms | 15,800, 19,600 | 384, 402 MB/s | 48,500, 52,800 |
+| A, B, D | 0.96, 1.01 ms | 25,000, 26,200 | 324, 340 MB/s | 24,900, 26,000 |
+| and C | 0.87, 1.15 ms | 12,000, 22,200 | 324, 407 MB/s | 30,400, 38,300 |
+| and E | 0.94, 1.14 ms | 21,800, 24,900 | 347, 371 MB/s | 36,000, 40,800 |
+
+D lowers the rate of 64 readers that do nothing else; it is kept because the remaining rate is far above a namespace's load.
+
+**The guess that hand-offs were most of the CPU time was wrong.** A third fewer switches saved a tenth of the time.
+The profile at 1,000 pushes/s is now flat: log syncs 13%, pack validation 10% (SHA-1 with collision detection 3.6%), apply 10%,
+socket writes 10%, waiting socket reads 12%, garbage collection 7%. The storage nodes use 1.85–2.2 ms per push at that rate
+without checkpoints, and about twice as much in their first 15 s, before the JIT compiler's own time. The goal of 1.2 ms is missed.
+
+Not tried: a minimum interval between commits. It would save syncs at moderate load, at the price of latency; under heavy load
+commits already take longer than any acceptable interval.
+
+## Log writes
+
+A C program appended 3,000 bytes and called `fdatasync`, 1,000 times, in three alternating runs:
+
+| File | p50, µs | CPU, µs | Switches |
+|---|---|---|---|
+| Preallocated, buffered | 209–239 | 72–83 | 2.1 |
+| Preallocated, direct | 215–232 | 63–75 | 2.1 |
+| Growing, direct | 313–423 | 104–161 | 2.7–3.5 |
+
+Direct I/O gains nothing on an idle disk. On the overloaded host its p99 was 26–32 ms against 39–48 ms buffered (two runs).
+`O_DSYNC` reached 23–28 ms there; it is not used, because an entry larger than the write buffer would flush the device once per
+buffer. Preallocation was skipped for a log that filled a segment within a second, which about 2,000 pushes/s do (computed). It now
+depends on the size of the syncs.
+
+## Checkpoints
+
+At 700 pushes/s on 8 cores, the 12 s that contained a checkpoint had a p99 of 4,674 ms, and the 12 s before them 23 ms. All three
+members flushed at the same index, in code that was not yet compiled. Members now start at random offsets, and receipts are copied
+off the apply thread. These two were not measured apart from the changes to flushing in [drain-speed.md](drain-speed.md).
+
+Two more causes of stalls were removed without a measurement: readers and a directory listing took the lock under which a push is
+applied; and a small repository with a remainder above 1 MiB had its writers limited to 64 KiB/s, because the rate of a short
+pass reflects only its latency.
+
+## Failover
+
+`bench drain --fault`, with a small source. No run had a client error or lost a write.
+
+| Fault | Load | Write stall |
+|---|---|---|
+| SIGKILL | 700 pushes/s on one namespace, 8 cores, no move running | 0.41 s; the election took 60 ms |
+| SIGKILL | 4,000 pushes/s with reads, 30 cores, at the start of a drain | 1.19 s |
+| SIGKILL | 400 pushes/s, 8 cores that a drain kept busy | 2.78 s, which can include a cutover |
+| SIGSTOP, before | 500 pushes/s, 8 cores | 4.86 s, until SIGCONT |
+| SIGSTOP, after | The same, two runs | 2.96, 2.98 s |
+| SIGSTOP, after | 4,000 pushes/s with reads, 30 cores | 2.90 s; invalid, because 469 of 47,981 pushes failed, probably at the generator's limit of 10,000 outstanding operations |
+
+The gateway's 2 s timeout ends just before the election does, so its rotation or a stale hint led it back to the frozen leader.
+Followers now withhold the hint, and the rotation skips that member for 1 s. The rest of each stall is presumably the new leader
+working off its backlog in code that it never ran as a follower. Warming that code is untried.
+
+## A busy volume
+
+1,000 pushes/s and one volume in one namespace, 30 cores, 11 s per row, checkpoints every 192 MiB:
+
+| Volume load | Push p50 / p99 |
+|---|---|
+| None | 4.2 / 16 ms |
+| 4 KiB writes at depth 32 (2,900/s) | 8.0 / 36 ms |
+| Sequential writes (95 and 120 MiB/s) | 22 / 149 and 20 / 81 ms |
+
+A push waits for any 4 MiB entry before it, and the volume's bytes trigger checkpoints that flush every changed repository (26% of
+the storage CPU time in a run at 300 pushes/s). A separate log for volumes would remove both; it is not built.

@@ -30,11 +30,15 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** All resources of a run, and the clients that reach them. */
 public final class Population implements Closeable {
   public static final String SOURCE_NAMESPACE = "ns-1";
 
+  private static final Logger LOG = LoggerFactory.getLogger(Population.class);
+  private static final int MAX_SHOW_ATTEMPTS = 3;
   private static final int CREATE_BATCH_SIZE = 500;
   private static final int CONCURRENCY =
       Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 32);
@@ -140,19 +144,20 @@ public final class Population implements Closeable {
   public List<Path> flushAndLocateReplicas(TrackedResource resource) throws IOException {
     String route = resource instanceof TrackedVolume ? "/volumes" : "/repositories";
     String name = resource.getIdentity().name();
-    List<Path> paths =
-        api
-            .get(route + "/show", Map.of("name", name))
-            .path("copies")
-            .findValuesAsText("path")
-            .stream()
-            .map(Path::of)
-            .toList();
-    if (paths.isEmpty()
-        || !paths.stream().allMatch(path -> path.isAbsolute() && Files.exists(path))) {
-      throw new IOException("the replicas of " + name + " are not at the reported paths " + paths);
+    for (int attempt = 1; ; attempt++) {
+      JsonNode copies = api.get(route + "/show", Map.of("name", name)).path("copies");
+      List<Path> paths = copies.findValuesAsText("path").stream().map(Path::of).toList();
+      if (!paths.isEmpty()
+          && paths.stream().allMatch(path -> path.isAbsolute() && Files.exists(path))) {
+        return paths;
+      }
+      String failure = "the replicas of " + name + " are not at the reported paths: " + copies;
+      if (attempt == MAX_SHOW_ATTEMPTS
+          || !copies.findValuesAsText("condition").contains("UNREACHABLE")) {
+        throw new IOException(failure);
+      }
+      LOG.warn("{}; repeating the request", failure);
     }
-    return paths;
   }
 
   /** Reads every resource back. No write may be in progress. */

@@ -9,6 +9,7 @@ import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.runtime.WorkerThreads;
+import dev.mover.storage.spi.BufferingCopyStore;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.DivergedReplica;
@@ -249,6 +250,12 @@ public final class Replica {
   /** Returns the lowest version from which the unapplied changes lead to the record's version. */
   public long getRedoBaseVersion() {
     return applier.getRedoBaseVersion();
+  }
+
+  /** Returns false if applied changes are known to leave the heap without a flush. */
+  public boolean mayBufferChanges() {
+    CopyStore store = files.findOpenStore();
+    return store == null || store instanceof BufferingCopyStore;
   }
 
   /** Returns whether the files can be verified as an old copy without a flush. */

@@ -84,7 +84,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     this.payloadReplicator = payloadReplicator;
     this.diskSpace = diskSpace;
     this.repairer = repairer;
-    this.unflushedReplicas = new UnflushedReplicas(group);
+    this.unflushedReplicas = new UnflushedReplicas(group, Runtime.getRuntime().maxMemory() / 5);
     if (Files.exists(checkpointFile)) {
       installCheckpoint(
           NamespaceCheckpoint.parse(Files.readAllBytes(checkpointFile), checkpointFile.toString()));
@@ -137,7 +137,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     if (result.getRejection().isEmpty()) {
       Replica replica = publishRecord(result.getRecord(), changes);
       if (!changes.isEmpty() || command.hasVerify()) {
-        unflushedReplicas.addReplica(replica);
+        unflushedReplicas.addReplica(replica, bytes.size());
       }
       writeCount.addAndGet(changes.size());
     }

@@ -17,12 +17,20 @@ import dev.mover.storage.replica.ReplicaUnavailableException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The replicas whose latest changes are durable only in the log, which must therefore be kept. */
+/**
+ * The replicas whose latest changes are durable only in the log, which must therefore be kept.
+ *
+ * <p>A buffering store also keeps those changes on the heap. To bound that memory, a checkpoint
+ * stops spreading its flushes once half of {@code maxBufferedBytes} has been applied since it
+ * began, and at {@code maxBufferedBytes} the apply thread waits for them.
+ */
 final class UnflushedReplicas {
   private static final Logger LOG = LoggerFactory.getLogger(UnflushedReplicas.class);
   private static final int FLUSH_CONCURRENCY = 256;
@@ -37,16 +45,26 @@ final class UnflushedReplicas {
 
   private final NamespaceGroup group;
   private final Map<Replica, Long> requiredVersions = new ConcurrentHashMap<>();
+  private final long maxBufferedBytes;
+  private final AtomicLong bufferedBytes = new AtomicLong();
+  private volatile CompletableFuture<Void> runningFlush = CompletableFuture.completedFuture(null);
 
-  UnflushedReplicas(NamespaceGroup group) {
+  UnflushedReplicas(NamespaceGroup group, long maxBufferedBytes) {
     this.group = group;
+    this.maxBufferedBytes = maxBufferedBytes;
   }
 
-  void addReplica(Replica replica) {
+  void addReplica(Replica replica, long changeBytes) {
     requiredVersions.put(replica, replica.getRecord().getVersion());
+    if (replica.mayBufferChanges() && bufferedBytes.addAndGet(changeBytes) > maxBufferedBytes) {
+      runningFlush.join();
+    }
   }
 
+  /** Begins a checkpoint, whose thread passes the result to {@link #flushReplicas}. */
   Map<Replica, Long> captureVersions() {
+    bufferedBytes.set(0);
+    runningFlush = new CompletableFuture<>();
     return Map.copyOf(requiredVersions);
   }
 
@@ -55,23 +73,29 @@ final class UnflushedReplicas {
     AtomicBoolean isComplete = new AtomicBoolean(true);
     RateLimiter pace =
         RateLimiter.create(Math.max(MIN_FLUSHES_PER_SECOND, versions.size() / MAX_SPREAD_SECONDS));
-    ParallelTasks.runAll(
-        versions.entrySet(),
-        FLUSH_CONCURRENCY,
-        entry -> {
-          if (flushReplica(entry.getKey(), entry.getValue(), pace)) {
-            requiredVersions.remove(entry.getKey(), entry.getValue());
-          } else {
-            isComplete.set(false);
-          }
-        });
+    try {
+      ParallelTasks.runAll(
+          versions.entrySet(),
+          FLUSH_CONCURRENCY,
+          entry -> {
+            if (flushReplica(entry.getKey(), entry.getValue(), pace)) {
+              requiredVersions.remove(entry.getKey(), entry.getValue());
+            } else {
+              isComplete.set(false);
+            }
+          });
+    } finally {
+      runningFlush.complete(null);
+    }
     return isComplete.get();
   }
 
   private boolean flushReplica(Replica replica, long version, RateLimiter pace) {
     try {
       if (!replica.wasFlushed(version) && replica.getRecord().getState() != CopyState.DELETED) {
-        pace.acquire();
+        if (bufferedBytes.get() <= maxBufferedBytes / 2) {
+          pace.acquire();
+        }
         replica.flush();
       }
       return true;

@@ -1,0 +1,52 @@
+package dev.mover.storage.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.namespace.Copies;
+import dev.mover.runtime.Conditions;
+import dev.mover.storage.payload.PayloadStore;
+import dev.mover.storage.peer.NamespaceGroup;
+import dev.mover.storage.replica.DiskSpace;
+import dev.mover.storage.replica.Replica;
+import dev.mover.storage.replica.ReplicaLayout;
+import dev.mover.storage.replica.ReplicaSet;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class UnflushedReplicasTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  @TempDir Path directory;
+
+  @Test
+  void applyWaitsForTheRunningCheckpointOnlyPastTheLimit()
+      throws IOException, InterruptedException {
+    Replica replica = createReplica();
+    UnflushedReplicas unflushed = new UnflushedReplicas(new NamespaceGroup("node", null), 100);
+    unflushed.addReplica(replica, 1000);
+    var _ = unflushed.captureVersions();
+    unflushed.addReplica(replica, 100);
+
+    Thread applier = Thread.ofPlatform().daemon().start(() -> unflushed.addReplica(replica, 1));
+    Conditions.waitUntil(
+        () -> applier.getState() == Thread.State.WAITING || !applier.isAlive(), TIMEOUT);
+    assertThat(applier.isAlive()).isTrue();
+    assertThat(unflushed.flushReplicas(Map.of())).isTrue();
+    assertThat(applier.join(TIMEOUT)).isTrue();
+  }
+
+  private Replica createReplica() throws IOException {
+    return new ReplicaSet(
+            new ReplicaLayout(directory),
+            List.of(),
+            new PayloadStore(directory),
+            new DiskSpace(directory, 0),
+            () -> true)
+        .getOrAddReplica(CopyRecord.newBuilder().setId(Copies.createId("0".repeat(32), 1)).build());
+  }
+}

@@ -1,5 +1,6 @@
 package dev.mover.coordinator;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.protocol.DirectoryCommand;
@@ -32,14 +33,18 @@ final class DrainDriver {
   private static final Duration LISTING_INTERVAL = Duration.ofMillis(250);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final int MAX_PENDING_COMMANDS = 256;
+  private static final int INITIAL_CONCURRENCY = 4;
+  private static final Duration SLOW_START_STEP = Duration.ofMillis(80);
 
   private final DrainScheduler scheduler = new DrainScheduler();
   private final ClusterAccess cluster;
   private final MoveRegistry moves;
   private final Map<String, Long> sizesBytes = new HashMap<>();
+  private final Stopwatch sinceStart = Stopwatch.createStarted();
   private volatile DrainRecord drain;
   private volatile boolean stopRequested;
   private int pendingCommandCount;
+  private long finishedMoveCount;
 
   DrainDriver(DrainRecord drain, ClusterAccess cluster, MoveRegistry moves) {
     this.drain = drain;
@@ -108,7 +113,9 @@ final class DrainDriver {
 
   private synchronized void beginMoves() {
     List<NamespaceStatus> namespaces = cluster.topology().getNamespaces();
-    while (!stopRequested && pendingCommandCount < MAX_PENDING_COMMANDS) {
+    while (!stopRequested
+        && pendingCommandCount < MAX_PENDING_COMMANDS
+        && scheduler.getMoveCount() < computeSlowStartLimit()) {
       Optional<DirectoryCommand> command =
           scheduler.planNext(drain, namespaces, DirectoryClient.generateId());
       if (command.isEmpty()) {
@@ -117,6 +124,16 @@ final class DrainDriver {
       pendingCommandCount++;
       Thread.startVirtualThread(() -> sendCommand(command.get()));
     }
+  }
+
+  /**
+   * Hundreds of moves that start at once, in code that no node has compiled yet, delay clients for
+   * seconds. The limit therefore grows with each finished move, and with time.
+   */
+  private long computeSlowStartLimit() {
+    return INITIAL_CONCURRENCY
+        + finishedMoveCount
+        + sinceStart.elapsed().dividedBy(SLOW_START_STEP);
   }
 
   private void sendCommand(DirectoryCommand command) {
@@ -137,6 +154,7 @@ final class DrainDriver {
 
   private synchronized void finishMove(String moveId) {
     scheduler.finishMove(moveId);
+    finishedMoveCount++;
     beginMoves();
   }
 

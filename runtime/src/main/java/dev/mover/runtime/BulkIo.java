@@ -3,6 +3,8 @@ package dev.mover.runtime;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
@@ -11,6 +13,7 @@ import java.util.concurrent.locks.ReentrantLock;
  */
 public final class BulkIo {
   public static final int MAX_TRANSFER_BYTES = 1 << 20;
+  static final int TRUNCATION_STEP_BYTES = 16 << 20;
 
   private static final ReentrantLock DEVICE_LOCK = new ReentrantLock(/* fair= */ true);
 
@@ -46,6 +49,25 @@ public final class BulkIo {
   public static int write(FileChannel channel, ByteBuffer source, long position)
       throws IOException {
     return runTransfer(channel::write, source, position);
+  }
+
+  /**
+   * Empties a file that is about to be unlinked, in steps. Where the file system discards freed
+   * blocks, freeing a gigabyte at once stalls the device for hundreds of milliseconds.
+   */
+  static void truncateGradually(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      for (long sizeBytes = channel.size() - TRUNCATION_STEP_BYTES;
+          sizeBytes > 0;
+          sizeBytes -= TRUNCATION_STEP_BYTES) {
+        DEVICE_LOCK.lock();
+        try {
+          channel.truncate(sizeBytes);
+        } finally {
+          DEVICE_LOCK.unlock();
+        }
+      }
+    }
   }
 
   private static int runTransfer(Transfer transfer, ByteBuffer buffer, long position)

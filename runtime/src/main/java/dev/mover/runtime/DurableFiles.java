@@ -133,13 +133,31 @@ public final class DurableFiles {
     if (Files.notExists(path, LinkOption.NOFOLLOW_LINKS)) {
       return;
     }
-    deleteWithoutSync(path);
+    Files.walkFileTree(path, new DeletingVisitor());
     syncDirectory(getParent(path));
   }
 
-  /** Like {@link #deleteRecursively}, but part of the tree may reappear after a power loss. */
-  public static void deleteWithoutSync(Path path) throws IOException {
-    Files.walkFileTree(path, new DeletingVisitor());
+  /**
+   * Deletes a tree that nothing reads, truncating its large files in steps. Part of the tree may
+   * reappear after a power loss.
+   */
+  public static void deleteGradually(Path path) throws IOException {
+    Files.walkFileTree(
+        path,
+        new DeletingVisitor() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
+              throws IOException {
+            // A pack shares its inode with a payload for as long as the log refers to that.
+            if (attributes.isRegularFile()
+                && attributes.size() > BulkIo.TRUNCATION_STEP_BYTES
+                && Files.isWritable(file)
+                && (int) Files.getAttribute(file, "unix:nlink") == 1) {
+              BulkIo.truncateGradually(file);
+            }
+            return super.visitFile(file, attributes);
+          }
+        });
   }
 
   /** Returns the absolute parent directory of {@code path}, which must not be the root. */
@@ -157,7 +175,7 @@ public final class DurableFiles {
     return Files.getAttribute(path, "unix:dev");
   }
 
-  private static final class DeletingVisitor extends SimpleFileVisitor<Path> {
+  private static class DeletingVisitor extends SimpleFileVisitor<Path> {
     @Override
     public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
       Files.deleteIfExists(file);

@@ -41,4 +41,18 @@ final class DurableFilesTest {
             () -> DurableFiles.sync(List.of(directory, directory.resolve("missing"), directory)))
         .isInstanceOf(NoSuchFileException.class);
   }
+
+  @Test
+  void gradualDeletionLeavesAnotherLinkToALargeFileIntact(@TempDir Path parent) throws IOException {
+    Path tree = Files.createDirectory(parent.resolve("tree"));
+    byte[] content = new byte[BulkIo.TRUNCATION_STEP_BYTES + 1];
+    Files.write(tree.resolve("unshared"), content);
+    Path link =
+        Files.createLink(parent.resolve("link"), Files.write(tree.resolve("shared"), content));
+
+    DurableFiles.deleteGradually(tree);
+
+    assertThat(tree).doesNotExist();
+    assertThat(link).hasSize(content.length);
+  }
 }

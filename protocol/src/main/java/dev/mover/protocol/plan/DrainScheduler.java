@@ -49,6 +49,11 @@ public final class DrainScheduler {
         .forEach(queue::add);
   }
 
+  /** Returns the number of moves that count toward the concurrency. */
+  public int getMoveCount() {
+    return assignmentsByMoveId.size();
+  }
+
   public boolean hasCandidates() {
     return !queue.isEmpty();
   }

@@ -26,7 +26,7 @@ import java.util.regex.Pattern;
 public final class ReplicaLayout {
   private static final Pattern DIRECTORY_NAME =
       Pattern.compile("([0-9a-f]{32})-([1-9][0-9]{0,17})");
-  private static final int UNLINK_CONCURRENCY = 8;
+  private static final int UNLINK_CONCURRENCY = 12;
 
   private final Path copiesDirectory;
   private final Path quarantineDirectory;
@@ -91,7 +91,7 @@ public final class ReplicaLayout {
     if (!entries.isEmpty()) {
       DurableFiles.sync(List.of(copiesDirectory, quarantineDirectory, trashDirectory));
       Failpoints.reach("storage.beforeUnlink");
-      ParallelTasks.runAll(entries, UNLINK_CONCURRENCY, DurableFiles::deleteWithoutSync);
+      ParallelTasks.runAll(entries, UNLINK_CONCURRENCY, DurableFiles::deleteGradually);
     }
   }
 }

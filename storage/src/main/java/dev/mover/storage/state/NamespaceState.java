@@ -51,6 +51,9 @@ import java.util.function.Supplier;
 public final class NamespaceState implements ReplicatedStateMachine<CommandResult> {
   private static final int MIN_SHARED_COMMAND_BYTES = 1 << 20;
 
+  /** Payloads stay on disk until the log is truncated, so they trigger a checkpoint too. */
+  private static final long MAX_PAYLOAD_BYTES_PER_CHECKPOINT = 512 << 20;
+
   private final Path checkpointFile;
   private final NamespaceGroup group;
   private final ReplicaSet replicas;
@@ -64,6 +67,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
 
   private volatile NamespaceStateMachine records = new NamespaceStateMachine();
   private volatile long durableIndex;
+  private long payloadBytesSinceCheckpoint;
 
   /** A PAUSED or SEALED copy, and when this member applied the entry that made it so. */
   public record Cutover(CopyRecord record, long startNanos) {}
@@ -131,8 +135,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     Failpoints.reach("storage.apply." + command.getOperationCase().name());
     List<Change> changes = Copies.getChanges(command);
     changes.forEach(
-        change ->
-            change.getPayloadsList().forEach(payload -> payloads.retainPayload(payload, index)));
+        change -> change.getPayloadsList().forEach(payload -> retainPayload(payload, index)));
     CommandResult result = records.apply(command);
     if (result.getRejection().isEmpty()) {
       Replica replica = publishRecord(result.getRecord(), changes);
@@ -164,6 +167,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
 
   @Override
   public Checkpoint beginCheckpoint(long index) {
+    payloadBytesSinceCheckpoint = 0;
     Supplier<List<CopyCheckpoint>> copies = records.captureCheckpoint();
     Map<Replica, Long> versions = unflushedReplicas.captureVersions();
     return () -> {
@@ -226,6 +230,14 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     DurableFiles.replace(checkpointFile, checkpoint.toBytes());
     durableIndex = index;
     return checkpoint;
+  }
+
+  private void retainPayload(Payload payload, long index) {
+    payloads.retainPayload(payload, index);
+    payloadBytesSinceCheckpoint += payload.getSizeBytes();
+    if (payloadBytesSinceCheckpoint > MAX_PAYLOAD_BYTES_PER_CHECKPOINT && group.isReady()) {
+      group.getLog().requestCheckpoint();
+    }
   }
 
   private void installCheckpoint(NamespaceCheckpoint checkpoint) {

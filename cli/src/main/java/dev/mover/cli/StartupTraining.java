@@ -6,6 +6,7 @@ import dev.mover.cli.cluster.ClusterSpec;
 import dev.mover.cli.cluster.LocalCluster;
 import dev.mover.cli.cluster.LocalNode;
 import dev.mover.cli.node.RunningNode;
+import dev.mover.runtime.Fatal;
 import dev.mover.runtime.Settings;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -65,6 +66,12 @@ public final class StartupTraining {
   public static void main(String[] arguments)
       throws IOException, GitAPIException, InterruptedException {
     Main.configureProcess();
+    // The threads of the nodes would otherwise keep the process alive after a failure.
+    Thread.currentThread()
+        .setUncaughtExceptionHandler(
+            (_, failure) -> {
+              throw Fatal.halt("the training run failed", failure);
+            });
     JGitEnvironment.isolateConfiguration();
     LocalCluster cluster =
         LocalCluster.create(Path.of(arguments[0]), new ClusterSpec(2, 2, 1, 3, Settings.DEFAULTS));

@@ -1,5 +1,6 @@
 package dev.mover.cli.cluster;
 
+import com.google.common.base.Splitter;
 import dev.mover.runtime.Addresses;
 import java.io.IOException;
 import java.net.BindException;
@@ -7,17 +8,21 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
 /**
  * Allocates loopback ports that stay free while their node is stopped.
  *
- * <p>The ports lie below Linux's default ephemeral range, so no outgoing connection takes one. Each
+ * <p>The ports lie outside the kernel's ephemeral range, so no outgoing connection takes one. Each
  * is reserved against this user's other clusters by a symbolic link to its owner's directory;
  * deleting that directory releases it.
  */
 public final class PortAllocator {
   private static final int FIRST_PORT = 12_000;
   private static final int PORT_COUNT = 20_000;
+  private static final int MIN_CANDIDATE_COUNT = 1000;
+  private static final Path EPHEMERAL_RANGE_FILE =
+      Path.of("/proc/sys/net/ipv4/ip_local_port_range");
 
   private PortAllocator() {}
 
@@ -33,9 +38,14 @@ public final class PortAllocator {
   }
 
   private static String reserveAddress(Path registry, Path ownerDirectory) throws IOException {
-    int startOffset = ThreadLocalRandom.current().nextInt(PORT_COUNT);
-    for (int index = 0; index < PORT_COUNT; index++) {
-      int port = FIRST_PORT + (startOffset + index) % PORT_COUNT;
+    int[] ports =
+        listCandidatePorts(
+            Files.exists(EPHEMERAL_RANGE_FILE)
+                ? Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst()
+                : "32768 60999");
+    int startOffset = ThreadLocalRandom.current().nextInt(ports.length);
+    for (int index = 0; index < ports.length; index++) {
+      int port = ports[(startOffset + index) % ports.length];
       String address = "127.0.0.1:" + port;
       Path reservation = registry.resolve(Integer.toString(port));
       if (!Files.exists(reservation) && canBind(address)) {
@@ -46,6 +56,21 @@ public final class PortAllocator {
     }
     throw new IOException(
         "no free loopback port from " + FIRST_PORT + " to " + (FIRST_PORT + PORT_COUNT - 1));
+  }
+
+  /**
+   * Excludes {@code ephemeralRange}, a first and a last port, unless too few ports would remain.
+   */
+  static int[] listCandidatePorts(String ephemeralRange) {
+    int[] bounds =
+        Splitter.onPattern("\\s+")
+            .splitToStream(ephemeralRange)
+            .mapToInt(Integer::parseInt)
+            .toArray();
+    int[] allPorts = IntStream.range(FIRST_PORT, FIRST_PORT + PORT_COUNT).toArray();
+    int[] ports =
+        IntStream.of(allPorts).filter(port -> port < bounds[0] || port > bounds[1]).toArray();
+    return ports.length < MIN_CANDIDATE_COUNT ? allPorts : ports;
   }
 
   private static boolean canBind(String address) throws IOException {

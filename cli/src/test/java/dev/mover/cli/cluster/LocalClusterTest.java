@@ -20,6 +20,14 @@ final class LocalClusterTest {
   @TempDir Path directory;
 
   @Test
+  void ephemeralPortsAreNotAllocatedUnlessAllPortsAreEphemeral() {
+    assertThat(PortAllocator.listCandidatePorts("16384\t32767"))
+        .startsWith(12_000)
+        .endsWith(16_383);
+    assertThat(PortAllocator.listCandidatePorts("1024\t65535")).hasSize(20_000);
+  }
+
+  @Test
   void secretsAreOwnerOnly() throws IOException {
     LocalCluster.create(directory, ClusterSpec.DEFAULT);
     for (String fileName : List.of("cluster.secret", "admin.token")) {

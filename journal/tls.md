@@ -26,3 +26,9 @@ and its tests run both with and without TLS.
 The challenge with the cluster secret still runs inside TLS, so a certificate from a shared corporate CA does not by
 itself give access. Certificates are per host, not per node, because nodes trust each other fully. The JDK has no public
 API to issue certificates; Bouncy Castle does only that.
+
+## Cost
+
+`bench drain` moved 726 resources (530 MiB) at 200 pushes/s on 8 reserved cores with a shared disk. Two runs without TLS took
+18.5 and 21.1 s, and one between them with TLS took 26.4 s. Server CPU per push before the drain was 8.4 and 7.7 ms against 9.1 ms.
+A second run with TLS was cut off by a time limit. The disk's contention makes the drain times weak evidence.

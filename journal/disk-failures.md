@@ -18,6 +18,10 @@ well before they withhold. A disk that another program fills between two polls c
 
 The first test of a full follower passed on the old code: it pushed a payload first, and the follower that could not store
 it stopped there by accident. The test now writes to the volume first.
+It then failed in one of six runs: with free space measured only every 200 ms, the follower accepted a 4 MiB entry just
+after its disk had filled. That cause was found by reading. Space is now also measured every 128 KiB and before each flush.
+That first covered only followers, and the test of a full leader then failed in the same way. With the leader covered, it
+failed again: the apply thread waited for space, and with it a committed request. Changes now stay pending instead.
 
 ## `EIO`
 

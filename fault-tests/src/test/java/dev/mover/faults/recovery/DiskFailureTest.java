@@ -182,6 +182,7 @@ final class DiskFailureTest extends RecoveryTestBase {
       for (TestResource resource : resources.reversed()) {
         resource.writeData(4 * MEBIBYTE);
       }
+      assertThat(readLog(nodeId)).doesNotContain("Halting");
       assertThat(cluster.getGroupStatus(nodeId).getLastIndex())
           .isLessThan(destination.getCommitIndex());
       fileSystem.releaseSpace();

@@ -61,6 +61,10 @@ final class SegmentPool implements Closeable {
   }
 
   void preallocateSpare(long sizeBytes) throws IOException {
+    if (Files.getFileStore(directory).getUsableSpace() < 2 * sizeBytes) {
+      // Filling the disk, even briefly, would fail a concurrent append.
+      return;
+    }
     SegmentFile file = createFile();
     try {
 

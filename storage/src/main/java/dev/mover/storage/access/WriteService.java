@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** Admits, validates and commits clients' writes on the leader, and parks them during a pause. */
 public final class WriteService {
   private static final Duration PARK_TIMEOUT = Duration.ofSeconds(1);
+  private static final String NO_SPACE_MESSAGE = "the namespace is out of disk space";
   private static final int MAX_WRITES_PER_COPY = 1024;
   private static final int REQUEST_ID_BYTES = 16;
 
@@ -125,7 +126,7 @@ public final class WriteService {
               .build());
     }
     if (request.getOperation() == WriteRequest.Operation.CONTENT && !diskSpace.acceptsContent()) {
-      return Optional.of(createRetry(record, "the namespace is out of disk space"));
+      return Optional.of(createRetry(record, NO_SPACE_MESSAGE));
     }
     return preparedBytes.get() > maxPreparedBytes
         ? Optional.of(createRetry(record, "the storage node is overloaded"))
@@ -173,6 +174,10 @@ public final class WriteService {
       List<Payload> files = content.getPayloads();
       payloads.holdPayloads(files);
       try {
+        diskSpace.expectBytes(content.getMaxBodyBytes());
+        if (!diskSpace.acceptsContent()) {
+          return createRetry(replica.getRecord(), NO_SPACE_MESSAGE);
+        }
         if (!files.isEmpty() && !payloadReplicator.replicatePayloads(files)) {
           return createRetry(
               replica.getRecord(), "a majority of the storage nodes could not store the data");

@@ -74,6 +74,10 @@ final class ChangeApplier {
     return isCheap || pendingChanges.isHalfFull();
   }
 
+  boolean hasDiskSpace() {
+    return diskSpace.isWritable();
+  }
+
   long getRedoBaseVersion() {
     return pendingChanges.getBaseVersion(latestRecord.get().getVersion());
   }

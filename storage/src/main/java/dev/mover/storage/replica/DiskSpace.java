@@ -6,6 +6,7 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,11 +23,13 @@ import org.slf4j.LoggerFactory;
 public final class DiskSpace {
   private static final Logger LOG = LoggerFactory.getLogger(DiskSpace.class);
   private static final long MAX_CRITICAL_BYTES = 256L << 20;
+  private static final long MAX_UNMEASURED_BYTES = 128 << 10;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
   private final FileStore fileStore;
   private final long reservedBytes;
   private final long criticalBytes;
+  private final AtomicLong unmeasuredBytes = new AtomicLong();
   private volatile long usableBytes = Long.MAX_VALUE;
   private volatile boolean isMajorityFull;
 
@@ -39,6 +42,7 @@ public final class DiskSpace {
 
   /** Measures the free space. If that fails, the last value stands. */
   public void refresh() {
+    unmeasuredBytes.set(0);
     boolean wasCritical = isCritical();
     try {
       usableBytes = fileStore.getUsableSpace();
@@ -73,6 +77,16 @@ public final class DiskSpace {
     isMajorityFull = isFull;
   }
 
+  /**
+   * Announces a write. A disk can fill between two periodic refreshes, so the byte count triggers
+   * one too.
+   */
+  public void expectBytes(long byteCount) {
+    if (unmeasuredBytes.addAndGet(byteCount) > MAX_UNMEASURED_BYTES) {
+      refresh();
+    }
+  }
+
   public boolean isCritical() {
     return usableBytes < criticalBytes;
   }
@@ -81,14 +95,19 @@ public final class DiskSpace {
    * Throws if storing {@code byteCount} bytes from another member would make the space critical.
    */
   public void checkRoomForReplication(long byteCount) throws IOException {
+    expectBytes(byteCount);
     if (usableBytes - byteCount < criticalBytes) {
       throw new IOException("only " + usableBytes + " bytes of disk space are free");
     }
   }
 
+  boolean isWritable() {
+    return usableBytes >= criticalBytes / 4;
+  }
+
   /** Blocks while a write could fail for lack of space. To the group, that is a stalled disk. */
   public void awaitWritable() {
-    while (usableBytes < criticalBytes / 4) {
+    while (!isWritable()) {
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
       refresh();
     }

@@ -8,6 +8,7 @@ import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.runtime.Failpoints;
 import dev.mover.runtime.WorkerThreads;
 import dev.mover.storage.spi.BufferingCopyStore;
 import dev.mover.storage.spi.CopyStore;
@@ -312,9 +313,12 @@ public final class Replica {
     }
   }
 
-  /** Does nothing during a restore, which applies the pending changes when it ends. */
+  /**
+   * Does nothing during a restore, which applies the pending changes when it ends, or on a full
+   * disk, so that the apply thread never waits for space.
+   */
   public void applyPendingChanges() {
-    if (permits.tryAcquire()) {
+    if (applier.hasDiskSpace() && permits.tryAcquire()) {
       try {
         lastUseNanos = System.nanoTime();
         applier.catchUpStore();
@@ -332,8 +336,9 @@ public final class Replica {
    */
   private void flushOldCopy() {
     try {
+      Failpoints.reach("storage.optionalFlush");
       flush();
-    } catch (ReplicaUnavailableException e) {
+    } catch (IOException e) {
       LOG.debug("The flush is left to the next inspection", e);
     }
   }

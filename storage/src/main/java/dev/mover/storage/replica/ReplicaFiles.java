@@ -102,6 +102,7 @@ final class ReplicaFiles {
     try {
       faults.checkUsable();
       if (requiredVersion > flushedVersion) {
+        context.diskSpace().refresh();
         context.diskSpace().awaitWritable();
         long version = openStore.getVersionedDigest().version();
         Failpoints.reach("storage.flush");

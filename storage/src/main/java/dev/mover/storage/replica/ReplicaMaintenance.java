@@ -2,6 +2,7 @@ package dev.mover.storage.replica;
 
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.runtime.Failpoints;
 import dev.mover.runtime.ParallelTasks;
 import dev.mover.runtime.WorkerThreads;
 import dev.mover.storage.spi.CorruptCopyException;
@@ -42,6 +43,7 @@ public final class ReplicaMaintenance {
   }
 
   public void flushIdleReplicas() throws IOException {
+    Failpoints.reach("storage.optionalFlush");
     long nowNanos = System.nanoTime();
     List<Replica> dirtyReplicas =
         replicas.getOpenReplicas().stream()

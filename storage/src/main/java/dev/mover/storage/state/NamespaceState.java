@@ -149,6 +149,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
 
   @Override
   public boolean ensurePayloads(long index, ByteString bytes) {
+    diskSpace.expectBytes(bytes.size());
     boolean isComplete = true;
     try {
       for (Change change : Copies.getChanges(parseWithoutCopying(bytes))) {
@@ -225,6 +226,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     NamespaceCheckpoint checkpoint =
         new NamespaceCheckpoint(
             index, copies, replicas.getFaultyReplicas().stream().map(Replica::getId).toList());
+    diskSpace.refresh();
     diskSpace.awaitWritable();
     Failpoints.reach("storage.writeCheckpoint");
     DurableFiles.replace(checkpointFile, checkpoint.toBytes());

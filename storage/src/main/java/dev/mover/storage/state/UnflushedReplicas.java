@@ -101,7 +101,7 @@ final class UnflushedReplicas {
       return true;
     } catch (ReplicaUnavailableException e) {
       CopyRecord record = replica.getRecord();
-      if (record.hasSuccessor()
+      if ((record.hasSuccessor() && replica.getFault().isPresent())
           || record.getState() == CopyState.DELETED
           || isFlushedByAllPeers(record.getId(), version)) {
         return true;

@@ -55,9 +55,10 @@ of vCPU wait), and 28 / 761 ms and 1.90 ms when on (148 s). The host's contentio
 |---|---|---|---|
 | 12,000 pushes/s on 32 vCPUs | 11,000 | 1.62 ms (2.98 ms at 4,000/s) | 0, 0 |
 | 8,000 pushes/s on 8 cores | 1,700, and 5,200 listings/s | 2.67 ms | 0, 0 |
+| 4,000 pushes/s on 8 cores, `gateway.maxRequests` 512 | 2,950, and every listing and fetch | 1.80 ms | 154,454 (each one sampled was a 503 to an advertisement), 0 |
 
-The cost per push now falls as load rises. In both runs the generator's limit of 10,000 outstanding operations dropped the
-excess before the gateway's limits did, so the refusals are covered by unit tests only. In the second run, the generator's
+The cost per push now falls as load rises. In the first two runs the generator's limit of 10,000 outstanding operations dropped the
+excess before the gateway's limits did. In the second run, the generator's
 check of fetched packs failed for six repositories inside JGit's in-memory repository, which it no longer uses.
 
 **Wrong guess:** that fetches were too few to need a bound. With 1,000 fetches/s on one leader with TLS, the build before
@@ -70,3 +71,6 @@ connection. Incremental fetches are now multiplexed, and streamed calls are limi
 
 A gateway spends about 0.2 ms per HTTP request at 4,000 pushes/s and 0.12 ms at 12,000. About half is system calls and
 wake-ups, and most of the rest is Jetty's parser and state machine. The standard traffic takes 15 cores, against a goal of 12.
+
+Held requests find a new leader by retrying, at most 100 ms apart. With a drain saturating 8 cores, a leader's SIGKILL stalled writes
+for 1.9–3.4 s in three runs. In the one whose logs were read, the election took 0.26 s, and the other namespace's p99 was 1.8 s too.

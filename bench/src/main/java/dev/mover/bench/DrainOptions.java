@@ -19,7 +19,7 @@ final class DrainOptions {
       names = "--workload",
       paramLabel = "NAME|FILE",
       description =
-          "standard (default), small-repositories, large-repositories, smoke, or a workload file.")
+          "standard (default), small-repositories, large-repositories, mixed, smoke, or a file.")
   String workloadName = "standard";
 
   @Option(

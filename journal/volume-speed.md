@@ -30,7 +30,7 @@ costs an open-loop writer up to half a commit, and only if it has several writes
 | After each 128 KiB | 5,379 | 12.4 ms |
 
 After a sequential read with readahead, the leader spent 248 and 256 µs on a write, and 176 and 164 µs without readahead,
-while the followers' cost stayed the same. Readahead creates large folios, which is the presumed cause. Without readahead a cold
+while the followers' cost stayed the same. Readahead creates large folios, which is the presumed cause; these were two clusters, and the first also had larger G1 regions. Without readahead a cold
 buffered sequential read fell from 965 to 241 MiB/s, so long reads are now direct: 1,008 and 1,056 MiB/s. The price is that they
 never hit the page cache (1,081 and 1,172 MiB/s), and that they do not warm it for small reads.
 
@@ -54,6 +54,8 @@ kernel to prefetch every range, which keeps cache misses concurrent.
 |---|---|---|
 | Worker threads write the data, so the next change does not wait for the disk | 142, 119 MiB/s | 186, 175 MiB/s |
 | Direct I/O from huge pages; median of one 1 MiB write in a test program | 1.26, 0.80, 0.57 ms | 0.39, 0.46, 0.40 ms |
+| A log write buffer of 6 MiB instead of 1 (too few runs to keep) | 219 MiB/s | 273, 247 MiB/s |
+| G1 regions of 16 MiB, with that buffer (not kept) | 273, 247 MiB/s | 257, 275 MiB/s |
 | Batches of 1 MiB, 16 in flight (not kept) | 186, 175 MiB/s | 207, 150 MiB/s |
 | Batches of 2 MiB, 8 in flight (not kept) | 186, 175 MiB/s | 222, 148 MiB/s |
 
@@ -73,6 +75,20 @@ in a test program, against 0.38 and 0.35 ms with CUBIC. Two designs would overla
 | Several entries of one volume in flight | Decisions against uncommitted changes; a guard that names the previous entry, because another leader can reach the same base version; several requests in flight to each follower. The follower's 2 ms for each MiB would then be the limit |
 | Data as payloads outside the log | Each byte read back at apply, a file for each batch, and its deletion, measured at 0.7 ms for each MiB with `discard` |
 
+## All changes together
+
+Three alternating runs on 8 cores at a load average of 180 to 240. "After" is `a8b5b87`, which also has the log's own changes.
+Small writes were measured in the second of two 4 s jobs. "Before" read small blocks with readahead, which warms the cache sooner.
+
+| | Before | After | Leader CPU per request, before | After |
+|---|---|---|---|---|
+| 4 KiB writes/s, depth 32 | 3,343, 4,115, 3,738 | 4,977, 4,397, 4,906 | 411, 351, 340 µs | 182, 192, 171 µs |
+| 4 KiB reads/s, depth 32 | 13,499, 13,440, 15,815 | 19,347, 16,880, 14,453 | 201, 195, 170 µs | 72, 79, 67 µs |
+| Sequential write, MiB/s | 146, 129, 145 | 186, 225, 142 | 9.3, 10.4, 9.1 ms | 8.3, 8.0, 7.8 ms |
+
+No target was reached on this machine, and no run on a quiet one was made. One `bench peers` run gave 233 MiB/s beside a raw 3-way
+rate of 408 MiB/s. That ratio of 57% exceeds the bound of 50%, so the raw figure was disturbed and the ratio is not evidence.
+
 ## Moving a sparse volume
 
 Restore to an empty directory, verify and delete of an 8 GiB volume, in one process with the source, on ext4. Times are medians,
@@ -87,7 +103,7 @@ of three alternating runs where three are given. Bytes read include the source's
 
 The logical size already cost nothing. The worst gap was that every occupied group was read whole, holes included. The "after"
 columns combine three changes: holes of 64 KiB or more are skipped, the first flush waits for 2 rounds of fsync instead of 5
-(7 fsyncs either way), and bulk steps use pooled threads. The rounds matter under load, where each one waits for a shared `syncfs`.
+(7 fsyncs either way, counted in the code), and bulk steps use pooled threads. The rounds matter under load, where each one waits for a shared `syncfs`.
 A replica is a directory and four files; merging `hashes`, `sums` and `state` would save two inodes and was not done. Deletion
 follows the number of extents, which this file system discards one at a time. These runs precede `BulkIo`, which limits a node
 to one long transfer at a time.

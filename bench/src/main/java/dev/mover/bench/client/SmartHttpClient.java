@@ -40,6 +40,7 @@ import org.apache.hc.core5.http.protocol.RequestTargetHost;
 import org.apache.hc.core5.io.IOCallback;
 import org.apache.hc.core5.io.IOFunction;
 import org.apache.hc.core5.pool.PoolConcurrencyPolicy;
+import org.apache.hc.core5.util.TimeValue;
 import org.apache.hc.core5.util.Timeout;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
@@ -206,6 +207,10 @@ public final class SmartHttpClient implements Closeable {
   @Override
   public void close() throws IOException {
     requester.close();
+  }
+
+  public void closeIdleConnections() {
+    requester.closeIdle(TimeValue.ZERO_MILLISECONDS);
   }
 
   static String formatAuthorization(String token) {

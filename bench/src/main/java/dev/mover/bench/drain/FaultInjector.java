@@ -51,9 +51,7 @@ final class FaultInjector {
     try (probes;
         PeriodicTask _ =
             PeriodicTask.start(
-                "health-check",
-                HEALTH_CHECK_INTERVAL,
-                () -> population.getLoadBalancer().checkHealth(cluster.getApi().getTrust()))) {
+                "health-check", HEALTH_CHECK_INTERVAL, population::checkGatewayHealth)) {
       probes.startProbes(getAffectedNamespaces(schedule.fault()));
       runActions(schedule);
       Uninterruptibles.sleepUninterruptibly(FINAL_PROBE_DURATION);

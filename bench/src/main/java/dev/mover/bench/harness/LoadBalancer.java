@@ -23,6 +23,10 @@ public final class LoadBalancer {
     return indexes.get(ThreadLocalRandom.current().nextInt(indexes.size()));
   }
 
+  public boolean isReady(int index) {
+    return readyIndexes.contains(index);
+  }
+
   public URI selectUrl() {
     return gatewayUrls.get(selectIndex());
   }

@@ -5,6 +5,7 @@ import dev.mover.bench.client.GitCommand;
 import dev.mover.bench.client.SmartHttpClient;
 import dev.mover.bench.harness.LoadBalancer;
 import dev.mover.cli.api.ApiClient;
+import dev.mover.runtime.tls.TlsTrust;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -44,6 +45,16 @@ public record GitAccess(
   ByteString fetchPack(String repository, Collection<ObjectId> wantIds, ObjectId haveId)
       throws IOException {
     return retryPolicy.callWithRetries(() -> selectClient().fetchPack(repository, wantIds, haveId));
+  }
+
+  /** Also closes the idle connections to an unready gateway, which its restart would invalidate. */
+  void checkGatewayHealth(TlsTrust trust) {
+    loadBalancer.checkHealth(trust);
+    for (int index = 0; index < httpClients.size(); index++) {
+      if (!loadBalancer.isReady(index)) {
+        httpClients.get(index).closeIdleConnections();
+      }
+    }
   }
 
   SmartHttpClient selectClient() {

@@ -5,7 +5,6 @@ import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
 import dev.mover.bench.harness.BenchCluster;
 import dev.mover.bench.harness.Console;
-import dev.mover.bench.harness.LoadBalancer;
 import dev.mover.bench.resource.TrackedResource.Identity;
 import dev.mover.bench.workload.Workload;
 import dev.mover.bench.workload.Workload.Placement;
@@ -75,8 +74,8 @@ public final class Population implements Closeable {
     Collections.shuffle(resources, seeds);
   }
 
-  public LoadBalancer getLoadBalancer() {
-    return access.loadBalancer();
+  public void checkGatewayHealth() {
+    access.checkGatewayHealth(api.getTrust());
   }
 
   /** Returns the number of failed attempts of NBD writes. */

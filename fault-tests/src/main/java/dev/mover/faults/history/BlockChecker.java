@@ -7,13 +7,16 @@ import dev.mover.faults.history.Operation.BlockWrite;
 import dev.mover.faults.history.RegisterOrderChecker.Observation;
 import dev.mover.faults.history.Violation.Promise;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 
 /**
@@ -21,8 +24,11 @@ import java.util.function.Consumer;
  * unknown outcome, which must never overwrite a later write.
  */
 final class BlockChecker {
+  private static final int MAX_ATOMIC_BLOCK_COUNT = 1024;
+
   private final Consumer<Violation> violations;
   private final Map<Long, Call> writesBySequence = new HashMap<>();
+  private final Map<Long, Call> firstReadsBySequence = new HashMap<>();
   private final Map<Integer, NavigableSet<Long>> trimSequences = new HashMap<>();
   private final Map<Integer, List<Observation>> observations = new TreeMap<>();
 
@@ -52,6 +58,7 @@ final class BlockChecker {
         addRead(call, read);
       }
     }
+    firstReadsBySequence.forEach(this::addAtomicEffect);
     observations.forEach(
         (block, items) ->
             RegisterOrderChecker.findViolation("block " + block, items).ifPresent(violations));
@@ -77,6 +84,8 @@ final class BlockChecker {
         addObservation(block, new Observation(call, false, getTrimSequences(block)));
       } else if (isWritten(block, sequence, call)) {
         addObservation(block, new Observation(call, false, ImmutableSortedSet.of(sequence)));
+        firstReadsBySequence.merge(
+            sequence, call, BinaryOperator.minBy(Comparator.comparingLong(Call::endMicros)));
       } else {
         violations.accept(
             new Violation(
@@ -86,6 +95,28 @@ final class BlockChecker {
         return;
       }
       block++;
+    }
+  }
+
+  /** An atomic write has reached all of its blocks once a read of any of them has returned it. */
+  private void addAtomicEffect(long sequence, Call firstRead) {
+    Call call = Objects.requireNonNull(writesBySequence.get(sequence));
+    BlockWrite write = (BlockWrite) call.operation();
+    if (write.blockCount() > MAX_ATOMIC_BLOCK_COUNT) {
+      return;
+    }
+    Call effect =
+        new Call(
+            call.startMicros(),
+            firstRead.endMicros(),
+            call.resource(),
+            call.gateway(),
+            write,
+            call.outcome(),
+            "endMicros is that of the first read that returned one of its blocks");
+    Observation observation = new Observation(effect, false, ImmutableSortedSet.of(sequence));
+    for (int block = write.firstBlock(); block < write.firstBlock() + write.blockCount(); block++) {
+      addObservation(block, observation);
     }
   }
 

@@ -32,7 +32,7 @@ record ClientContext(List<Gateway> gateways, History history, Random random) {
   }
 
   void sleepUpTo(Duration limit) {
-    Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(random.nextLong(limit.toNanos())));
+    Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(random.nextLong(limit.toNanos() + 1)));
   }
 
   /** Sends and records an API request that belongs to no single resource. */

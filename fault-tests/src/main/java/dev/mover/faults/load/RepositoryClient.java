@@ -68,6 +68,11 @@ final class RepositoryClient implements ResourceClient {
   }
 
   @Override
+  public void disableLargeWrites() {
+    nextLargePush = Long.MAX_VALUE;
+  }
+
+  @Override
   public String readFinalContent(Path scratchDirectory) throws IOException {
     readRefs();
     for (String ref : REFS) {

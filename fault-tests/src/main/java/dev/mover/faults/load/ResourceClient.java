@@ -21,6 +21,9 @@ interface ResourceClient extends Closeable {
   /** Performs one random write. A volume supports only one writing client. */
   void writeData() throws IOException;
 
+  /** Restricts later writes to a few KiB, which bounds the size of the resource. */
+  void disableLargeWrites();
+
   /**
    * Fences every pending write with a new one, reads and verifies the whole resource, and returns
    * its content in the form of {@link #readReplica}.

@@ -37,6 +37,7 @@ final class VolumeClient implements ResourceClient {
   private long attachment;
   private long sequence;
   private int lastAcknowledgedBlock;
+  private boolean hasLargeWrites = true;
 
   VolumeClient(ClientContext context, Resource resource) {
     this.context = context;
@@ -66,13 +67,19 @@ final class VolumeClient implements ResourceClient {
       writeAfterReattach(connection);
       return;
     }
-    int blockCount = random.nextInt(300) == 0 ? LARGE_WRITE_BLOCKS : 1 + random.nextInt(4);
+    int blockCount =
+        hasLargeWrites && random.nextInt(300) == 0 ? LARGE_WRITE_BLOCKS : 1 + random.nextInt(4);
     int firstBlock =
         random.nextInt(random.nextBoolean() ? HOT_BLOCK_COUNT : BLOCK_COUNT - blockCount);
     writeBlocks(
         connection,
         new BlockWrite(attachment, ++sequence, firstBlock, blockCount, random.nextInt(10) == 0),
         Outcome.UNKNOWN);
+  }
+
+  @Override
+  public void disableLargeWrites() {
+    hasLargeWrites = false;
   }
 
   @Override

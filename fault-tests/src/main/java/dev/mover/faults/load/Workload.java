@@ -1,5 +1,6 @@
 package dev.mover.faults.load;
 
+import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.faults.history.History;
@@ -31,7 +32,11 @@ public final class Workload implements Closeable {
   private static final int VOLUME_COUNT = 4;
   private static final int LIFECYCLE_NAME_COUNT = 6;
   private static final int MOVE_CLIENT_COUNT = 4;
-  private static final Duration CLIENT_THINK_TIME = Duration.ofMillis(100);
+  private static final int COLD_RESOURCES_PER_CLIENT = 50;
+  private static final int COLD_RESOURCES_PER_VOLUME = 10;
+  private static final int FINAL_CHECK_CONCURRENCY = 32;
+  private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration LIFECYCLE_THINK_TIME = Duration.ofMillis(200);
   private static final Duration OPERATOR_THINK_TIME = Duration.ofSeconds(1);
   private static final Duration STOP_TIMEOUT = Duration.ofMinutes(4);
   private static final Logger LOG = LoggerFactory.getLogger(Workload.class);
@@ -41,6 +46,7 @@ public final class Workload implements Closeable {
   }
 
   private final ClientContext context;
+  private final LoadSpec load;
   private final Consumer<Violation> violations;
   private final List<ResourceClient> writers = new ArrayList<>();
   private final List<Closeable> otherClients = new ArrayList<>();
@@ -56,6 +62,7 @@ public final class Workload implements Closeable {
       String token,
       History history,
       long seed,
+      LoadSpec load,
       Consumer<Violation> violations) {
     List<Gateway> gateways =
         new TreeMap<>(gatewayUrls)
@@ -63,6 +70,7 @@ public final class Workload implements Closeable {
                 .map(entry -> Gateway.connect(entry.getKey(), entry.getValue(), token))
                 .toList();
     this.context = new ClientContext(gateways, history, new Random(seed));
+    this.load = load;
     this.violations = violations;
   }
 
@@ -73,6 +81,7 @@ public final class Workload implements Closeable {
         .api()
         .list("/namespaces", Map.of())
         .forEach(item -> namespaces.add(item.path("name").asText()));
+    startColdClients(prefix);
     for (int index = 0; index < REPOSITORY_COUNT; index++) {
       startResourceClients(
           Resource.Kind.REPOSITORY,
@@ -89,7 +98,7 @@ public final class Workload implements Closeable {
       LifecycleClient client =
           new LifecycleClient(context.forkContext(), kind, names.getLast(), inventory, violations);
       otherClients.add(client);
-      startLoop(CLIENT_THINK_TIME.multipliedBy(2), client::runStep);
+      startLoop(LIFECYCLE_THINK_TIME, client::runStep);
     }
     for (int index = 0; index < MOVE_CLIENT_COUNT; index++) {
       startLoop(OPERATOR_THINK_TIME, createOperator()::runMove);
@@ -127,7 +136,7 @@ public final class Workload implements Closeable {
     FinalStateChecker checker =
         new FinalStateChecker(context, scratchDirectory, dataDirectories, violations);
     Map<String, Long> moveCounts = checker.checkMovesEnd(createOperator());
-    ParallelTasks.runAll(writers, writers.size(), checker::checkResource);
+    ParallelTasks.runAll(writers, FINAL_CHECK_CONCURRENCY, checker::checkResource);
     checker.checkNoLeftovers();
     return moveCounts;
   }
@@ -142,6 +151,28 @@ public final class Workload implements Closeable {
     }
   }
 
+  /** Only drains move the cold resources, so the other resources keep their rate of moves. */
+  private void startColdClients(String prefix) throws IOException {
+    List<ResourceClient> clients = new ArrayList<>();
+    for (int index = 0; index < load.coldResourceCount(); index++) {
+      Resource.Kind kind =
+          index % COLD_RESOURCES_PER_VOLUME == 0 ? Resource.Kind.VOLUME : Resource.Kind.REPOSITORY;
+      Resource resource = context.createResource(kind, prefix + "/cold-" + index);
+      clients.add(ResourceClient.create(context.forkContext(), resource));
+      clients.getLast().disableLargeWrites();
+    }
+    writers.addAll(clients);
+    for (List<ResourceClient> partition : Lists.partition(clients, COLD_RESOURCES_PER_CLIENT)) {
+      ClientContext selector = context.forkContext();
+      startLoop(
+          load.thinkTime(),
+          () -> {
+            selector.selectItem(partition).readData();
+            selector.selectItem(partition).writeData();
+          });
+    }
+  }
+
   private void startResourceClients(Resource.Kind kind, String name, boolean contended)
       throws IOException {
     Resource resource = context.createResource(kind, name);
@@ -152,14 +183,14 @@ public final class Workload implements Closeable {
     }
     ResourceClient reader = ResourceClient.create(context.forkContext(), resource);
     otherClients.add(reader);
-    startLoop(CLIENT_THINK_TIME.multipliedBy(2), reader::readData);
+    startLoop(load.thinkTime().multipliedBy(2), reader::readData);
   }
 
   private ResourceClient startWriter(Resource resource) {
     ClientContext writerContext = context.forkContext();
     ResourceClient writer = ResourceClient.create(writerContext, resource);
     startLoop(
-        CLIENT_THINK_TIME,
+        load.thinkTime(),
         () -> {
           writer.writeData();
           if (writerContext.random().nextInt(4) == 0) {
@@ -186,7 +217,7 @@ public final class Workload implements Closeable {
               step.runStep();
             } catch (IOException e) {
               LOG.debug("A call failed; the history has its outcome", e);
-              timing.sleepUpTo(CLIENT_THINK_TIME);
+              timing.sleepUpTo(MAX_RETRY_DELAY);
             }
             timing.sleepUpTo(thinkTime);
           }

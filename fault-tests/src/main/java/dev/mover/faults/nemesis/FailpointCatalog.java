@@ -20,6 +20,7 @@ final class FailpointCatalog {
           "storage.writeCheckpoint",
           "storage.beforeUnlink",
           "storage.flush",
+          "storage.optionalFlush",
           "storage.verifyReplica",
           "storage.beforeRestore",
           "storage.afterRestore",

@@ -12,6 +12,7 @@ import dev.mover.faults.history.StateChecker;
 import dev.mover.faults.history.Violation;
 import dev.mover.faults.history.Violation.Promise;
 import dev.mover.faults.injection.FaultCluster;
+import dev.mover.faults.load.LoadSpec;
 import dev.mover.faults.load.Workload;
 import dev.mover.runtime.JsonFiles;
 import dev.mover.runtime.NodeRole;
@@ -42,12 +43,14 @@ final class FaultRun {
   private final Path outputDirectory;
   private final long seed;
   private final Duration duration;
+  private final LoadSpec load;
   private final Queue<Violation> violations = new ConcurrentLinkedQueue<>();
 
-  FaultRun(Path outputDirectory, long seed, Duration duration) throws IOException {
+  FaultRun(Path outputDirectory, long seed, Duration duration, LoadSpec load) throws IOException {
     this.outputDirectory = Files.createDirectories(outputDirectory).toRealPath();
     this.seed = seed;
     this.duration = duration;
+    this.load = load;
   }
 
   /** Starts a cluster in the output directory and injects random faults into it. */
@@ -62,6 +65,7 @@ final class FaultRun {
                 cluster.getCluster().getAdminToken(),
                 history,
                 seed,
+                load,
                 violations::add)) {
       List<NodeGroup> groups = NodeGroup.listGroups(cluster);
       for (NodeGroup group : groups) {
@@ -95,6 +99,7 @@ final class FaultRun {
                 token,
                 history,
                 seed,
+                load,
                 violations::add)) {
       workload.startClients(getNamePrefix(), _ -> List.of());
       Uninterruptibles.sleepUninterruptibly(duration);

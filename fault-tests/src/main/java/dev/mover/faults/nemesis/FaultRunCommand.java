@@ -5,6 +5,7 @@ import dev.mover.cli.Converters;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.cluster.LocalCluster;
 import dev.mover.cli.cluster.LocalNode;
+import dev.mover.faults.load.LoadSpec;
 import dev.mover.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -51,6 +52,19 @@ public final class FaultRunCommand implements Callable<Integer> {
   Duration duration = Duration.ZERO;
 
   @Option(
+      names = "--think-time",
+      defaultValue = "100ms",
+      converter = Converters.DurationConverter.class,
+      description = "Longest delay between two writes of a client.")
+  Duration thinkTime = Duration.ZERO;
+
+  @Option(
+      names = "--cold-resources",
+      converter = Converters.CountConverter.class,
+      description = "Number of additional small resources, with one client for every 50.")
+  int coldResourceCount;
+
+  @Option(
       names = "--output-directory",
       description = "Receives a subdirectory with each run's history, report and node logs.")
   Path outputDirectory = Path.of("target", "fault-runs");
@@ -94,7 +108,8 @@ public final class FaultRunCommand implements Callable<Integer> {
     Path directory =
         Files.createTempDirectory(Files.createDirectories(outputDirectory), "seed-" + seed + "-");
     System.out.println("seed " + seed + ": writing to " + directory);
-    FaultRun run = new FaultRun(directory, seed, duration);
+    FaultRun run =
+        new FaultRun(directory, seed, duration, new LoadSpec(thinkTime, coldResourceCount));
     RunReport report =
         remote == null
             ? run.runLocally(faultKinds)

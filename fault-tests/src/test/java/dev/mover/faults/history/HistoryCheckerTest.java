@@ -92,6 +92,14 @@ final class HistoryCheckerTest {
   }
 
   @Test
+  void detectsPartlyAppliedBlockWrite() {
+    appendCall(createBlockWrite(1), OK);
+    appendCall(createBlockWrite(2), UNKNOWN);
+    appendCall(new Operation.BlockRead(4, List.of(2L)), OK);
+    assertViolation(createBlockRead(1), OK, Promise.MONOTONIC_READS);
+  }
+
+  @Test
   void detectsInvalidBlock() {
     assertViolation(
         createBlockRead(Operation.BlockRead.INVALID_DATA), OK, Promise.NO_PHANTOM_WRITES);

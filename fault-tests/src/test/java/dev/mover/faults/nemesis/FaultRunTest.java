@@ -2,6 +2,7 @@ package dev.mover.faults.nemesis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mover.faults.load.LoadSpec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,7 +19,7 @@ final class FaultRunTest {
   void keepsEveryPromiseUnderRandomFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
       throws IOException {
     RunReport report =
-        new FaultRun(directory, 1, Duration.ofSeconds(50))
+        new FaultRun(directory, 1, Duration.ofSeconds(50), new LoadSpec(Duration.ofMillis(100), 0))
             .runLocally(EnumSet.allOf(FaultKind.class));
     assertThat(report.violations()).as("violations of the run in %s", directory).isEmpty();
     assertThat(report.faultCount()).isPositive();

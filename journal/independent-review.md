@@ -51,6 +51,20 @@ With a 300 MiB heap, 2,000 repositories got a small push each, and then 900 othe
 Two options were not built. Refusing writes at the leader would not protect a slower follower or a redo. A limit
 in the log's `Checkpointer` would also stall volumes, whose changes do not stay on the heap.
 
+### A clock fault that stopped every timer
+
+In one fault run a restarted storage node never finished starting. Its process had loaded libfaketime for a
+`CLOCK_RATE` fault. Started again in that environment, it hung in the sleep of at most 125 ms that precedes its first
+`syncfs`. The harness was wrong: with `FAKETIME_FORCE_MONOTONIC_FIX=0`, libfaketime 0.9.10 lets no timed wait of
+the JVM expire. Earlier `CLOCK_RATE` faults had therefore tested a node without timers, not one with a wrong clock rate.
+
+| `FAKETIME_FORCE_MONOTONIC_FIX` | Real time of a JVM that waits 600 ms, at rate 0.3 | At rate 3 |
+|---|---|---|
+| 0 | Killed after 5 s | Killed after 5 s |
+| 1, now used | 2.16 s | 0.36 s |
+
+### MicroRaft
+
 No mismatch with MicroRaft was found beyond those in [the Raft library](raft-library.md).
 
 ## Design

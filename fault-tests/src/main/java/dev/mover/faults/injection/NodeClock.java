@@ -45,7 +45,8 @@ public final class NodeClock {
             "LD_PRELOAD", LIBRARY,
             "FAKETIME", "+0 x" + rate,
             "FAKETIME_DONT_FAKE_MONOTONIC", "0",
-            "FAKETIME_FORCE_MONOTONIC_FIX", "0",
+            // Without this, no timed wait of the JVM ever expires.
+            "FAKETIME_FORCE_MONOTONIC_FIX", "1",
             "NO_FAKE_STAT", "1");
   }
 

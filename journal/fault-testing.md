@@ -63,3 +63,11 @@ connection. Ordinary requests now time out after 90 s.
   refs that had lost up to 15 pushes.
 - The disk check reported missing replicas of two resources that were created last and never written. Their files are
   created on first use, so it now flushes every resource before it compares.
+
+## An unexplained start that never listened
+
+At `d0eab63`, `--seed 1 --duration 5m` reported `RECOVERY` after 197 faults. A storage node, restarted after a disk
+rollback, logged nothing and did not listen for five minutes. The access time of its `identity.json` indicates that it never
+opened its data directory, so the rolled-back data is an unlikely cause. The process was gone before its stack could be read.
+The run had idle CPU priority on an overloaded host, which is a guess at the cause and no more. The history checks found
+nothing, and the run was not repeated. Seeds 3 to 5 ran beside it, with 776 faults and no violation.

@@ -66,8 +66,9 @@ connection. Ordinary requests now time out after 90 s.
 
 ## An unexplained start that never listened
 
-At `d0eab63`, `--seed 1 --duration 5m` reported `RECOVERY` after 197 faults. A storage node, restarted after a disk
-rollback, logged nothing and did not listen for five minutes. The access time of its `identity.json` indicates that it never
-opened its data directory, so the rolled-back data is an unlikely cause. The process was gone before its stack could be read.
-The run had idle CPU priority on an overloaded host, which is a guess at the cause and no more. The history checks found
-nothing, and the run was not repeated. Seeds 3 to 5 ran beside it, with 776 faults and no violation.
+At `d0eab63`, `--seed 1 --duration 5m` reported `RECOVERY` after 197 faults. A restarted storage node logged nothing
+and did not listen for five minutes. The access time of its checkpoint indicates that it never read that file. The fault
+in progress was not recorded, and the process was gone before its stack could be read. One guess is a JVM that hung at
+start-up under libfaketime: `CLOCK_RATE` restarts a node, and the run recorded none. The host was also overloaded, and the
+run had idle CPU priority. It reported no other violation and was not repeated.
+Seeds 3 to 5 ran beside it, with 776 faults and no violation.

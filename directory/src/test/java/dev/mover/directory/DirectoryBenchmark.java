@@ -20,8 +20,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -29,6 +31,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.rocksdb.RocksDB;
 
 /**
  * Measures three directory processes. Arguments: a new data directory and the resource count. With
@@ -68,7 +71,8 @@ final class DirectoryBenchmark {
         DirectoryNode.start(
             config, RpcServer.start(config.listenAddress(), secret), new RpcClient(secret));
     DirectoryCluster.waitUntil(
-        () -> node.getStatus().ready() && node.getStatus().voterIds().contains(config.id()));
+        () -> node.getStatus().ready() && node.getStatus().voterIds().contains(config.id()),
+        Duration.ofMinutes(10));
     System.out.println("ready");
     System.in.transferTo(OutputStream.nullOutputStream());
     Runtime.getRuntime().halt(0);
@@ -88,6 +92,7 @@ final class DirectoryBenchmark {
         measureCache(client);
         printMemberUsage(client.getClusterView().getDirectoryLeaderId());
         killMembers(memberIds);
+        measureSnapshot(memberIds.get(round));
         System.out.println("restart after SIGKILL of all members: " + startMembers(memberIds));
         killMembers(List.of(memberIds.get(round)));
         DurableFiles.deleteRecursively(root.resolve(memberIds.get(round)));
@@ -155,6 +160,21 @@ final class DirectoryBenchmark {
         assertThat(cache.findByName(getName(index)).orElseThrow().getId()).isEqualTo(getId(index));
       }
     }
+  }
+
+  /** The member is stopped, so the time excludes a flush of its write buffers. */
+  private void measureSnapshot(String id) throws IOException {
+    RocksDB.loadLibrary();
+    Path snapshot = root.resolve("snapshot");
+    try (DirectoryStream<Path> states =
+            Files.newDirectoryStream(root.resolve(id).resolve("directory"), "state-*");
+        RocksDatabase database =
+            new RocksDatabase(states.iterator().next(), /* createIfMissing= */ false)) {
+      Stopwatch stopwatch = Stopwatch.createStarted();
+      database.createCheckpoint(snapshot);
+      System.out.println("snapshot: " + stopwatch);
+    }
+    DurableFiles.deleteRecursively(snapshot);
   }
 
   private void printMemberUsage(String id) throws IOException {

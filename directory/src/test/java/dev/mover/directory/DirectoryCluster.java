@@ -51,7 +51,11 @@ final class DirectoryCluster implements Closeable {
   }
 
   static void waitUntil(BooleanSupplier condition) {
-    long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+    waitUntil(condition, Duration.ofMinutes(1));
+  }
+
+  static void waitUntil(BooleanSupplier condition, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (!condition.getAsBoolean()) {
       assertThat(deadlineNanos - System.nanoTime()).as("time left for the condition").isPositive();
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));

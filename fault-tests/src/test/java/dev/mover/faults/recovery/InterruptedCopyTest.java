@@ -36,6 +36,23 @@ final class InterruptedCopyTest extends RecoveryTestBase {
     awaitCompleteReplicas(resource, source);
   }
 
+  @Test
+  void cutoverWaitsForTheReplicaOfTheDestinationLeader() throws Exception {
+    TestResource repository = createResource(Kind.REPOSITORY, source, 4096);
+    String leaderId = destination.awaitLeader();
+    cluster.getFailpoints(leaderId).setAction("storage.beforeRestore", Action.BLOCK);
+    String movePath = startMove(repository, destination);
+    awaitFailpoint(leaderId, "storage.beforeRestore");
+
+    // Longer than the time that a follower gets after the majority has finished.
+    Thread.sleep(Duration.ofSeconds(5));
+    assertMoveState(movePath, "COPYING");
+    cluster.getFailpoints(leaderId).clearAction("storage.beforeRestore");
+
+    awaitMove(movePath, "SWITCHED");
+    repository.assertContent();
+  }
+
   /**
    * A repeated bulk copy invalidates replicas that the log has recorded as verified. If it fails
    * and the next source leader still has the changes, appending them must not lead to a cutover.

@@ -23,8 +23,9 @@ import java.util.stream.Collectors;
 
 /**
  * Has every voter of the destination restore its replica from the source, and follows their
- * progress. Once a majority has finished, the others get as long again; a member that is left out
- * repairs its replica from its own namespace later.
+ * progress. Once the leader and a majority have finished, the others get as long again; a member
+ * that is left out repairs its replica from its own namespace later. The leader is never left out,
+ * since clients would wait for its replica after the cutover.
  */
 final class BulkCopy {
   private static final long MIN_GRACE_NANOS = Duration.ofSeconds(2).toNanos();
@@ -41,6 +42,7 @@ final class BulkCopy {
   private volatile boolean isFinished;
   private long transferredBytes;
   private int passCount;
+  private boolean hasLeaderFinished;
 
   BulkCopy(NamespaceGroup group, InboundMove move, LogStatus status) {
     this.group = group;
@@ -87,7 +89,8 @@ final class BulkCopy {
 
   private void awaitMembers(int voterCount) throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    while (successes.size() * 2 <= voterCount && successes.size() + failures.size() < voterCount) {
+    while ((successes.size() * 2 <= voterCount || !hasLeaderFinished)
+        && successes.size() + failures.size() < voterCount) {
       handleUpdate(updates.take());
     }
     long deadlineNanos =
@@ -133,6 +136,7 @@ final class BulkCopy {
           .recordGrowth(
               new Convergence.Sample(sourceBytes, move.getTransferredBytes(), System.nanoTime()));
     }
+    hasLeaderFinished |= progress.getFinished() && update.nodeId().equals(group.getNodeId());
     if (progress.getFinished() && progress.getFailure().isEmpty()) {
       successes.put(update.nodeId(), progress);
     } else if (progress.getFinished()) {

@@ -72,3 +72,7 @@ in progress was not recorded, and the process was gone before its stack could be
 start-up under libfaketime: `CLOCK_RATE` restarts a node, and the run recorded none. The host was also overloaded, and the
 run had idle CPU priority. It reported no other violation and was not repeated.
 Seeds 3 to 5 ran beside it, with 776 faults and no violation.
+
+Another run had the same symptom, and there the cause was reproduced:
+[the clock rate fault stopped every timer](independent-review.md#a-clock-fault-that-stopped-every-timer). That node also hung before
+it read its checkpoint, so this run probably had the same cause.

@@ -1,8 +1,10 @@
 package dev.mover.cli.cluster;
 
 import com.google.common.base.Splitter;
+import com.sun.management.OperatingSystemMXBean;
 import dev.mover.runtime.NodeRole;
 import java.io.File;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.stream.Collectors;
 final class NodeCommandLine {
   private static final String MAIN_CLASS = "dev.mover.cli.Main";
   private static final String OPTIONS_VARIABLE = "MOVER_NODE_JAVA_OPTIONS";
+  private static final int HOST_MEMORY_PER_STORAGE_HEAP = 36;
 
   // Many nodes share the host, so none sizes its heap or its thread pools by the whole machine.
   private static final List<String> DEFAULT_OPTIONS =
@@ -80,8 +83,16 @@ final class NodeCommandLine {
     return switch (role) {
       case COORDINATOR -> "1g";
       case DIRECTORY -> "2g";
-      case STORAGE, GATEWAY -> "3g";
+      case GATEWAY -> "3g";
+      case STORAGE -> computeStorageHeapGibibytes() + "g";
     };
+  }
+
+  /** Under load G1 grows to its limit, and a dozen storage nodes share the host's memory. */
+  private static int computeStorageHeapGibibytes() {
+    long hostBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return Math.clamp((hostBytes >> 30) / HOST_MEMORY_PER_STORAGE_HEAP, 1, 3);
   }
 
   private static String getAbsoluteClassPath() {

@@ -23,6 +23,7 @@ Between them were two rehearsals on 18 machines. Each was made once, so a cause 
 | The directory's leader used 4 cores for two minutes after the last switch | Twelve probes list the COPYING moves continuously, and each listing skips that index's 36,500 RocksDB tombstones (inferred) | Open |
 | Bulk creation runs at 15,400–17,100/s | The directory's apply thread used 74–99% of a core in the first run | Kept: two minutes, once |
 | A small file system reached 517,067 of 524,288 inodes with half of its bytes free | Placement and `storage.reservedSpace` counted only bytes | A rule in the sizing table |
+| On one host with 187 nodes and the test suite, two source nodes halted with `unable to create native thread` (`7b5f55a`) | The apply thread started a thread for each retired copy that needed a flush, without a bound. With slow syncs they accumulated up to the host's 32,768 process ids (inferred) | The run has not been repeated |
 | The first command hung for three minutes on 2 of 96 machines | The start-up cache's training cluster lost a port to an outgoing connection, and its threads kept the JVM alive | Ports lie outside the kernel's ephemeral range |
 
 **Wrong guess:** that the directory would limit three drains. In both runs, each was about as fast as a single one.

@@ -102,6 +102,11 @@ final class Connection implements Closeable {
         || (encrypted && tcpInput.available() > 0);
   }
 
+  /** Returns a timeout instead of {@code failure} if a blocked write closed the socket. */
+  IOException explainFailure(IOException failure) {
+    return writeTimedOut ? new SocketTimeoutException("write timed out") : failure;
+  }
+
   boolean isClosed() {
     return socket.isClosed();
   }
@@ -178,7 +183,7 @@ final class Connection implements Closeable {
       lastWriteNanos = System.nanoTime();
     } catch (IOException e) {
       close();
-      throw writeTimedOut ? new SocketTimeoutException("write timed out") : e;
+      throw explainFailure(e);
     } finally {
       writeLock.unlock();
       writing = false;

@@ -123,7 +123,11 @@ final class MultiplexedChannel {
       connection.setReadTimeout(TICK);
       FrameQueue queue = new FrameQueue(connection);
       recordInput(queue, 0);
-      receiveFrames(connection.reader, queue);
+      try {
+        receiveFrames(connection.reader, queue);
+      } catch (IOException e) {
+        throw connection.explainFailure(e);
+      }
     } catch (IOException e) {
       failure = e;
     } finally {

@@ -14,6 +14,7 @@ import java.util.concurrent.locks.ReentrantLock;
 public final class BulkIo {
   public static final int MAX_TRANSFER_BYTES = 1 << 20;
   static final int TRUNCATION_STEP_BYTES = 16 << 20;
+  private static final int MAX_TRUNCATION_STEP_COUNT = 32;
 
   private static final ReentrantLock DEVICE_LOCK = new ReentrantLock(/* fair= */ true);
 
@@ -57,9 +58,9 @@ public final class BulkIo {
    */
   static void truncateGradually(Path file) throws IOException {
     try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-      for (long sizeBytes = channel.size() - TRUNCATION_STEP_BYTES;
-          sizeBytes > 0;
-          sizeBytes -= TRUNCATION_STEP_BYTES) {
+      // A sparse file's size says nothing about its blocks, so the number of steps is bounded.
+      long stepBytes = Math.max(TRUNCATION_STEP_BYTES, channel.size() / MAX_TRUNCATION_STEP_COUNT);
+      for (long sizeBytes = channel.size() - stepBytes; sizeBytes > 0; sizeBytes -= stepBytes) {
         DEVICE_LOCK.lock();
         try {
           channel.truncate(sizeBytes);

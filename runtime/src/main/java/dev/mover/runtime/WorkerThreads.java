@@ -1,6 +1,7 @@
 package dev.mover.runtime;
 
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -25,5 +26,22 @@ public final class WorkerThreads {
 
   public static void startTask(Runnable task) {
     POOL.execute(task);
+  }
+
+  /**
+   * Returns an executor that queues tasks beyond {@code threadCount}, for a caller that cannot
+   * wait.
+   */
+  public static Executor createBoundedExecutor(String name, int threadCount) {
+    ThreadPoolExecutor executor =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            IDLE_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name(name + "-", 1).daemon().factory());
+    executor.allowCoreThreadTimeOut(true);
+    return executor;
   }
 }

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
@@ -42,6 +43,8 @@ import org.slf4j.LoggerFactory;
 public final class Replica {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final int ALL_PERMITS = Integer.MAX_VALUE;
+  private static final Executor OLD_COPY_FLUSHES =
+      WorkerThreads.createBoundedExecutor("old-copy-flush", 128);
   private static final Duration PERMIT_TIMEOUT = Duration.ofSeconds(1);
 
   /** Brings a closed replica's directory up to date. */
@@ -234,7 +237,7 @@ public final class Replica {
       applier.getJournal().clear();
     }
     if (nextRecord.getState() == CopyState.RETIRED && files.shouldFlushOldCopy()) {
-      WorkerThreads.startTask(this::flushOldCopy);
+      OLD_COPY_FLUSHES.execute(this::flushOldCopy);
     }
     if (changes.isEmpty() && !(hasNewVersion && Copies.isVerified(nextRecord))) {
       return;

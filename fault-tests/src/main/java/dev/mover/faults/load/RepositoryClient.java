@@ -1,6 +1,7 @@
 package dev.mover.faults.load;
 
 import com.google.common.base.Splitter;
+import com.google.common.io.MoreFiles;
 import dev.mover.bench.client.CommitPack;
 import dev.mover.bench.client.GitCommand;
 import dev.mover.bench.client.SmartHttpClient;
@@ -10,6 +11,7 @@ import dev.mover.faults.history.Operation;
 import dev.mover.faults.history.Outcome;
 import dev.mover.runtime.DurableFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -104,7 +106,7 @@ final class RepositoryClient implements ResourceClient {
   @Override
   public String readReplica(Path replicaPath, Path scratchDirectory) throws IOException {
     GitCommand git = context.selectGateway().stockGit();
-    git.run(scratchDirectory, "--git-dir=" + replicaPath, "fsck", "--full", "--strict");
+    verifyObjects(git, replicaPath, scratchDirectory);
     return git.run(
         scratchDirectory,
         "--git-dir=" + replicaPath,
@@ -114,6 +116,21 @@ final class RepositoryClient implements ResourceClient {
 
   @Override
   public void close() {}
+
+  /** Requires a successful fsck. One that overlapped the deletion of a merged pack is repeated. */
+  private static void verifyObjects(GitCommand git, Path replicaPath, Path scratchDirectory)
+      throws IOException {
+    Path packDirectory = replicaPath.resolve("objects", "pack");
+    List<Path> packFiles = MoreFiles.listFiles(packDirectory);
+    try {
+      git.run(scratchDirectory, "--git-dir=" + replicaPath, "fsck", "--full", "--strict");
+    } catch (IOException e) {
+      if (packFiles.stream().allMatch(Files::exists)) {
+        throw e;
+      }
+      verifyObjects(git, replicaPath, scratchDirectory);
+    }
+  }
 
   private void readRefs() throws IOException {
     Gateway gateway = context.selectGateway();

@@ -64,3 +64,15 @@ in one aged file system, and each read updates an access time.
 Two attempts to time commits alternately on a separate machine failed. In one, its vCPUs waited 1,600–2,000 s per run for the host
 and no drain ended within the 70 s limit. In the other, failed runs kept their data and filled the disk. Its first pair, at 4,000
 pushes/s, had 648 of 3,130 copies left after 70 s without the first five changes, and took 61.5 s with them; both were invalid.
+
+## What the final measurements found
+
+| Run | Finding | Change |
+|---|---|---|
+| Standard drain at 4,000 pushes/s: 48.0 s and valid on the shared host, but without a read-back; then 83.2 s and invalid on the same machine when it was quiet | In the second, the device's flushes slowed to 8–10 ms after the first 10 GB. Pushes and listings to the source's repositories waited up to 17 s | A likely cause, not confirmed from that run: a majority without the destination's leader could end a bulk copy, and clients then waited for the leader's restore. The copy now waits for the leader |
+| `mixed`, which no tuning had used, against the baseline: medians of 62.6 and 51.2 s, a loss | The moves ended 15 s sooner, but the sweep took 32–42 s more. Truncation in 16 MiB steps used a file's logical size, so each sparse 32 GiB volume took 2,048 steps | At most 32 steps |
+| 35,000 repositories drained 90 s after their import, beside 187 JVMs | Each retired copy that had never been flushed got a thread, which then waited for the spaced `syncfs` rounds. The host ran out of threads and two members halted | A pool of 128 threads |
+
+Still open: nothing slows a drain when client latency rises, so it takes whatever disk time and CPU there is. A sweep waits for
+its unlinks before the next may start, and a large copy's verification delays a whole sweep. Cutovers of repositories with
+100,000 refs have taken 1.7 s and, under overload, 12.8 s; they have not been profiled.

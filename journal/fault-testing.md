@@ -32,6 +32,38 @@ Measured on one shared host with 32 cores, at load averages from 85 to 300.
 
 The first 1,791 faults found no serious defect. Both serious ones came from runs that repeat one kind of fault.
 
+Later runs on the same host, none with a violation:
+
+| Commit | Options | Faults | Acknowledged writes | Completed moves |
+|---|---|---|---|---|
+| `15fdebf` | `--seed 1 --runs 2 --duration 5m` | 509 | 62,451 | 659 |
+| `15fdebf` | `--seed 3 --duration 11m --faults FAILPOINT_HALT` | 636 | 75,523 | 936 |
+| `15fdebf` | `--seed 4 --runs 2 --duration 5m --faults LOSE_DISK_WHILE_PEER_LAGS,WIPE_DISK,SUSPEND` | 492 | 53,634 | 511 |
+| `7a295be` | `--seed 6 --runs 2 --duration 4m` | 407 | 63,006 | 740 |
+| `7a295be` | `--seed 9 --duration 9m --faults FAILPOINT_HALT` | 528 | 70,597 | 905 |
+
+Power loss on three virtual machines of 6 cores, with 18 resources, when the log still used buffered writes:
+
+| Build | Power losses: all hosts, one host | Acknowledged writes | Completed moves | Result |
+|---|---|---|---|---|
+| `7a295be`, default checkpoints | 18, 4 | 26,699 | 435 | No violation |
+| `7a295be`, checkpoints every 2 s | 18, 3 | 31,691 | 472 | No violation |
+| `25a838e`, checkpoints every 2 s, with 11 partitions | 11, 9 | 48,152 | 637 | No violation |
+| `650a0ec`, checkpoints every 2 s | 12, 8 | 44,912 | 774 | No violation |
+| `650a0ec`, default checkpoints, disks limited to 2,000 IOPS | 13, 12 | 38,498 | 590 | No violation |
+| `25a838e`, log fsync removed (`SegmentFile.sync`) | 1, 0 | | | 31 violations, 10 of them `DURABLE_WRITES` |
+| `25a838e`, replica fsyncs removed (`DurableFiles.sync`) | 1, 0 | | | 20 violations: all 12 permanent resources failed the final write and read |
+
+## Load that reaches the batched paths
+
+With 18 resources, a drain has about six moves, so it never reached its concurrency of 256, and nothing showed that it used the
+shared `syncfs`. `--cold-resources 900` raised the completed moves of a 5-minute run on 8 cores from about 300 to about 3,700.
+`--think-time 10ms` alone raised its acknowledged writes from about 31,000 to about 71,000.
+
+At `2294d2f`, 12 runs on one host (3,204 faults) and two runs with power loss (320,167 writes, 22,586 moves) had no violation.
+
+The control for the shared `syncfs` was `strace -e inject=syncfs:retval=0` on the storage nodes, which needs no special build.
+
 ## Defects
 
 **A repair moved replicas backwards.** The sequence is inferred from the logs and the disks. A destination was verified
@@ -76,3 +108,15 @@ Seeds 3 to 5 ran beside it, with 776 faults and no violation.
 Another run had the same symptom, and there the cause was reproduced:
 [the clock rate fault stopped every timer](independent-review.md#a-clock-fault-that-stopped-every-timer). That node also hung before
 it read its checkpoint, so this run probably had the same cause.
+The node was the only one of its group that `CLOCK_RATE` targets. With the corrected fault, seeds 1 and 7 pass, and the runs at
+`03ed75a` completed 91 `CLOCK_RATE` faults.
+
+## An fsck that overlapped a merge
+
+At `03ed75a`, seed 140 reported `EQUAL_REPLICAS`: on one replica, `git fsck` could not open three packs. The final check pushes to a
+repository and then runs fsck on its live replicas. The kept data directory held a single merged pack, written 0.5 s after the
+check's clone, and none of the three. It passed `git fsck --full --strict` with the same refs as its peers. A background merge had
+deleted packs that fsck had already listed.
+
+Repeating every failed fsck would hide damage that a repair then removes. The check repeats it only if a pack file that existed
+before the fsck is gone after it, and still requires one whole fsck to pass.

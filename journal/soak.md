@@ -22,3 +22,32 @@ live heap stayed at 31–34 MB.
 
 One thing grows without a bound: a storage node keeps a tombstone in memory for every copy that has left it (12,059 records
 after those 120 drains).
+
+## Thirty minutes
+
+`bin/mover bench soak --workload bench/workloads/soak.json --duration 30m --push-rate RATE` at `2294d2f`, each run once on its own
+virtual machine (8 cores, 32 GiB). Drains without a break saturate that host, so only the trend of the latencies has meaning.
+
+**With a storage heap limit of 3 GiB, the run failed.** At 150 pushes/s, the 12 storage nodes had 1.6 to 2.9 GiB resident after 17 minutes,
+and the kernel killed one after 21. A second run, at 300 pushes/s, was stopped after 7 minutes: one node had committed 2,026 MiB of
+heap for 185 MiB of live objects. The local launcher now derives the limit from the host's memory.
+
+With `MOVER_NODE_JAVA_OPTIONS=-XX:MaxHeapSize=1g`, which limits every role, neither run had a client error or a failed operation.
+Triples are the second, sixth and last tenth of the run.
+
+| | 150 pushes/s | 300 pushes/s |
+|---|---|---|
+| Drains; moves | 106; 153,406 | 80; 113,993 |
+| Writes lost | 0 of 310,985 | 0 of 584,557 |
+| Push p50, ms | 49, 44, 47 | 95, 67, 116 |
+| Push p99, ms | 704, 818, 757 | 2,075, 1,318, 3,248 |
+| Median drain time in each fifth of the drains, s | 10.9, 10.8, 10.8, 9.7, 11.3 | 13.2, 14.0, 11.8, 16.5, 27.4 |
+| Peak RSS of a storage node, MiB | 1,267, 1,467, 1,516 | 1,140, 1,537, 1,497 |
+| Peak RSS of a directory node, MiB | 358, 391, 416 | 289, 320, 339 |
+| Peak log of a storage node, MiB | 61, 65, 71 | 115, 127, 121 |
+| Peak unflushed replicas | 793, 858, 909 | 1,141, 1,188, 1,287 |
+| Peak file descriptors | 1,309, 1,808, 1,907 | 1,423, 1,760, 1,351 |
+| Live heap of two storage nodes at the end, MB | 148, 115 | 131, 151 |
+
+At 300 pushes/s the drain time doubled and the latency rose in the last third, while the CPU per push stayed at 19 to 21 ms. The cause was
+not profiled. One guess is the data: the pushes added over 10 GiB, which every cycle of drains copies, and the page cache was full by then.

@@ -70,7 +70,7 @@ pushes/s, had 648 of 3,130 copies left after 70 s without the first five changes
 | Run | Finding | Change |
 |---|---|---|
 | Standard drain at 4,000 pushes/s: 48.0 s and valid on the shared host, but without a read-back; then 83.2 s and invalid on the same machine when it was quiet | In the second, the device's flushes slowed to 8–10 ms after the first 10 GB. Pushes and listings to the source's repositories waited up to 17 s | A likely cause, not confirmed from that run: a majority without the destination's leader could end a bulk copy, and clients then waited for the leader's restore. The copy now waits for the leader |
-| `mixed`, which no tuning had used, against the baseline: medians of 62.6 and 51.2 s, a loss | The moves ended 15 s sooner, but the sweep took 32–42 s more. Truncation in 16 MiB steps used a file's logical size, so each sparse 32 GiB volume took 2,048 steps | At most 32 steps |
+| `mixed`, which no tuning had used, against the baseline: medians of 62.6 and 51.2 s, a loss | The moves ended 15 s sooner, but the sweep took 32–42 s more. Truncation in 16 MiB steps used a file's logical size, so each sparse 32 GiB volume took 2,048 steps | At most 32 steps. Three new pairs gave medians of 34.7 and 60.7 s |
 | 35,000 repositories drained 90 s after their import, beside 187 JVMs | Each retired copy that had never been flushed got a thread, which then waited for the spaced `syncfs` rounds. The host ran out of threads and two members halted | A pool of 128 threads |
 
 Still open: nothing slows a drain when client latency rises, so it takes whatever disk time and CPU there is. A sweep waits for

@@ -2,8 +2,6 @@ package dev.mover.runtime;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 import java.nio.file.OpenOption;
 
@@ -16,11 +14,6 @@ public final class DirectIo {
   public static final int ALIGNMENT_BYTES = 4096;
 
   private static final int HUGE_PAGE_BYTES = 2 << 20;
-  private static final int MADV_DONTNEED = 4;
-  private static final int MADV_HUGEPAGE = 14;
-  private static final MethodHandle MADVISE =
-      NativeCalls.linkFunction(
-          "madvise", ValueLayout.ADDRESS, ValueLayout.JAVA_LONG, ValueLayout.JAVA_INT);
 
   private DirectIo() {}
 
@@ -42,9 +35,9 @@ public final class DirectIo {
   private static ByteBuffer allocateHugePages(int sizeBytes) {
     long mappedBytes = Math.ceilDiv((long) sizeBytes, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES;
     MemorySegment memory = Arena.ofAuto().allocate(mappedBytes, HUGE_PAGE_BYTES);
-    if (NativeCalls.invokeFunction(MADVISE, memory, mappedBytes, MADV_HUGEPAGE) == 0) {
+    if (SystemCalls.madvise(memory, SystemCalls.MADV_HUGEPAGE) == 0) {
       // Drops the small pages that the allocator touched while zeroing.
-      var _ = NativeCalls.invokeFunction(MADVISE, memory, mappedBytes, MADV_DONTNEED);
+      var _ = SystemCalls.madvise(memory, SystemCalls.MADV_DONTNEED);
     }
     return memory.asSlice(0, sizeBytes).asByteBuffer();
   }

@@ -1,14 +1,8 @@
 package dev.mover.runtime;
 
-import static dev.mover.runtime.NativeCalls.invokeFunction;
-import static dev.mover.runtime.NativeCalls.linkFunction;
-
 import com.google.common.collect.ImmutableSet;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.lang.foreign.Arena;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -29,11 +23,6 @@ final class FileSystemSync {
   private static final Logger LOG = LoggerFactory.getLogger(FileSystemSync.class);
   private static final ImmutableSet<String> SUPPORTED_TYPES =
       ImmutableSet.of("ext4", "xfs", "btrfs", "tmpfs");
-  private static final int O_RDONLY_CLOEXEC = 0x80000;
-  private static final MethodHandle OPEN =
-      linkFunction("open", ValueLayout.ADDRESS, ValueLayout.JAVA_INT);
-  private static final MethodHandle SYNCFS = linkFunction("syncfs", ValueLayout.JAVA_INT);
-  private static final MethodHandle FSYNC = linkFunction("fsync", ValueLayout.JAVA_INT);
 
   /** Above this many paths per second, shared rounds cost the disk less than fsyncs. */
   private static final int MAX_FSYNCS_PER_SECOND = 100;
@@ -58,9 +47,7 @@ final class FileSystemSync {
   /** Errors are reported from now on, so construct it before writing below {@code directory}. */
   FileSystemSync(Path directory) {
     this.directory = directory.toAbsolutePath();
-    try (Arena arena = Arena.ofConfined()) {
-      descriptor = invokeFunction(OPEN, arena.allocateFrom(directory.toString()), O_RDONLY_CLOEXEC);
-    }
+    descriptor = SystemCalls.open(directory, SystemCalls.O_RDONLY);
     isDisabled = descriptor < 0;
   }
 
@@ -125,7 +112,7 @@ final class FileSystemSync {
       // Without a journal, ext4 writes the last metadata after syncfs has flushed the device's
       // cache. The fsync flushes the cache again.
       if (!isDisabled
-          && (invokeFunction(SYNCFS, descriptor) != 0 || invokeFunction(FSYNC, descriptor) != 0)) {
+          && (SystemCalls.syncfs(descriptor) != 0 || SystemCalls.fsync(descriptor) != 0)) {
         LOG.warn("syncfs failed for {}; files are now synced one at a time", directory);
         isDisabled = true;
       }

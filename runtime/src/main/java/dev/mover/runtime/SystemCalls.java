@@ -1,4 +1,4 @@
-package dev.mover.volume.file;
+package dev.mover.runtime;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -13,19 +13,24 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
-/** The file system calls of 64-bit Linux. Each returns its result, or {@code -errno}. */
-final class SystemCalls {
-  static final int O_RDONLY = 0;
-  static final int O_RDWR = 2;
-  static final int O_CREAT = 0x40;
-  static final int O_DIRECT = "aarch64".equals(System.getProperty("os.arch")) ? 0x10000 : 0x4000;
-  static final int SEEK_END = 2;
-  static final int SEEK_DATA = 3;
-  static final int SEEK_HOLE = 4;
-  static final int POSIX_FADV_RANDOM = 1;
-  static final int POSIX_FADV_WILLNEED = 3;
-  static final int ENOENT = 2;
-  static final int ENXIO = 6;
+/**
+ * The system calls of 64-bit Linux that the JDK lacks. Each returns its result, or {@code -errno}.
+ */
+public final class SystemCalls {
+  public static final int O_RDONLY = 0;
+  public static final int O_RDWR = 2;
+  public static final int O_CREAT = 0x40;
+  public static final int O_DIRECT =
+      "aarch64".equals(System.getProperty("os.arch")) ? 0x10000 : 0x4000;
+  public static final int SEEK_END = 2;
+  public static final int SEEK_DATA = 3;
+  public static final int SEEK_HOLE = 4;
+  public static final int POSIX_FADV_RANDOM = 1;
+  public static final int POSIX_FADV_WILLNEED = 3;
+  public static final int MADV_DONTNEED = 4;
+  public static final int MADV_HUGEPAGE = 14;
+  public static final int ENOENT = 2;
+  public static final int ENXIO = 6;
 
   private static final int EINTR = 4;
   private static final int O_CLOEXEC = 0x80000;
@@ -62,6 +67,8 @@ final class SystemCalls {
           ERRNO);
   private static final MethodHandle FSYNC =
       linkFunction("fsync", FunctionDescriptor.of(JAVA_INT, JAVA_INT), ERRNO);
+  private static final MethodHandle SYNCFS =
+      linkFunction("syncfs", FunctionDescriptor.of(JAVA_INT, JAVA_INT), ERRNO);
   private static final MethodHandle SYNC_FILE_RANGE =
       linkFunction(
           "sync_file_range",
@@ -71,6 +78,8 @@ final class SystemCalls {
       linkFunction(
           "posix_fadvise",
           FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+  private static final MethodHandle MADVISE =
+      linkFunction("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT), ERRNO);
   private static final MethodHandle STRERROR =
       linkFunction("strerror", FunctionDescriptor.of(JAVA_LONG, JAVA_INT));
 
@@ -81,7 +90,7 @@ final class SystemCalls {
 
   private SystemCalls() {}
 
-  static int open(Path path, int flags) {
+  public static int open(Path path, int flags) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment name = arena.allocateFrom(path.toString());
       return (int)
@@ -91,49 +100,58 @@ final class SystemCalls {
   }
 
   /** Linux releases the descriptor even if the call fails, so it is never repeated. */
-  static void close(int descriptor) {
+  public static void close(int descriptor) {
     invokeFunction(_ -> Math.max(0, (int) CLOSE.invokeExact(descriptor)));
   }
 
-  static long pread(int descriptor, MemorySegment buffer, long offset) {
+  public static long pread(int descriptor, MemorySegment buffer, long offset) {
     return invokeFunction(
         state -> (long) PREAD.invokeExact(state, descriptor, buffer, buffer.byteSize(), offset));
   }
 
-  static long pwrite(int descriptor, MemorySegment buffer, long offset) {
+  public static long pwrite(int descriptor, MemorySegment buffer, long offset) {
     return invokeFunction(
         state -> (long) PWRITE.invokeExact(state, descriptor, buffer, buffer.byteSize(), offset));
   }
 
-  static long lseek(int descriptor, long offset, int whence) {
+  public static long lseek(int descriptor, long offset, int whence) {
     return invokeFunction(state -> (long) LSEEK.invokeExact(state, descriptor, offset, whence));
   }
 
-  static long ftruncate(int descriptor, long length) {
+  public static long ftruncate(int descriptor, long length) {
     return invokeFunction(state -> (int) FTRUNCATE.invokeExact(state, descriptor, length));
   }
 
-  static long punchHole(int descriptor, long offset, long length) {
+  public static long punchHole(int descriptor, long offset, long length) {
     return invokeFunction(
         state ->
             (int) FALLOCATE.invokeExact(state, descriptor, PUNCH_HOLE_KEEP_SIZE, offset, length));
   }
 
-  static long fsync(int descriptor) {
+  public static long fsync(int descriptor) {
     return invokeFunction(state -> (int) FSYNC.invokeExact(state, descriptor));
   }
 
-  static long startWriteback(int descriptor) {
+  public static long syncfs(int descriptor) {
+    return invokeFunction(state -> (int) SYNCFS.invokeExact(state, descriptor));
+  }
+
+  public static long startWriteback(int descriptor) {
     return invokeFunction(
         state ->
             (int) SYNC_FILE_RANGE.invokeExact(state, descriptor, 0L, 0L, SYNC_FILE_RANGE_WRITE));
   }
 
-  static long fadvise(int descriptor, long offset, long length, int advice) {
+  public static long fadvise(int descriptor, long offset, long length, int advice) {
     return -invokeFunction(_ -> (int) FADVISE.invokeExact(descriptor, offset, length, advice));
   }
 
-  static String describeError(int errno) {
+  public static long madvise(MemorySegment memory, int advice) {
+    return invokeFunction(
+        state -> (int) MADVISE.invokeExact(state, memory, memory.byteSize(), advice));
+  }
+
+  public static String describeError(int errno) {
     long address = invokeFunction(_ -> (long) STRERROR.invokeExact(errno));
     return MemorySegment.ofAddress(address).reinterpret(Integer.MAX_VALUE).getString(0);
   }

@@ -162,7 +162,6 @@ public final class StorageNode implements Closeable {
     server.register(
         PeerMethods.RESTORE_REPLICA,
         new RestoreService(group, replicas, namespaces, diskSpace)::handleRestore);
-    server.register(PeerMethods.INSPECT_REPLICA, inspections::inspectReplica);
     server.register(PeerMethods.INSPECT_REPLICAS, inspections::inspectReplicas);
     server.register(PeerMethods.RECONCILE_MEMBER, reconciliation::reconcileMember);
 

@@ -2,8 +2,10 @@ package dev.mover.storage.peer;
 
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.CommandResult;
+import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NodeAddress;
+import dev.mover.protocol.ReplicaReport;
 import dev.mover.replication.LogStatus;
 import dev.mover.replication.ReplicatedLog;
 import dev.mover.rpc.RpcClient;
@@ -96,6 +98,16 @@ public final class NamespaceGroup {
     CommandResult result = isAwaited ? getLog().propose(bytes) : getLog().proposeDeferrable(bytes);
     Failpoints.reach("storage.afterCommit." + operation, command.getCopy().getResourceId());
     return result;
+  }
+
+  /** Returns {@code member}'s report about one replica, without waiting for it to catch up. */
+  public ReplicaReport inspectReplica(NodeAddress member, InspectRequest request, Duration timeout)
+      throws RpcException {
+    InspectReplicasRequest.Builder batch = InspectReplicasRequest.newBuilder();
+    batch.addRequestsBuilder().setRequest(request);
+    return client
+        .call(member.getAddress(), PeerMethods.INSPECT_REPLICAS, batch.build(), timeout)
+        .getReports(0);
   }
 
   /** Starts {@code call} for each member on a thread of its own. */

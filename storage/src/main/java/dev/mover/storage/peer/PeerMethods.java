@@ -3,7 +3,6 @@ package dev.mover.storage.peer;
 import com.google.protobuf.Empty;
 import dev.mover.protocol.Payload;
 import dev.mover.protocol.ReconcileResponse;
-import dev.mover.protocol.ReplicaReport;
 import dev.mover.rpc.RpcMethod;
 
 /** The calls between storage nodes; storage_peer.proto describes each request. */
@@ -27,9 +26,6 @@ public final class PeerMethods {
           "storage.getChanges", GetChangesRequest.parser(), GetChangesResponse.parser());
   public static final RpcMethod<RestoreRequest, RestoreProgress> RESTORE_REPLICA =
       new RpcMethod<>("storage.restoreReplica", RestoreRequest.parser(), RestoreProgress.parser());
-  public static final RpcMethod<InspectReplicaRequest, ReplicaReport> INSPECT_REPLICA =
-      new RpcMethod<>(
-          "storage.inspectReplica", InspectReplicaRequest.parser(), ReplicaReport.parser());
   public static final RpcMethod<InspectReplicasRequest, ReplicaReports> INSPECT_REPLICAS =
       new RpcMethod<>(
           "storage.inspectReplicas", InspectReplicasRequest.parser(), ReplicaReports.parser());

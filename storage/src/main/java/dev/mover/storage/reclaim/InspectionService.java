@@ -49,11 +49,6 @@ public final class InspectionService {
     return reports.build();
   }
 
-  public ReplicaReport inspectReplica(InspectReplicaRequest request) throws IOException {
-    awaitApplied(request);
-    return createReport(request);
-  }
-
   static ReplicaReport reportFailure(String nodeId, IOException failure) {
     return ReplicaReport.newBuilder()
         .setNodeId(nodeId)

@@ -9,9 +9,7 @@ import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.ReplicaReport;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.ParallelTasks;
-import dev.mover.storage.peer.InspectReplicaRequest;
 import dev.mover.storage.peer.NamespaceGroup;
-import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaUnavailableException;
 import java.io.IOException;
@@ -112,21 +110,11 @@ final class UnflushedReplicas {
   }
 
   private boolean isFlushedByAllPeers(CopyId id, long version) {
-    InspectReplicaRequest request =
-        InspectReplicaRequest.newBuilder()
-            .setRequest(InspectRequest.newBuilder().setCopy(id))
-            .build();
+    InspectRequest request = InspectRequest.newBuilder().setCopy(id).build();
     List<NodeAddress> peers = group.getPeers();
     try {
       for (NodeAddress peer : peers) {
-        ReplicaReport report =
-            group
-                .getClient()
-                .call(
-                    peer.getAddress(),
-                    PeerMethods.INSPECT_REPLICA,
-                    request,
-                    NamespaceGroup.CALL_TIMEOUT);
+        ReplicaReport report = group.inspectReplica(peer, request, NamespaceGroup.CALL_TIMEOUT);
         if (report.getCondition() != ReplicaReport.Condition.INTACT
             || report.getVersion() < version) {
           return false;

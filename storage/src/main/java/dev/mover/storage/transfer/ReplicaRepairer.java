@@ -12,9 +12,7 @@ import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.NamespaceLocator;
 import dev.mover.runtime.ParallelTasks;
 import dev.mover.runtime.WorkerThreads;
-import dev.mover.storage.peer.InspectReplicaRequest;
 import dev.mover.storage.peer.NamespaceGroup;
-import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.replica.DeviceErrors;
 import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.replica.Replica;
@@ -211,13 +209,7 @@ public final class ReplicaRepairer {
         InspectRequest.newBuilder().setCopy(sourceCopy).setDepth(InspectRequest.Depth.CONTENT);
     try {
       ReplicaReport report =
-          group
-              .getClient()
-              .call(
-                  member.getAddress(),
-                  PeerMethods.INSPECT_REPLICA,
-                  InspectReplicaRequest.newBuilder().setRequest(inspection).build(),
-                  NamespaceGroup.BULK_CALL_TIMEOUT);
+          group.inspectReplica(member, inspection.build(), NamespaceGroup.BULK_CALL_TIMEOUT);
       if (report.getCondition() == ReplicaReport.Condition.INTACT) {
         LOG.warn(
             "Discarding {} after EIO; node {} has an intact replica",

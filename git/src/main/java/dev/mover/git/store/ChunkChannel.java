@@ -68,23 +68,20 @@ final class ChunkChannel implements Closeable {
 
   /** Copies exactly the chunk from {@code input}, without an fsync, and verifies its checksum. */
   void receiveChunk(InputStream input) throws IOException {
-    CRC32C checksum = new CRC32C();
     byte[] part = buffer.isDirect() ? chunk.allocateCopyBuffer() : buffer.array();
-    long position = chunk.getOffset();
-    for (int remainingBytes = chunk.getSizeBytes(); remainingBytes > 0; ) {
-      int length = Math.min(part.length, remainingBytes);
-      ByteStreams.readFully(input, part, 0, length);
-      checksum.update(part, 0, length);
-      buffer.put(part, 0, length);
-      remainingBytes -= length;
-      if (remainingBytes == 0 || !buffer.hasRemaining()) {
-        position += writeBuffer(position);
-      }
-    }
-    if (position >= chunk.file().getSizeBytes()) {
+    chunk.copyParts(
+        part,
+        (position, length) -> {
+          ByteStreams.readFully(input, part, 0, length);
+          buffer.put(part, 0, length);
+          int receivedBytes = position + length;
+          if (receivedBytes == chunk.getSizeBytes() || !buffer.hasRemaining()) {
+            writeBuffer(chunk.getOffset() + receivedBytes - buffer.position());
+          }
+        });
+    if (chunk.getOffset() + chunk.getSizeBytes() == chunk.file().getSizeBytes()) {
       channel.truncate(chunk.file().getSizeBytes());
     }
-    chunk.verifyChecksum(checksum);
   }
 
   @Override
@@ -96,18 +93,17 @@ final class ChunkChannel implements Closeable {
     channel.close();
   }
 
-  private int writeBuffer(long position) throws IOException {
+  private void writeBuffer(long position) throws IOException {
     while (buffer.isDirect() && buffer.position() % DirectIo.ALIGNMENT_BYTES != 0) {
       buffer.put((byte) 0);
     }
-    int length = buffer.flip().limit();
+    buffer.flip();
     while (buffer.hasRemaining()) {
       long offset = position + buffer.position();
       var _ =
           buffer.isDirect() ? BulkIo.write(channel, buffer, offset) : channel.write(buffer, offset);
     }
     buffer.clear();
-    return length;
   }
 
   private CRC32C readChecksum() throws IOException {

@@ -15,6 +15,13 @@ record ChunkedFile(String name, FileChecksums checksums, ByteSource content) {
 
   private static final int COPY_BUFFER_BYTES = 256 << 10;
 
+  interface PartCopier {
+    /**
+     * Copies {@code length} bytes at {@code position} of a chunk, and leaves them in the buffer.
+     */
+    void copyPart(int position, int length) throws IOException;
+  }
+
   record Chunk(ChunkedFile file, int index) {
     long getOffset() {
       return (long) index * CHUNK_BYTES;
@@ -26,13 +33,22 @@ record ChunkedFile(String name, FileChecksums checksums, ByteSource content) {
 
     /** Copies the chunk from the retained {@code content}, and then throws if it was corrupt. */
     void copyTo(OutputStream output) throws IOException {
-      CRC32C checksum = new CRC32C();
       byte[] buffer = allocateCopyBuffer();
+      copyParts(
+          buffer,
+          (position, length) -> {
+            file.content.readFully(getOffset() + position, buffer, length);
+            output.write(buffer, 0, length);
+          });
+    }
+
+    /** Runs {@code copier} for each part that fits {@code buffer}, then verifies the checksum. */
+    void copyParts(byte[] buffer, PartCopier copier) throws IOException {
+      CRC32C checksum = new CRC32C();
       for (int position = 0; position < getSizeBytes(); position += buffer.length) {
         int length = Math.min(buffer.length, getSizeBytes() - position);
-        file.content.readFully(getOffset() + position, buffer, length);
+        copier.copyPart(position, length);
         checksum.update(buffer, 0, length);
-        output.write(buffer, 0, length);
       }
       verifyChecksum(checksum);
     }

@@ -35,7 +35,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.zip.CRC32C;
 
 /**
  * Copies a {@link RepositorySnapshot} into a directory.
@@ -126,10 +125,7 @@ final class RepositoryRestore {
   private ByteSource receiveInlineFile(ChunkedFile file, InputStream input) throws IOException {
     Chunk chunk = file.getChunks().getFirst();
     byte[] content = new byte[chunk.getSizeBytes()];
-    ByteStreams.readFully(input, content);
-    CRC32C checksum = new CRC32C();
-    checksum.update(content);
-    chunk.verifyChecksum(checksum);
+    chunk.copyParts(content, (_, length) -> ByteStreams.readFully(input, content, 0, length));
     // A FileChannel would leave a native buffer of this size in each of the restoring threads.
     try (OutputStream output = new FileOutputStream(packs.getPath(file).toFile())) {
       output.write(content);

@@ -140,7 +140,7 @@ public final class GatewayNode implements Closeable {
             listener.finishRequests(
                 settings.get(Settings.GATEWAY_SHUTDOWN_DELAY),
                 settings.get(Settings.GATEWAY_SHUTDOWN_TIMEOUT)));
-    startHeartbeats(directory, httpAddress, nbdAddress);
+    startHeartbeats(directory, httpAddress);
   }
 
   private GitService createGitService(
@@ -162,7 +162,7 @@ public final class GatewayNode implements Closeable {
         settings.get(Settings.GATEWAY_MAX_REQUESTS));
   }
 
-  private void startHeartbeats(DirectoryClient directory, String httpAddress, String nbdAddress) {
+  private void startHeartbeats(DirectoryClient directory, String httpAddress) {
     NodeHeartbeat heartbeat =
         NodeHeartbeat.newBuilder()
             .setNode(
@@ -171,7 +171,6 @@ public final class GatewayNode implements Closeable {
                     .setAddress(config.advertisedAddress()))
             .setRole(config.role().toString())
             .setHttpUrl((config.tlsDirectory() == null ? "http://" : "https://") + httpAddress)
-            .setNbdAddress(nbdAddress)
             .build();
     components
         .register(

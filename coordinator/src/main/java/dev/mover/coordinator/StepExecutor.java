@@ -75,7 +75,7 @@ final class StepExecutor {
     return switch (step) {
       case Step.Execute execute -> execute.command().getCopy().getResourceId();
       case Step.ReadCopy(_, CopyId copy) -> copy.getResourceId();
-      case Step.CatchUp(_, CopyId copy) -> copy.getResourceId();
+      case Step.CatchUp(_, CopyId copy, _) -> copy.getResourceId();
       case Step.AppendRemainder(_, CopyId copy, _) -> copy.getResourceId();
       case Step.Inspect(_, CopyId copy) -> copy.getResourceId();
       case Step.UpdateDirectory _ -> "";
@@ -94,9 +94,11 @@ final class StepExecutor {
         CopyRecord record = storage.readCopies(namespace, List.of(copy)).getFirst();
         yield new Reply.CopyReply(CommandResult.newBuilder().setRecord(record).build());
       }
-      case Step.CatchUp(String namespace, CopyId copy) ->
+      case Step.CatchUp(String namespace, CopyId copy, long gateTimeoutMillis) ->
           sendRound(
-              namespace, bandwidth.get().toBuilder().setCopy(copy), StorageClient.FAILOVER_TIMEOUT);
+              namespace,
+              bandwidth.get().toBuilder().setCopy(copy).setGateTimeoutMillis(gateTimeoutMillis),
+              StorageClient.FAILOVER_TIMEOUT);
       case Step.AppendRemainder(String namespace, CopyId copy, long timeoutMillis) ->
           sendRound(
               namespace,

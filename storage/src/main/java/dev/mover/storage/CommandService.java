@@ -47,6 +47,9 @@ final class CommandService {
       case STAGE -> checkSpec(request.getStage().getSpec());
       case SEAL ->
           command.getSealBuilder().setSourceDigest(findDigest(id, request.getSeal().getVersion()));
+      case ACTIVATE -> {
+        return activateCopy(command);
+      }
       case RECLAIM -> {
         return reclaimCopy(command);
       }
@@ -55,11 +58,28 @@ final class CommandService {
               .getResolveBuilder()
               .clearCurrentReports()
               .addAllCurrentReports(inspectCopy(id).getReportsList());
-      case PIN, PAUSE, RESUME, ACTIVATE, RETIRE, ABORT, DISCARD, QUARANTINE, PURGE -> {}
+      case PIN, PAUSE, RESUME, RETIRE, ABORT, DISCARD, QUARANTINE, PURGE -> {}
       case WRITE, RESTAGE, VERIFY, APPEND, OPERATION_NOT_SET ->
           checkValid(false, "only the leader proposes " + request.getOperationCase());
     }
     return group.propose(command);
+  }
+
+  /** Lets the writes that wait for the copy share the commit of Activate, or use the next one. */
+  private CommandResult activateCopy(NamespaceCommand.Builder command) throws IOException {
+    Replica replica = replicas.findReplica(command.getCopy()).orElse(null);
+    if (replica == null) {
+      return group.propose(command);
+    }
+    CommandResult prediction = Copies.predictResult(replica.getRecord(), command.build());
+    if (prediction.getRejection().isEmpty()) {
+      replica.setPendingActivation(prediction.getRecord());
+    }
+    try {
+      return group.propose(command);
+    } finally {
+      replica.setPendingActivation(null);
+    }
   }
 
   private CommandResult reclaimCopy(NamespaceCommand.Builder command) throws IOException {

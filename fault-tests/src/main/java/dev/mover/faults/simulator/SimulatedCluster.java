@@ -141,7 +141,7 @@ final class SimulatedCluster {
         CopyRecord record = getNamespace(name).getLog().getRecord(id);
         respond.accept(new Reply.CopyReply(CommandResult.newBuilder().setRecord(record).build()));
       }
-      case Step.CatchUp(String name, CopyId id) ->
+      case Step.CatchUp(String name, CopyId id, _) ->
           new TransferRound(this, getNamespace(name).getLog(), id, /* appendOnly= */ false, respond)
               .startRound();
       case Step.AppendRemainder(String name, CopyId id, _) ->

@@ -1,6 +1,7 @@
 package dev.mover.protocol.namespace;
 
 import dev.mover.protocol.Change;
+import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
@@ -69,6 +70,11 @@ public final class Copies {
                 .setVersion(sealedSource.getVersion())
                 .setDigest(sealedSource.getDigest()))
         .build();
+  }
+
+  /** Returns the result that {@code command} has if it is the next entry for {@code copy}. */
+  public static CommandResult predictResult(CopyRecord copy, NamespaceCommand command) {
+    return new CopyTransitions(copy).applyCommand(command);
   }
 
   /** Returns the changes that {@code command} adds to its copy if its guard holds. */

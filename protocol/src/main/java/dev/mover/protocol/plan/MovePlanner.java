@@ -109,7 +109,11 @@ final class MovePlanner {
 
   private Plan planTransfer() {
     if (!view.caughtUp() || !Copies.isVerified(view.destination())) {
-      Step round = new Step.CatchUp(destination.namespace(), destination.id());
+      Step round =
+          new Step.CatchUp(
+              destination.namespace(),
+              destination.id(),
+              move.getHold() ? 0 : view.gateTimeoutMillis());
       // Every round fails if another coordinator crashed after Abort, and only the source shows it.
       return new Plan.Run(
           view.transferFailed() ? List.of(round, source.createRead()) : List.of(round));

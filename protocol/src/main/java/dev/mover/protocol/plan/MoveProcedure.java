@@ -53,6 +53,7 @@ public final class MoveProcedure {
             caughtUp,
             transferFailed,
             getPauseBudgetMillis(nowMillis),
+            policy.getPauseBudgetMillis(0),
             abortReason,
             permanentFailure,
             discardAttempted,
@@ -61,7 +62,7 @@ public final class MoveProcedure {
     failure = "";
     if (!(plan instanceof Plan.Run run)) {
       caughtUp = false;
-    } else if (progress.getPauseCount() == 0 && startsCutover(run.steps().getFirst())) {
+    } else if (progress.getFirstPauseAtMillis() == 0 && startsCutover(run.steps().getFirst())) {
       progress.setFirstPauseAtMillis(nowMillis);
     }
     return plan;
@@ -194,6 +195,9 @@ public final class MoveProcedure {
             Math.max(progress.getTransferredBytes(), response.getTransferredBytes()))
         .setTotalBytes(Math.max(progress.getTotalBytes(), response.getTotalBytes()))
         .setWriterLimitBytesPerSecond(response.getWriterLimitBytesPerSecond());
+    if (response.hasGateClosedMillis() && progress.getFirstPauseAtMillis() == 0) {
+      progress.setFirstPauseAtMillis(nowMillis - response.getGateClosedMillis());
+    }
     remainingAppendCount--;
     caughtUp = response.getCaughtUp();
     if (response.getFailure().isEmpty() || destination.getState() != CopyState.STAGING) {

@@ -3,6 +3,7 @@ package dev.mover.protocol.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.mover.protocol.CatchUpResponse;
 import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.MoveRecord;
 import org.junit.jupiter.api.Test;
@@ -119,6 +120,32 @@ final class MoveProcedureTest {
             .updateDirectory(command -> command.getReleaseMoveBuilder().setMoveId(heldMove.getId()))
             .getMove());
     assertThat(cluster.runMove(held)).startsWith("CATCH_UP", "SEAL").endsWith("RECORD_RETIRED");
+  }
+
+  @Test
+  void allowsAPauseInMemoryOnlyIfSealFollowsTheRound() {
+    MoveProcedure held =
+        cluster.createProcedure(
+            move.toBuilder().setHold(true).setState(MoveRecord.State.COPYING).build());
+
+    assertThat(planFirstRound(held).gateTimeoutMillis()).isZero();
+    assertThat(planFirstRound(procedure).gateTimeoutMillis()).isEqualTo(500);
+  }
+
+  @Test
+  void countsTheCutoverFromThePauseInMemory() {
+    CatchUpResponse response = CatchUpResponse.newBuilder().setGateClosedMillis(30).build();
+    procedure.acceptReply(
+        planFirstRound(procedure), new Reply.TransferReply(response), cluster.nowMillis);
+    cluster.runMove(procedure);
+
+    assertThat(cluster.readMove(move).getProgress().getFirstPauseAtMillis())
+        .isEqualTo(cluster.nowMillis - 30);
+  }
+
+  private Step.CatchUp planFirstRound(MoveProcedure newProcedure) {
+    cluster.runMove(newProcedure, 1);
+    return (Step.CatchUp) ((Plan.Run) newProcedure.planNext(cluster.nowMillis)).steps().getFirst();
   }
 
   private void pauseSource() {

@@ -3,29 +3,74 @@ package dev.mover.storage.access;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.WriteRequest;
+import dev.mover.protocol.namespace.Admission;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.state.NamespaceState;
 import java.time.Duration;
-import java.util.Optional;
+import java.util.function.Predicate;
 
-/** Finds the copy that a client's request names. */
+/**
+ * Finds the copy that a client's request names. A gateway reaches a STAGING copy only after its
+ * source was sealed, so Activate is usually in flight, and the lookup waits for it.
+ */
 final class CopyLookup {
-  private static final Duration ACTIVATION_TIMEOUT = Duration.ofMillis(20);
+  /** After this time without an Activate, the gateway is told to send one. */
+  private static final Duration PROPOSAL_TIMEOUT = Duration.ofMillis(20);
+
+  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(1);
 
   private CopyLookup() {}
 
-  /**
-   * Returns the copy's record. A gateway reaches a STAGING copy only after its source was sealed,
-   * so Activate is usually in flight, and the lookup waits briefly for it.
-   */
+  /** Returns the copy's committed record. */
   static CopyRecord awaitActivation(NamespaceState state, ReplicaSet replicas, CopyId id)
       throws InterruptedException {
-    Optional<Replica> replica = replicas.findReplica(id);
-    return replica.isPresent()
-        ? replica
-            .get()
-            .awaitRecord(record -> record.getState() != CopyState.STAGING, ACTIVATION_TIMEOUT)
-        : state.getRecords().getRecord(id);
+    return awaitRecord(state, replicas, id, _ -> false);
+  }
+
+  /**
+   * Returns the record that {@code request} is validated against. It is uncommitted only for a new
+   * write, whose own commit then proves the activation.
+   */
+  static CopyRecord awaitWriteBase(NamespaceState state, ReplicaSet replicas, WriteRequest request)
+      throws InterruptedException {
+    CopyId id = request.getCredential().getCopy();
+    return awaitRecord(
+        state,
+        replicas,
+        id,
+        activated ->
+            Admission.checkWrite(
+                    activated,
+                    state.getRecords().getReceipts(id),
+                    request,
+                    System.currentTimeMillis())
+                instanceof Admission.Accepted);
+  }
+
+  private static CopyRecord awaitRecord(
+      NamespaceState state,
+      ReplicaSet replicas,
+      CopyId id,
+      Predicate<CopyRecord> isUsableBeforeCommit)
+      throws InterruptedException {
+    Replica replica = replicas.findReplica(id).orElse(null);
+    if (replica == null) {
+      return state.getRecords().getRecord(id);
+    }
+    CopyRecord record =
+        replica.awaitRecord(_ -> !isStaging(replica.getWriteBaseRecord()), PROPOSAL_TIMEOUT);
+    CopyRecord baseRecord = replica.getWriteBaseRecord();
+    if (!isStaging(record) || isStaging(baseRecord)) {
+      return record;
+    }
+    return isUsableBeforeCommit.test(baseRecord)
+        ? baseRecord
+        : replica.awaitRecord(latest -> !isStaging(latest), COMMIT_TIMEOUT);
+  }
+
+  private static boolean isStaging(CopyRecord record) {
+    return record.getState() == CopyState.STAGING;
   }
 }

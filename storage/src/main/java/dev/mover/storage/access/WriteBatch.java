@@ -40,7 +40,7 @@ final class WriteBatch {
 
   WriteBatch(Replica replica, List<Submission> submissions) {
     this.replica = replica;
-    this.baseRecord = replica.getRecord();
+    this.baseRecord = replica.getWriteBaseRecord();
     this.submissions = submissions;
   }
 

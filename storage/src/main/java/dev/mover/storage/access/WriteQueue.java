@@ -70,11 +70,14 @@ final class WriteQueue {
 
   /** Returns whether more writes are queued, in which case the caller is still to commit. */
   private boolean commitBatch() {
+    replica.getWriteGate().beginBatch();
     List<WriteBatch.Submission> batch = takeBatch();
     try {
       new WriteBatch(replica, batch).commit(group, state.getRecords().getReceipts(replica.getId()));
     } catch (IOException | RuntimeException e) {
       batch.forEach(submission -> submission.response().completeExceptionally(e));
+    } finally {
+      replica.getWriteGate().endBatch();
     }
     long version = replica.getRecord().getVersion();
     for (PendingWrite write : registeredWrites) {

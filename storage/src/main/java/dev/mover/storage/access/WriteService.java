@@ -81,8 +81,7 @@ public final class WriteService {
           RpcException.Status.INVALID, "the write has an invalid credential or request id");
     }
     group.checkLeader();
-    CopyRecord record =
-        CopyLookup.awaitActivation(state, replicas, request.getCredential().getCopy());
+    CopyRecord record = CopyLookup.awaitWriteBase(state, replicas, request);
     try {
       Optional<AccessResponse> earlyResponse = checkBeforeBody(request, record);
       exchange.respond(
@@ -215,8 +214,8 @@ public final class WriteService {
     long deadlineNanos = System.nanoTime() + PARK_TIMEOUT.toNanos();
     while (true) {
       Duration remaining = Duration.ofNanos(deadlineNanos - System.nanoTime());
-      CopyRecord record =
-          replica.awaitRecord(candidate -> candidate.getState() != CopyState.PAUSED, remaining);
+      replica.awaitRecord(candidate -> candidate.getState() != CopyState.PAUSED, remaining);
+      CopyRecord record = replica.getWriteBaseRecord();
       if (!Copies.isCurrent(record)) {
         return AccessResponses.create(Admission.checkOwnership(record), record, "");
       }

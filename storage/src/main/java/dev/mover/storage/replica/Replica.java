@@ -27,6 +27,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,7 +59,9 @@ public final class Replica {
   private final ReplicaFiles files;
   private final ChangeApplier applier;
 
+  private final WriteGate writeGate = new WriteGate();
   private volatile CopyRecord record;
+  private volatile @Nullable CopyRecord pendingActivation;
   private volatile long lastUseNanos;
   private volatile long lastChangeNanos;
 
@@ -72,6 +75,27 @@ public final class Replica {
   /** Returns the latest record. A lease acquired afterwards sees its version or a later one. */
   public CopyRecord getRecord() {
     return record;
+  }
+
+  /**
+   * Returns the record that the next write is validated against: the latest, or the result of an
+   * Activate that this leader has proposed. The Write guard rejects the write unless it follows
+   * that Activate in the log.
+   */
+  public CopyRecord getWriteBaseRecord() {
+    CopyRecord activated = pendingActivation;
+    CopyRecord latest = record;
+    return activated != null && latest.getState() == CopyState.STAGING ? activated : latest;
+  }
+
+  /** Sets the record that a proposed Activate produces, or null once the proposal has ended. */
+  public synchronized void setPendingActivation(@Nullable CopyRecord activated) {
+    pendingActivation = activated;
+    notifyAll();
+  }
+
+  public WriteGate getWriteGate() {
+    return writeGate;
   }
 
   public CopyId getId() {
@@ -233,6 +257,7 @@ public final class Replica {
       record = nextRecord;
       notifyAll();
     }
+    writeGate.acceptRecord(nextRecord);
     if (nextRecord.getPinEpoch() == 0) {
       applier.getJournal().clear();
     }

@@ -1,5 +1,6 @@
 package dev.mover.storage.transfer;
 
+import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.CatchUpResponse;
 import dev.mover.protocol.ChangeRange;
@@ -17,15 +18,13 @@ import dev.mover.storage.replica.ReplicaLease;
 import dev.mover.storage.spi.VersionedDigest;
 import java.io.IOException;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings a STAGING copy up to its source: by Append while the source retains the changes, and
  * otherwise by a bulk copy, which is incremental after the first, and Verify.
  */
 final class CatchUpRound implements Runnable {
-  /** A remainder of this size is appended well within a pause. */
-  private static final int SMALL_REMAINDER_BYTES = 1 << 20;
-
   /** After this many Appends that each reached the source's version, any one Append is accepted. */
   private static final int MAX_COMPLETE_APPEND_COUNT = 3;
 
@@ -35,6 +34,7 @@ final class CatchUpRound implements Runnable {
   private final Replica replica;
   private final InboundMove move;
   private final boolean isAppendOnly;
+  private @Nullable Stopwatch sinceGateClosed;
   private volatile CatchUpResponse result =
       CatchUpResponse.newBuilder().setFailure("the round ended unexpectedly").build();
 
@@ -53,7 +53,11 @@ final class CatchUpRound implements Runnable {
   @Override
   public void run() {
     try {
-      result = CatchUpResponse.newBuilder().setCaughtUp(catchUp()).build();
+      CatchUpResponse.Builder response = CatchUpResponse.newBuilder().setCaughtUp(catchUp());
+      if (sinceGateClosed != null) {
+        response.setGateClosedMillis(sinceGateClosed.elapsed().toMillis());
+      }
+      result = response.build();
     } catch (IOException | InterruptedException e) {
       result =
           CatchUpResponse.newBuilder()
@@ -68,11 +72,11 @@ final class CatchUpRound implements Runnable {
     long passEndVersion = 0;
     for (int stepCount = 1; replica.getRecord().getState() == CopyState.STAGING; stepCount++) {
       GetChangesResponse changes = advanceCopy();
-      boolean isComplete = changes.hasRange() && changes.getRemainingBytes() == 0;
-      if (isComplete
+      if (ChangeFeed.isComplete(changes)
           && (isAppendOnly
+              || changes.getGateClosed()
               || ++completeCount > MAX_COMPLETE_APPEND_COUNT
-              || changes.getRange().getSerializedSize() <= SMALL_REMAINDER_BYTES)) {
+              || ChangeFeed.isSmallRemainder(changes))) {
         move.getConvergence().reset();
         return true;
       }
@@ -90,7 +94,7 @@ final class CatchUpRound implements Runnable {
   private GetChangesResponse advanceCopy() throws IOException, InterruptedException {
     CopyRecord record = replica.getRecord();
     if (Copies.isVerified(record)) {
-      GetChangesResponse changes = move.fetchChanges(record.getVersion(), false);
+      GetChangesResponse changes = fetchChanges(record.getVersion(), false);
       if (changes.getRange().getChangesCount() > 0) {
         commitRange(
             NamespaceCommand.newBuilder().setAppend(changes.getRange()), changes.getRange());
@@ -114,7 +118,7 @@ final class CatchUpRound implements Runnable {
     Map<String, RestoreProgress> members = new BulkCopy(group, move, status).run(replica.getId());
     long baseVersion =
         members.values().stream().mapToLong(RestoreProgress::getVersion).min().orElseThrow();
-    GetChangesResponse changes = move.fetchChanges(baseVersion, true);
+    GetChangesResponse changes = fetchChanges(baseVersion, true);
     if (changes.hasRange()) {
       for (RestoreProgress member : members.values()) {
         checkDigest(changes.getRange(), member.getVersion(), member.getDigest());
@@ -131,6 +135,16 @@ final class CatchUpRound implements Runnable {
       move.getConvergence()
           .recordObsoleteRestore(
               move.getTransferredBytes() - startBytes, System.nanoTime() - startNanos);
+    }
+    return changes;
+  }
+
+  private GetChangesResponse fetchChanges(long baseVersion, boolean includeReceipts)
+      throws IOException {
+    Stopwatch sinceRequest = Stopwatch.createStarted();
+    GetChangesResponse changes = move.fetchChanges(baseVersion, includeReceipts);
+    if (changes.getGateClosed()) {
+      sinceGateClosed = sinceRequest;
     }
     return changes;
   }

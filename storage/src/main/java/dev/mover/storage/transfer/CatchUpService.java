@@ -68,11 +68,10 @@ public final class CatchUpService {
                         record,
                         namespaces.getClient(record.getPredecessor().getNamespace()),
                         request));
+    move.setRequest(request);
     SharedJobs.Poll<CatchUpRound> poll =
         rounds.pollJob(
-            id,
-            () -> new CatchUpRound(group, replica, move, request.getAppendOnly()),
-            round -> move.setRequest(request));
+            id, () -> new CatchUpRound(group, replica, move, request.getAppendOnly()), _ -> {});
     CatchUpResponse.Builder response = move.createResponse().setRecord(replica.getRecord());
     return (poll.finished() ? response.mergeFrom(poll.job().getResult()) : response).build();
   }

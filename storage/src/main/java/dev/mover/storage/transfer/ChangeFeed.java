@@ -3,6 +3,7 @@ package dev.mover.storage.transfer;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.ChangeRange;
 import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.CopyState;
 import dev.mover.rpc.RpcException;
 import dev.mover.storage.access.WriterThrottle;
 import dev.mover.storage.peer.GetChangesRequest;
@@ -15,12 +16,16 @@ import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Objects;
 
 /**
  * Gives a move's destination the recent changes of the pinned source. Runs on the source's leader.
  */
 public final class ChangeFeed {
+  /** A response of this size is committed about as quickly as an empty one. */
+  private static final int SMALL_REMAINDER_BYTES = 256 << 10;
+
   private static final int MAX_RANGE_BYTES = 4 << 20;
 
   private final NamespaceGroup group;
@@ -50,6 +55,36 @@ public final class ChangeFeed {
     if (request.getWriterLimitBytesPerSecond() > 0) {
       throttle.setLimit(request.getCopy(), request.getWriterLimitBytesPerSecond());
     }
+    GetChangesResponse changes = readChanges(request, replica);
+    Duration gateTimeout = Duration.ofMillis(request.getGateTimeoutMillis());
+    if (gateTimeout.isZero()
+        || record.getState() != CopyState.ACTIVE
+        || !isSmallRemainder(changes)
+        || !replica.getWriteGate().tryClose(request.getMoveEpoch(), gateTimeout)) {
+      return changes;
+    }
+    if (replica.getRecord().getVersion() != changes.getVersion()) {
+      changes = readChanges(request, replica);
+    }
+    if (!isComplete(changes)) {
+      replica.getWriteGate().open();
+      return changes;
+    }
+    return changes.toBuilder().setGateClosed(true).build();
+  }
+
+  /** Returns whether {@code changes} reach the source's version. */
+  static boolean isComplete(GetChangesResponse changes) {
+    return changes.hasRange() && changes.getRemainingBytes() == 0;
+  }
+
+  static boolean isSmallRemainder(GetChangesResponse changes) {
+    return isComplete(changes) && changes.getSerializedSize() <= SMALL_REMAINDER_BYTES;
+  }
+
+  private GetChangesResponse readChanges(GetChangesRequest request, Replica replica)
+      throws IOException {
+    CopyRecord record = replica.getRecord();
     try (ReplicaLease lease = replica.acquireLease()) {
       GetChangesResponse.Builder response =
           GetChangesResponse.newBuilder()

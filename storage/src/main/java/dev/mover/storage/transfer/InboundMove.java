@@ -46,6 +46,7 @@ final class InboundMove {
             changesRequest.toBuilder()
                 .setBaseVersion(baseVersion)
                 .setIncludeReceipts(includeReceipts)
+                .setGateTimeoutMillis(request.getGateTimeoutMillis())
                 .setWriterLimitBytesPerSecond(convergence.getWriterLimitBytesPerSecond())
                 .build(),
             NamespaceGroup.CALL_TIMEOUT);

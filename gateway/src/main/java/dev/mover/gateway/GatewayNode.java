@@ -113,6 +113,7 @@ public final class GatewayNode implements Closeable {
                 tlsContext,
                 volumeRouter,
                 authenticator::authenticateExport));
+    metrics.registerNbdServer(nbdServer);
     ApiRoutes api =
         new ApiRoutes(
             client,

@@ -3,6 +3,10 @@ package dev.mover.gateway.metrics;
 import com.google.common.base.Ascii;
 import dev.mover.gateway.http.HttpService;
 import dev.mover.gateway.routing.WriteObserver;
+import dev.mover.volume.nbd.NbdServer;
+import dev.mover.volume.nbd.RefusalReason;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -58,6 +62,19 @@ public final class GatewayMetrics {
         createHttpTimer(name, "success"),
         createHttpTimer(name, "client_error"),
         createHttpTimer(name, "server_error"));
+  }
+
+  public void registerNbdServer(NbdServer server) {
+    Gauge.builder("mover.nbd.connections", server::getConnectionCount)
+        .description("Open NBD connections")
+        .register(registry);
+    for (RefusalReason reason : RefusalReason.values()) {
+      FunctionCounter.builder(
+              "mover.nbd.refusals", server, source -> source.getRefusalCount(reason))
+          .description("NBD handshakes that the gateway refused, and connections that it closed")
+          .tag("reason", Ascii.toLowerCase(reason.name()))
+          .register(registry);
+    }
   }
 
   /** Returns the Prometheus text format. */

@@ -3,9 +3,11 @@ package dev.mover.volume.nbd;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.storage.spi.ResourceAccess;
 import java.io.IOException;
+import java.net.ProtocolException;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +25,7 @@ final class NbdConnection {
   private final ResourceAccess access;
   private final ExportAuthenticator authenticator;
   private final SessionRegistry sessions;
+  private final RefusalLog refusals;
   private final WriteBarrier barrier;
   private final ReplyQueue replies;
   private final long startNanos = System.nanoTime();
@@ -36,11 +39,13 @@ final class NbdConnection {
       ResourceAccess access,
       ExportAuthenticator authenticator,
       SessionRegistry sessions,
-      Semaphore memoryBudget) {
+      Semaphore memoryBudget,
+      RefusalLog refusals) {
     this.transport = transport;
     this.access = access;
     this.authenticator = authenticator;
     this.sessions = sessions;
+    this.refusals = refusals;
     barrier = new WriteBarrier(transport);
     replies = new ReplyQueue(transport, memoryBudget);
   }
@@ -50,7 +55,7 @@ final class NbdConnection {
     Thread.ofVirtual().name("nbd-monitor").start(this::monitorConnection);
     try {
       Negotiation negotiation =
-          new NbdHandshake(transport, authenticator, this::openExport).negotiateExport();
+          new NbdHandshake(transport, authenticator, this::openExport, refusals).negotiateExport();
       exportName = negotiation.exportName();
       SessionRegistry.Writer currentWriter = writer;
       VolumeReader reader =
@@ -60,6 +65,12 @@ final class NbdConnection {
               currentWriter == null ? null : currentWriter.batcher().getSession());
       new NbdTransmission(transport, negotiation, replies, barrier, reader, writer).serveRequests();
       transport.shutdownTls();
+    } catch (ProtocolException | SSLException e) {
+      // The TLS layer also wraps the failures of its socket, which are not refusals.
+      if (!(e.getCause() instanceof IOException)) {
+        refusals.recordRefusal(transport, RefusalReason.PROTOCOL_ERROR, e.toString());
+      }
+      throw e;
     } finally {
       finished.countDown();
       closeExport();
@@ -94,20 +105,31 @@ final class NbdConnection {
   }
 
   private void monitorConnection() {
-    while (!Uninterruptibles.awaitUninterruptibly(finished, CHECK_INTERVAL)) {
+    while (!Uninterruptibles.awaitUninterruptibly(finished, CHECK_INTERVAL)
+        && !transport.isClosed()) {
       SessionRegistry.Writer currentWriter = writer;
-      if (hasTimedOut() || isAccessRevoked()) {
-        transport.close();
+      if (openedExport == null
+          && System.nanoTime() - startNanos > AUTHENTICATION_TIMEOUT.toNanos()) {
+        disconnectClient(
+            RefusalReason.HANDSHAKE_TIMEOUT,
+            "no export was opened within %d s; %d bytes were received"
+                .formatted(AUTHENTICATION_TIMEOUT.toSeconds(), transport.getDeliveredPosition()));
+      } else if (barrier.isRequestStalled(STALL_TIMEOUT) || replies.isSendStalled(STALL_TIMEOUT)) {
+        disconnectClient(
+            RefusalReason.STALLED,
+            "a request or a reply made no progress for " + STALL_TIMEOUT.toSeconds() + " s");
+      } else if (isAccessRevoked()) {
+        disconnectClient(
+            RefusalReason.UNAUTHENTICATED, "the export name has expired or was revoked");
       } else if (currentWriter != null && currentWriter.batcher().getSession().hasEnded()) {
         transport.shutdownInput();
       }
     }
   }
 
-  private boolean hasTimedOut() {
-    return openedExport == null
-        ? System.nanoTime() - startNanos > AUTHENTICATION_TIMEOUT.toNanos()
-        : barrier.isRequestStalled(STALL_TIMEOUT) || replies.isSendStalled(STALL_TIMEOUT);
+  private void disconnectClient(RefusalReason reason, String message) {
+    refusals.recordRefusal(transport, reason, message);
+    transport.close();
   }
 
   private boolean isAccessRevoked() {

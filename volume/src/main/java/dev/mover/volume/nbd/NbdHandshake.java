@@ -74,6 +74,7 @@ final class NbdHandshake {
   private final NbdTransport transport;
   private final ExportAuthenticator authenticator;
   private final ExportOpener opener;
+  private final RefusalLog refusals;
   private DataInputStream input;
   private DataOutputStream output;
   private boolean omitPadding;
@@ -82,12 +83,17 @@ final class NbdHandshake {
   /** The export name for which the client selected the allocation context. */
   private @Nullable String contextExportName;
 
-  NbdHandshake(NbdTransport transport, ExportAuthenticator authenticator, ExportOpener opener) {
+  NbdHandshake(
+      NbdTransport transport,
+      ExportAuthenticator authenticator,
+      ExportOpener opener,
+      RefusalLog refusals) {
     this.transport = transport;
     this.input = transport.getInput();
     this.output = transport.getOutput();
     this.authenticator = authenticator;
     this.opener = opener;
+    this.refusals = refusals;
   }
 
   /** Returns when the transmission phase begins, or throws if the connection must be closed. */
@@ -242,16 +248,21 @@ final class NbdHandshake {
               .authenticate(name)
               .orElseThrow(
                   () ->
-                      new OptionException(
-                          REP_ERR_UNKNOWN,
+                      refuseExport(
+                          RefusalReason.UNAUTHENTICATED,
                           "the export name is invalid, expired or revoked; attach the volume again"));
       if (option != OPT_INFO) {
         opener.openExport(export);
       }
       return new Negotiation(name, export, structuredReplies, name.equals(contextExportName));
     } catch (IOException e) {
-      throw new OptionException(REP_ERR_UNKNOWN, "cannot open the volume: " + e.getMessage());
+      throw refuseExport(RefusalReason.OPEN_FAILED, "cannot open the volume: " + e.getMessage());
     }
+  }
+
+  private OptionException refuseExport(RefusalReason reason, String message) {
+    refusals.recordRefusal(transport, reason, message);
+    return new OptionException(REP_ERR_UNKNOWN, message);
   }
 
   private short getTransmissionFlags(NbdExport export) {

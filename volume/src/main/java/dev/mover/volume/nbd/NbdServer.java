@@ -36,6 +36,7 @@ public final class NbdServer implements Closeable {
   private final ResourceAccess access;
   private final ExportAuthenticator authenticator;
   private final SessionRegistry sessions;
+  private final RefusalLog refusals = new RefusalLog();
   private final Semaphore memoryBudget = new Semaphore(MEMORY_BUDGET_BYTES, true);
   private final Set<NbdTransport> transports = ConcurrentHashMap.newKeySet();
 
@@ -78,6 +79,14 @@ public final class NbdServer implements Closeable {
     return (InetSocketAddress) listener.getLocalSocketAddress();
   }
 
+  public int getConnectionCount() {
+    return transports.size();
+  }
+
+  public int getRefusalCount(RefusalReason reason) {
+    return refusals.getCount(reason);
+  }
+
   /**
    * Stops listening and reading, answers the requests in progress, and disconnects every client.
    */
@@ -109,9 +118,13 @@ public final class NbdServer implements Closeable {
       transports.add(transport);
       try {
         if (transports.size() > MAX_CONNECTION_COUNT) {
-          logger.warn("refused an NBD connection: the limit is {}", MAX_CONNECTION_COUNT);
+          refusals.recordRefusal(
+              transport,
+              RefusalReason.CONNECTION_LIMIT,
+              "the heap size permits " + MAX_CONNECTION_COUNT + " connections");
         } else if (!listener.isClosed()) {
-          new NbdConnection(transport, access, authenticator, sessions, memoryBudget).serveClient();
+          new NbdConnection(transport, access, authenticator, sessions, memoryBudget, refusals)
+              .serveClient();
         }
       } finally {
         transports.remove(transport);

@@ -11,6 +11,7 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
+import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -53,6 +54,10 @@ final class NbdTransport implements Closeable {
             new BufferedInputStream(new TrackedInput(socketInput), BUFFER_BYTES));
     input = new DataInputStream(consumedInput);
     output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), BUFFER_BYTES));
+  }
+
+  SocketAddress getRemoteAddress() {
+    return socket.getRemoteSocketAddress();
   }
 
   DataInputStream getInput() {

@@ -74,6 +74,21 @@ class NbdServerTest extends AbstractNbdTest {
     Socket socket = connectLegacyClient();
     exports.remove(EXPORT_NAME);
     assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    assertThat(server.getRefusalCount(RefusalReason.UNAUTHENTICATED)).isEqualTo(2);
+  }
+
+  @Test
+  void countsProtocolErrorsAndStaleAttachments() throws IOException {
+    try (Socket socket = openSocket()) {
+      new DataOutputStream(socket.getOutputStream()).writeInt(-1);
+      ByteStreams.exhaust(socket.getInputStream());
+    }
+    exports.put("stale", new NbdExport("id", 7, SIZE_BYTES, false));
+    assertThatThrownBy(() -> NbdClient.connect(getUri(server, "stale")))
+        .hasMessageContaining("cannot open the volume");
+
+    assertThat(server.getRefusalCount(RefusalReason.PROTOCOL_ERROR)).isEqualTo(1);
+    assertThat(server.getRefusalCount(RefusalReason.OPEN_FAILED)).isEqualTo(1);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.mover.git;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mover.git.wire.GitRequests;
 import dev.mover.git.wire.PacketLines;
@@ -70,6 +71,23 @@ class FetchTest extends RepositoryFixture {
     client.commitChange("top");
     client.runScript("git checkout -q main; git push -q origin topic");
     compareClones("--branch topic --shallow-exclude HEAD");
+  }
+
+  @Test
+  void shallowSinceTheEpochFetchesTheWholeHistory() throws IOException {
+    compareClones("--depth 1", "--shallow-since '@0 +0000'");
+  }
+
+  @Test
+  void refusesACapabilityThatWasNotAdvertised() {
+    byte[] request = "0014command=ls-refs\n000bfuture\n0000".getBytes(UTF_8);
+
+    assertThatThrownBy(
+            () ->
+                repository.readResponse(
+                    GitRequests.encodeUploadPack(2, output -> output.write(request))))
+        .isInstanceOf(InvalidRequestException.class)
+        .hasMessageContaining("future");
   }
 
   @Test

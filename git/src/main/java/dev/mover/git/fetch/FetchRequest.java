@@ -30,7 +30,9 @@ final class FetchRequest {
   final List<String> excludedRefs = new ArrayList<>();
   ObjectFilter filter = ObjectFilter.NONE;
   long depth;
-  long sinceSeconds;
+
+  /** -1 without deepen-since. Git sends 0 for a date at the epoch or "never". */
+  long sinceSeconds = -1;
 
   /** Version 0: the request continues after its wants with haves or "done". */
   boolean negotiating;
@@ -65,7 +67,7 @@ final class FetchRequest {
   }
 
   boolean changesDepth() {
-    return depth > 0 || sinceSeconds > 0 || !excludedRefs.isEmpty();
+    return depth > 0 || sinceSeconds >= 0 || !excludedRefs.isEmpty();
   }
 
   private void parseSection(RequestLines lines) throws IOException {

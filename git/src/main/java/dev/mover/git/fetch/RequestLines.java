@@ -7,12 +7,15 @@ import dev.mover.git.wire.PacketLines;
 import dev.mover.storage.spi.InvalidRequestException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The pkt-lines of an upload-pack request, counted against the memory budget. */
 final class RequestLines {
   private static final int MAX_LINE_COUNT = 4_000_000;
   private static final int LINE_OVERHEAD_BYTES = 40;
+  private static final Pattern CAPABILITY_LINE =
+      Pattern.compile("(agent|object-format|server-option)(=|$)");
 
   private final InputStream input;
   private final MemoryReservation memory;
@@ -58,6 +61,8 @@ final class RequestLines {
         command = line.substring("command=".length());
       } else if (line.startsWith("object-format=") && !line.equals("object-format=sha1")) {
         throw new FetchRefusedException("only the sha1 object format is supported");
+      } else if (!CAPABILITY_LINE.matcher(line).lookingAt()) {
+        throw createUnexpectedLineError(line);
       }
     }
     argumentsAbsent = line == null;

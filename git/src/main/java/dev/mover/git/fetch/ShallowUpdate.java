@@ -44,7 +44,7 @@ record ShallowUpdate(List<Node> shallow, List<Node> unshallow) {
       }
       return limitByRevisions(request, wants, graph.findCommits(excluded), graph);
     }
-    if (request.sinceSeconds > 0 || !request.excludedRefs.isEmpty()) {
+    if (request.sinceSeconds >= 0 || !request.excludedRefs.isEmpty()) {
       throw new FetchRefusedException("deepen cannot be combined with deepen-since or deepen-not");
     }
     if (request.depth >= INFINITE_DEPTH) {

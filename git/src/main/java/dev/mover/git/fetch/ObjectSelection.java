@@ -11,7 +11,7 @@ import dev.mover.git.pack.ObjectParser;
 import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.PackWriter;
 import dev.mover.git.pack.TreeWalker;
-import dev.mover.git.refs.Ref;
+import dev.mover.git.refs.RefRange;
 import dev.mover.git.refs.RefTable;
 import java.io.IOException;
 import org.eclipse.jgit.lib.AnyObjectId;
@@ -90,10 +90,17 @@ final class ObjectSelection {
 
   /** Adds the annotated tags whose targets are in the pack. */
   void addFollowingTags(RefTable refs) throws IOException {
-    for (Ref ref : refs.selectPrefix(Constants.R_TAGS)) {
-      ObjectId target = ref.findTagTarget(reader::peelTags);
-      if (target != null && writer.containsObject(target) && !writer.containsObject(ref.getId())) {
-        addTagChain(ref.getId());
+    for (RefRange range : refs.selectPrefix(Constants.R_TAGS)) {
+      if (!range.hasAnnotatedTags(reader::peelTags)) {
+        continue;
+      }
+      for (int index = 0; index < range.getRefCount(); index++) {
+        ObjectId target = range.findTagTarget(index, reader::peelTags);
+        if (target != null
+            && writer.containsObject(target)
+            && !writer.containsObject(range.getRef(index).getId())) {
+          addTagChain(range.getRef(index).getId());
+        }
       }
     }
   }

@@ -2,9 +2,8 @@ package dev.mover.git.fetch;
 
 import com.google.common.collect.ImmutableList;
 import dev.mover.git.refs.Ref;
-import dev.mover.git.refs.RefBlock;
+import dev.mover.git.refs.RefRange;
 import dev.mover.git.refs.RefState;
-import dev.mover.git.refs.RefTable;
 import dev.mover.git.refs.TagPeeler;
 import java.io.IOException;
 import java.util.HashSet;
@@ -91,11 +90,7 @@ final class RefAdvertiser {
     String listedPrefix = null;
     for (String prefix : prefixes) {
       if (listedPrefix == null || !prefix.startsWith(listedPrefix)) {
-        state
-            .refs()
-            .visitPrefix(
-                prefix,
-                new LineWriter("", options.contains("peel") ? Peeling.ATTRIBUTE : Peeling.NONE));
+        writeRefs(prefix, "", options.contains("peel") ? Peeling.ATTRIBUTE : Peeling.NONE);
         listedPrefix = prefix;
       }
     }
@@ -117,7 +112,7 @@ final class RefAdvertiser {
     if (state.refs().getRefCount() == 0) {
       output.writeRefLine(ObjectId.zeroId(), "capabilities^{}", capabilities);
     }
-    state.refs().visitPrefix("", new LineWriter(capabilities, peeling));
+    writeRefs("", capabilities, peeling);
     output.writeFlushPacket();
   }
 
@@ -128,37 +123,24 @@ final class RefAdvertiser {
     ATTRIBUTE
   }
 
-  private final class LineWriter implements RefTable.Visitor {
-    private final Peeling peeling;
-    private String nextSuffix;
-
-    LineWriter(String firstSuffix, Peeling peeling) {
-      this.nextSuffix = firstSuffix;
-      this.peeling = peeling;
-    }
-
-    @Override
-    public void visitRef(Ref ref) throws IOException {
-      ObjectId target = peeling == Peeling.NONE ? null : ref.findTagTarget(peeler);
-      if (target != null && peeling == Peeling.ATTRIBUTE) {
-        nextSuffix = " peeled:" + target.name();
+  private void writeRefs(String prefix, String firstSuffix, Peeling peeling) throws IOException {
+    String suffix = firstSuffix;
+    for (RefRange range : state.refs().selectPrefix(prefix)) {
+      boolean hasTargets = peeling != Peeling.NONE && range.hasAnnotatedTags(peeler);
+      int index = 0;
+      for (; index < range.getRefCount() && (hasTargets || !suffix.isEmpty()); index++) {
+        Ref ref = range.getRef(index);
+        ObjectId target = hasTargets ? range.findTagTarget(index, peeler) : null;
+        if (target != null && peeling == Peeling.ATTRIBUTE) {
+          suffix = " peeled:" + target.name();
+        }
+        output.writeRefLine(ref.getId(), ref.getName(), suffix);
+        suffix = "";
+        if (target != null && peeling == Peeling.SEPARATE_LINE) {
+          output.writeRefLine(target, ref.getName(), "^{}");
+        }
       }
-      output.writeRefLine(ref.getId(), ref.getName(), nextSuffix);
-      nextSuffix = "";
-      if (target != null && peeling == Peeling.SEPARATE_LINE) {
-        output.writeRefLine(target, ref.getName(), "^{}");
-      }
-    }
-
-    @Override
-    public void visitBlock(RefBlock block) throws IOException {
-      if (peeling == Peeling.NONE || !block.hasAnnotatedTags(peeler)) {
-        output.writePackets(block.getPacketLines());
-        return;
-      }
-      for (Ref ref : block.getRefs()) {
-        visitRef(ref);
-      }
+      output.writePackets(range.getPacketLines(index));
     }
   }
 }

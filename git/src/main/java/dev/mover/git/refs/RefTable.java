@@ -1,95 +1,79 @@
 package dev.mover.git.refs;
 
-import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Lists;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.List;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable set of refs in name order. It is a persistent treap: an update copies one path, so
+ * An immutable set of refs in name order. It is a persistent B+ tree: an update copies one path, so
  * readers keep a consistent snapshot and writers try out updates at logarithmic cost.
+ *
+ * <p>The leaves are the ref advertisement. A listing copies them, and the garbage collector sees no
+ * object per ref.
  */
 public final class RefTable implements Iterable<Ref> {
-  public static final RefTable EMPTY = new RefTable(null);
+  public static final RefTable EMPTY = new RefTable(RefLeaf.EMPTY);
 
-  private static final int MIN_REFS_FOR_BLOCKS = 512;
-  private static final int MAX_BLOCK_REF_COUNT = 128;
+  /** Builds a table, in linear time from the refs that arrive in name order. */
+  public static final class Builder {
+    private final List<RefNode> leaves = new ArrayList<>();
+    private final List<Ref> lastLeafRefs = new ArrayList<>();
+    private final List<Ref> unorderedRefs = new ArrayList<>();
 
-  /** Receives refs in name order, singly or in blocks. The first ref is never in a block. */
-  public interface Visitor {
-    void visitRef(Ref ref) throws IOException;
-
-    void visitBlock(RefBlock block) throws IOException;
-  }
-
-  private static final class Node {
-    final Ref ref;
-    final int priority;
-    final int subtreeSize;
-    final @Nullable Node left;
-    final @Nullable Node right;
-    private volatile @Nullable RefBlock block;
-
-    Node(Ref ref, int priority, @Nullable Node left, @Nullable Node right) {
-      this.ref = ref;
-      this.priority = priority;
-      this.subtreeSize = getSize(left) + 1 + getSize(right);
-      this.left = left;
-      this.right = right;
-    }
-
-    RefBlock getBlock() throws IOException {
-      RefBlock result = block;
-      if (result == null) {
-        result = new RefBlock(new RefTable(this));
-        block = result;
+    /** Has the effect of {@link RefTable#withValue}. */
+    public void addRef(Ref ref) {
+      if (!unorderedRefs.isEmpty()
+          || ref.getId().equals(ObjectId.zeroId())
+          || (!lastLeafRefs.isEmpty()
+              && ref.getName().compareTo(lastLeafRefs.getLast().getName()) <= 0)) {
+        unorderedRefs.add(ref);
+        return;
       }
-      return result;
+      if (lastLeafRefs.size() == RefNode.MAX_ENTRY_COUNT) {
+        leaves.add(RefLeaf.encodeRefs(lastLeafRefs));
+        lastLeafRefs.clear();
+      }
+      lastLeafRefs.add(ref);
     }
 
-    Node withChildren(@Nullable Node newLeft, @Nullable Node newRight) {
-      return new Node(ref, priority, newLeft, newRight);
+    public RefTable build() {
+      List<RefNode> nodes = new ArrayList<>(leaves);
+      nodes.add(RefLeaf.encodeRefs(lastLeafRefs));
+      RefTable table = fromNodes(nodes);
+      for (Ref ref : unorderedRefs) {
+        table = table.withValue(ref.getName(), ref.getId());
+      }
+      return table;
     }
   }
 
-  private final @Nullable Node root;
+  private final RefNode root;
 
-  private RefTable(@Nullable Node root) {
+  private RefTable(RefNode root) {
     this.root = root;
   }
 
   public int getRefCount() {
-    return getSize(root);
+    return root.getRefCount();
   }
 
   public @Nullable Ref findRef(String name) {
-    Node node = root;
-    while (node != null) {
-      int comparison = name.compareTo(node.ref.getName());
-      if (comparison == 0) {
-        return node.ref;
-      }
-      node = comparison < 0 ? node.left : node.right;
-    }
-    return null;
+    ObjectId id = getValue(name);
+    return id.equals(ObjectId.zeroId()) ? null : new Ref(name, id);
   }
 
   /** Returns the ref's value, or the zero id if it is absent. */
   public ObjectId getValue(String name) {
-    Ref ref = findRef(name);
-    return ref == null ? ObjectId.zeroId() : ref.getId();
+    return root.getValue(name);
   }
 
   /** Returns a table in which {@code name} has the value {@code id}; the zero id removes it. */
   public RefTable withValue(String name, ObjectId id) {
-    return new RefTable(
-        id.equals(ObjectId.zeroId())
-            ? removeNode(root, name)
-            : insertNode(root, new Ref(name, id)));
+    return fromNodes(root.withValue(name, id));
   }
 
   /** Returns whether {@code name} is a directory of an existing ref, or the reverse. */
@@ -99,122 +83,37 @@ public final class RefTable implements Iterable<Ref> {
         return true;
       }
     }
-    return selectPrefix(name + '/').iterator().hasNext();
+    return !selectPrefix(name + '/').isEmpty();
   }
 
-  public Iterable<Ref> selectPrefix(String prefix) {
-    return () -> new PrefixIterator(root, prefix);
+  /** Returns the refs that start with {@code prefix}, in name order. No range is empty. */
+  public List<RefRange> selectPrefix(String prefix) {
+    List<RefRange> ranges = new ArrayList<>();
+    root.collectRanges(prefix, prefix + Character.MAX_VALUE, ranges);
+    return ranges;
+  }
+
+  /** Memoizes the target of every ref, so that no listing or fetch has to read their objects. */
+  public void peelAllRefs(TagPeeler peeler) throws IOException {
+    for (RefRange range : selectPrefix("")) {
+      for (int index = 0; index < range.getRefCount(); index++) {
+        var _ = range.findTagTarget(index, peeler);
+      }
+    }
   }
 
   @Override
   public Iterator<Ref> iterator() {
-    return new PrefixIterator(root, "");
+    return root.iterator();
   }
 
-  /** Visits the refs that start with {@code prefix}. */
-  public void visitPrefix(String prefix, Visitor visitor) throws IOException {
-    visitSubtree(root, prefix, false, false, visitor);
-  }
-
-  /** If the refs before and after a subtree both match the prefix, all of its refs do. */
-  private void visitSubtree(
-      @Nullable Node node,
-      String prefix,
-      boolean predecessorMatches,
-      boolean successorMatches,
-      Visitor visitor)
-      throws IOException {
-    if (node == null) {
-      return;
+  private static RefTable fromNodes(List<RefNode> nodes) {
+    if (nodes.size() <= 1) {
+      return nodes.isEmpty() ? EMPTY : new RefTable(nodes.getFirst());
     }
-    if (predecessorMatches
-        && successorMatches
-        && node.subtreeSize <= MAX_BLOCK_REF_COUNT
-        && getRefCount() >= MIN_REFS_FOR_BLOCKS) {
-      visitor.visitBlock(node.getBlock());
-    } else if (node.ref.getName().startsWith(prefix)) {
-      visitSubtree(node.left, prefix, predecessorMatches, true, visitor);
-      visitor.visitRef(node.ref);
-      visitSubtree(node.right, prefix, true, successorMatches, visitor);
-    } else {
-      Node child = node.ref.getName().compareTo(prefix) > 0 ? node.left : node.right;
-      visitSubtree(child, prefix, predecessorMatches, successorMatches, visitor);
-    }
-  }
-
-  private static int getSize(@Nullable Node node) {
-    return node == null ? 0 : node.subtreeSize;
-  }
-
-  private static Node insertNode(@Nullable Node node, Ref ref) {
-    if (node == null) {
-      return new Node(ref, ThreadLocalRandom.current().nextInt(), null, null);
-    }
-    int comparison = ref.getName().compareTo(node.ref.getName());
-    if (comparison == 0) {
-      return new Node(ref, node.priority, node.left, node.right);
-    }
-    if (comparison < 0) {
-      Node child = insertNode(node.left, ref);
-      return child.priority > node.priority
-          ? child.withChildren(child.left, node.withChildren(child.right, node.right))
-          : node.withChildren(child, node.right);
-    }
-    Node child = insertNode(node.right, ref);
-    return child.priority > node.priority
-        ? child.withChildren(node.withChildren(node.left, child.left), child.right)
-        : node.withChildren(node.left, child);
-  }
-
-  private static @Nullable Node removeNode(@Nullable Node node, String name) {
-    if (node == null) {
-      return null;
-    }
-    int comparison = name.compareTo(node.ref.getName());
-    if (comparison == 0) {
-      return joinNodes(node.left, node.right);
-    }
-    return comparison < 0
-        ? node.withChildren(removeNode(node.left, name), node.right)
-        : node.withChildren(node.left, removeNode(node.right, name));
-  }
-
-  private static @Nullable Node joinNodes(@Nullable Node lower, @Nullable Node upper) {
-    if (lower == null || upper == null) {
-      return lower == null ? upper : lower;
-    }
-    return lower.priority > upper.priority
-        ? lower.withChildren(lower.left, joinNodes(lower.right, upper))
-        : upper.withChildren(joinNodes(lower, upper.left), upper.right);
-  }
-
-  private static final class PrefixIterator extends AbstractIterator<Ref> {
-    private final Deque<Node> ancestors = new ArrayDeque<>();
-    private final String prefix;
-
-    PrefixIterator(@Nullable Node root, String prefix) {
-      this.prefix = prefix;
-      Node node = root;
-      while (node != null) {
-        if (node.ref.getName().compareTo(prefix) >= 0) {
-          ancestors.push(node);
-          node = node.left;
-        } else {
-          node = node.right;
-        }
-      }
-    }
-
-    @Override
-    protected @Nullable Ref computeNext() {
-      Node next = ancestors.poll();
-      if (next == null || !next.ref.getName().startsWith(prefix)) {
-        return endOfData();
-      }
-      for (Node node = next.right; node != null; node = node.left) {
-        ancestors.push(node);
-      }
-      return next.ref;
-    }
+    return fromNodes(
+        Lists.partition(nodes, RefNode.MAX_ENTRY_COUNT).stream()
+            .<RefNode>map(RefInnerNode::new)
+            .toList());
   }
 }

@@ -1,6 +1,8 @@
 package dev.mover.git.store;
 
+import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.proto.Manifest;
+import dev.mover.git.refs.RefTable;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.runtime.DurableFiles;
@@ -14,6 +16,9 @@ import java.util.Optional;
 
 /** Stores each replica of a repository as a bare repository. See docs/repositories.md. */
 public final class GitResourceStore implements ResourceStore {
+  /** A restore peels this many refs or more, so that the first reads after a cutover do not. */
+  private static final int MIN_REF_COUNT_FOR_PEELING = 256;
+
   @Override
   public ResourceKind getKind() {
     return ResourceKind.REPOSITORY;
@@ -43,6 +48,12 @@ public final class GitResourceStore implements ResourceStore {
       throws IOException {
     RepositoryFiles files = new RepositoryFiles(directory);
     RepositoryState state = new RepositoryRestore(files, source).restoreReplica(recheckExisting);
+    RefTable refs = state.refState().refs();
+    if (refs.getRefCount() >= MIN_REF_COUNT_FOR_PEELING) {
+      try (ObjectReader reader = state.openReader()) {
+        refs.peelAllRefs(reader::peelTags);
+      }
+    }
     return new GitCopyStore(files, state, null);
   }
 

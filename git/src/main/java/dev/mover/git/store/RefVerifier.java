@@ -65,8 +65,10 @@ final class RefVerifier {
   }
 
   private Digest readStoredRefs() throws IOException {
-    return files.scanRefs(
-        ref -> storedRefs = storedRefs.withValue(ref.getName(), ref.getId()), this::addDifference);
+    RefTable.Builder refs = new RefTable.Builder();
+    Digest digest = files.scanRefs(refs::addRef, this::addDifference);
+    storedRefs = refs.build();
+    return digest;
   }
 
   private void compareRefs(RefTable expectedRefs) {

@@ -134,15 +134,15 @@ final class RepositoryRestore {
   }
 
   private static RefTable readRefs(InputStream input, int refCount) throws IOException {
-    RefTable refs = RefTable.EMPTY;
+    RefTable.Builder refs = new RefTable.Builder();
     for (int index = 0; index < refCount; index++) {
       RefUpdate ref = RefUpdate.readFrom(input);
       if (ref == null) {
         throw new EOFException("snapshot response ends after " + index + " refs");
       }
-      refs = refs.withValue(ref.name(), ref.newId());
+      refs.addRef(new Ref(ref.name(), ref.newId()));
     }
-    return refs;
+    return refs.build();
   }
 
   private void fetchChunks(List<StoredPack> allPacks, Set<String> heldPackIds) throws IOException {

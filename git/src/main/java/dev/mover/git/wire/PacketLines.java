@@ -47,8 +47,13 @@ public final class PacketLines {
 
   /** Writes the binary string {@code line} and a line feed as one packet. */
   public static void writeLine(OutputStream output, String line) throws IOException {
+    output.write(encodeLine(line));
+  }
+
+  /** Returns the binary string {@code line} and a line feed as one packet. */
+  public static byte[] encodeLine(String line) {
     String prefix = HexFormat.of().toHexDigits((short) (LENGTH_BYTES + line.length() + 1));
-    output.write((prefix + line + '\n').getBytes(ISO_8859_1));
+    return (prefix + line + '\n').getBytes(ISO_8859_1);
   }
 
   public static void writeFlush(OutputStream output) throws IOException {

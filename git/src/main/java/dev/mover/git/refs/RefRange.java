@@ -1,0 +1,41 @@
+package dev.mover.git.refs;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+
+/** A view of consecutive refs of a {@link RefTable}. */
+public final class RefRange {
+  private final RefLeaf leaf;
+  private final int startIndex;
+  private final int endIndex;
+
+  RefRange(RefLeaf leaf, int startIndex, int endIndex) {
+    this.leaf = leaf;
+    this.startIndex = startIndex;
+    this.endIndex = endIndex;
+  }
+
+  public int getRefCount() {
+    return endIndex - startIndex;
+  }
+
+  public Ref getRef(int index) {
+    return leaf.getRef(startIndex + index);
+  }
+
+  /** Returns one pkt-line "ID NAME" for each ref from {@code index} on. */
+  public ByteString getPacketLines(int index) {
+    return leaf.getPacketLines(startIndex + index, endIndex);
+  }
+
+  /** Returns the object behind an annotated tag, or null if the value is not one. Memoized. */
+  public @Nullable ObjectId findTagTarget(int index, TagPeeler peeler) throws IOException {
+    return leaf.findTagTarget(startIndex + index, peeler);
+  }
+
+  public boolean hasAnnotatedTags(TagPeeler peeler) throws IOException {
+    return leaf.hasAnnotatedTags(startIndex, endIndex, peeler);
+  }
+}

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.AfterAll;
@@ -61,6 +62,27 @@ final class RepositoryImportTest {
         .containsOnly("0");
   }
 
+  /** U+FF08 precedes U+1F41B in UTF-8, and follows it in UTF-16. */
+  @Test
+  void importsTheLooseValueOfARefThatJGitSortsDifferently() throws Exception {
+    Path work = createRepository("work");
+    // The JVM would encode the names as arguments according to the locale.
+    Files.writeString(
+        work.resolve(".git/config"),
+        "[alias]\nset-draft = branch （draft）\nset-fix = branch --force 🐛fix\n",
+        StandardOpenOption.APPEND);
+    runGit(work, "set-draft");
+    runGit(work, "set-fix");
+    runGit(work, "pack-refs --all");
+    commitRandomFile(work, "second", 10);
+    runGit(work, "set-fix");
+
+    runner.runJson("repo import " + work + " --name acme/unicode");
+
+    assertThat(runGit(work, "for-each-ref")).contains("🐛fix");
+    assertReplicaMatches("acme/unicode", work);
+  }
+
   @Test
   void neverOverwritesADifferentRepository() throws Exception {
     Path original = createRepository("original");
@@ -75,6 +97,8 @@ final class RepositoryImportTest {
   @Test
   void namesWhatItOmitsAndSavesADetachedHead() throws Exception {
     Path work = createRepository("work");
+    runGit(work, "branch truncated");
+    runGit(work, "pack-refs --all");
     runGit(work, "checkout --detach");
     commitRandomFile(work, "detached", 10);
     runGit(work, "symbolic-ref refs/heads/alias refs/heads/trunk");
@@ -84,6 +108,7 @@ final class RepositoryImportTest {
     Files.writeString(
         Files.createDirectories(work.resolve(".git/lfs/objects")).resolve("object"), "content");
     Files.writeString(work.resolve(".git/refs/heads/corrupt"), "not an object id");
+    Files.createFile(work.resolve(".git/refs/heads/truncated"));
 
     CommandRunner.Result result =
         runner.runCommand("repo import " + work + " --name acme/omissions");
@@ -94,6 +119,7 @@ final class RepositoryImportTest {
             "LFS objects",
             "symbolic ref refs/heads/alias",
             "refs/heads/corrupt is not imported",
+            "refs/heads/truncated is imported with its older value",
             "HEAD is detached");
     assertThat(result.exitStatus()).isZero();
     assertThat(runGit(getReplicaPath("acme/omissions"), "rev-parse refs/imported/detached-head"))
@@ -107,12 +133,19 @@ final class RepositoryImportTest {
     runGit(directory, "clone --bare --depth=1 " + work.toUri() + " mixed/truncated.git");
     runGit(directory, "init --bare --object-format=sha256 mixed/modern.git");
     Files.createDirectory(directory.resolve("mixed/damaged.git"));
+    Files.writeString(
+        createRepository("mixed/extended").resolve(".git/config"),
+        "[core]\nrepositoryformatversion = 1\n[extensions]\nfuture = true\n");
 
     CommandRunner.Result result = runner.runCommand("repo import " + directory);
 
     assertThat(result.exitStatus()).isEqualTo(1);
     assertThat(result.standardError())
-        .contains("history is shallow", "SHA-256", "damaged.git is not a git repository");
+        .contains(
+            "history is shallow",
+            "extension future is not supported",
+            "SHA-256",
+            "damaged.git is not a git repository");
     assertThat(runner.runJson("repo list --prefix mixed/").findValuesAsText("name"))
         .containsExactly("mixed/complete");
   }

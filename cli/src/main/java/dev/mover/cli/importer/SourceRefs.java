@@ -1,6 +1,10 @@
 package dev.mover.cli.importer;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.base.CharMatcher;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -9,8 +13,10 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.eclipse.jgit.internal.storage.file.FileReftableDatabase;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectIdRef;
 import org.eclipse.jgit.lib.Ref;
 import org.eclipse.jgit.lib.Repository;
 import org.eclipse.jgit.revwalk.RevWalk;
@@ -28,11 +34,18 @@ record SourceRefs(SortedMap<String, ObjectId> values, String headTarget) {
 
   /** Reads every ref, and passes each one that is omitted or converted to {@code warnings}. */
   static SourceRefs read(Repository repository, Consumer<String> warnings) throws IOException {
-    List<Ref> refs = repository.getRefDatabase().getRefsByPrefix(Constants.R_REFS);
+    List<Ref> refs = listRefs(repository);
     SortedMap<String, ObjectId> values = new TreeMap<>();
     // JGit skips a loose ref that it cannot resolve, so the files are listed independently.
-    Set<String> unreadableNames =
-        new TreeSet<>(SourceRepository.listFiles(repository.getCommonDirectory().toPath(), "refs"));
+    Set<String> unreadableNames = new TreeSet<>();
+    if (!usesReftable(repository)) {
+      unreadableNames.addAll(
+          SourceRepository.listFiles(repository.getCommonDirectory().toPath(), "refs"));
+    } else if (!Files.isSameFile(
+        repository.getDirectory().toPath(), repository.getCommonDirectory().toPath())) {
+      warnings.accept(
+          "the HEAD of a linked work tree with reftables is not imported; HEAD is that of the main work tree");
+    }
     for (Ref ref : refs) {
       ObjectId id = ref.getObjectId();
       if (id == null || ref.getName().contains("\uFFFD") || isIgnoredByGit(ref.getName())) {
@@ -54,7 +67,11 @@ record SourceRefs(SortedMap<String, ObjectId> values, String headTarget) {
                 + ref.getLeaf().getName());
       }
       values.put(ref.getName(), id);
-      unreadableNames.remove(ref.getName());
+      if (unreadableNames.remove(ref.getName()) && ref.getStorage() == Ref.Storage.PACKED) {
+        warnings.accept(
+            ref.getName()
+                + " is imported with its older value from packed-refs: its file is corrupt or unreadable");
+      }
     }
     unreadableNames.stream()
         .filter(name -> !isIgnoredByGit(name))
@@ -71,6 +88,35 @@ record SourceRefs(SortedMap<String, ObjectId> values, String headTarget) {
         ? new SourceRefs(values, head.getLeaf().getName())
         : attachHead(
             repository, Objects.requireNonNull(head.getObjectId()), refs, values, warnings);
+  }
+
+  /**
+   * Returns each ref once, with its latest value.
+   *
+   * <p>Git sorts names as bytes, but JGit merges loose refs, packed refs and reftables as if they
+   * were sorted as UTF-16. Where the orders differ, it also lists overwritten and deleted values.
+   */
+  private static List<Ref> listRefs(Repository repository) throws IOException {
+    SortedMap<String, Ref> refs = new TreeMap<>();
+    for (Ref ref : repository.getRefDatabase().getRefsByPrefix(Constants.R_REFS)) {
+      String name = ref.getName();
+      if (!usesReftable(repository) || CharMatcher.ascii().matchesAllOf(name)) {
+        refs.merge(name, ref, (first, second) -> first.getStorage().isLoose() ? first : second);
+        continue;
+      }
+      Ref latest = repository.exactRef(name);
+      if (latest != null) {
+        refs.put(name, latest);
+      } else if (ISO_8859_1.newEncoder().canEncode(name)) {
+        // JGit has decoded a name that is not UTF-8 as Latin-1. A ref without an id is reported.
+        refs.put(name, new ObjectIdRef.Unpeeled(Ref.Storage.NEW, name, null));
+      }
+    }
+    return List.copyOf(refs.values());
+  }
+
+  private static boolean usesReftable(Repository repository) {
+    return repository.getRefDatabase() instanceof FileReftableDatabase;
   }
 
   private static boolean isIgnoredByGit(String name) {

@@ -1,5 +1,7 @@
 package dev.mover.cli.importer;
 
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableSet;
 import dev.mover.cli.JGitEnvironment;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -24,6 +26,18 @@ import org.eclipse.jgit.util.FS;
 record SourceRepository(Repository repository, SourceRefs refs, List<String> warnings)
     implements AutoCloseable {
   private static final String GIT_FILE_PREFIX = "gitdir: ";
+  private static final ImmutableSet<String> SUPPORTED_EXTENSIONS =
+      ImmutableSet.of(
+          "compatobjectformat",
+          "noop",
+          "noop-v1",
+          "objectformat",
+          "partialclone",
+          "preciousobjects",
+          "refstorage",
+          "relativeworktrees",
+          "submodulepathconfig",
+          "worktreeconfig");
 
   static {
     JGitEnvironment.configureForImport();
@@ -73,10 +87,10 @@ record SourceRepository(Repository repository, SourceRefs refs, List<String> war
       throw new IOException(
           directory + " is not a git repository: HEAD or objects is missing or unreadable");
     }
+    Config config = readConfig(directory.resolve(Constants.CONFIG));
+    requireSupportedExtensions(config);
     // JGit opens a SHA-256 repository and misreads it.
-    String objectFormat =
-        readConfig(directory.resolve(Constants.CONFIG))
-            .getString("extensions", null, "objectformat");
+    String objectFormat = config.getString("extensions", null, "objectformat");
     if (objectFormat != null && !objectFormat.equalsIgnoreCase("sha1")) {
       throw new IOException(
           "object format "
@@ -86,6 +100,16 @@ record SourceRepository(Repository repository, SourceRefs refs, List<String> war
     if (directory.resolve(Constants.SHALLOW).toFile().length() > 0) {
       throw new IOException(
           "the history is shallow; run 'git fetch --unshallow' in the source first");
+    }
+  }
+
+  /** Format version 1 forbids reading a repository with an unknown extension. JGit reads it. */
+  private static void requireSupportedExtensions(Config config) throws IOException {
+    for (String name : config.getNames("extensions")) {
+      if (!SUPPORTED_EXTENSIONS.contains(Ascii.toLowerCase(name))
+          && "1".equals(config.getString("core", null, "repositoryformatversion"))) {
+        throw new IOException("repository extension " + name + " is not supported");
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package dev.mover.volume.nbd;
 
 import static dev.mover.volume.nbd.NbdProtocol.ALLOCATION_CONTEXT;
 import static dev.mover.volume.nbd.NbdProtocol.CMD_BLOCK_STATUS;
+import static dev.mover.volume.nbd.NbdProtocol.CMD_DISC;
 import static dev.mover.volume.nbd.NbdProtocol.CMD_FLUSH;
 import static dev.mover.volume.nbd.NbdProtocol.CMD_READ;
 import static dev.mover.volume.nbd.NbdProtocol.CMD_TRIM;
@@ -183,10 +184,28 @@ public final class NbdClient implements Closeable {
     return extents;
   }
 
-  /** Closes the socket, which fails a request in progress on another thread. */
+  /** Sends NBD_CMD_DISC if the client is idle. A request in progress on another thread fails. */
   @Override
   public void close() throws IOException {
-    socket.close();
+    try (socket) {
+      if (sendLock.tryLock()) {
+        try {
+          sendDisconnectIfIdle();
+        } finally {
+          sendLock.unlock();
+        }
+      }
+    }
+  }
+
+  private void sendDisconnectIfIdle() {
+    try {
+      if (pendingRequests.isEmpty()) {
+        sendRequest(CMD_DISC, 0, 0, NO_BYTES, new CompletableFuture<>());
+      }
+    } catch (IOException e) {
+      // The connection has already ended, and every request has had its reply.
+    }
   }
 
   private void exchangeFlags() throws IOException {

@@ -40,6 +40,7 @@ import static dev.mover.volume.nbd.NbdProtocol.REP_INFO;
 import static dev.mover.volume.nbd.NbdProtocol.REP_META_CONTEXT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.io.ByteStreams;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
@@ -125,16 +126,20 @@ final class NbdHandshake {
     long magic = input.readLong();
     int option = input.readInt();
     int length = input.readInt();
-    if (magic != OPTION_MAGIC || length < 0 || length > MAX_OPTION_BYTES) {
+    if (magic != OPTION_MAGIC || length < 0 || length > MAX_PAYLOAD_BYTES) {
       throw new ProtocolException(
           "invalid option header: magic 0x%x, length %d".formatted(magic, length));
     }
-    byte[] data = new byte[length];
+    // Every option needs a reply, even an unknown one that is too long to be kept.
+    byte[] data = new byte[Math.min(length, MAX_OPTION_BYTES)];
     input.readFully(data);
+    // A skip would bypass the transport's count of received bytes.
+    ByteStreams.exhaust(ByteStreams.limit(input, length - data.length));
     try {
       return dispatchOption(option, ByteBuffer.wrap(data));
     } catch (BufferUnderflowException e) {
-      sendReply(option, REP_ERR_INVALID, "the option data is truncated".getBytes(UTF_8));
+      String message = "the option data is truncated or exceeds " + MAX_OPTION_BYTES + " bytes";
+      sendReply(option, REP_ERR_INVALID, message.getBytes(UTF_8));
     } catch (OptionException e) {
       if (option == OPT_EXPORT_NAME) {
         throw new IOException("NBD_OPT_EXPORT_NAME was refused and has no error reply", e);

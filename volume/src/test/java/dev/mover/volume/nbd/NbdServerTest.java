@@ -27,6 +27,7 @@ import com.google.common.io.ByteStreams;
 import dev.mover.volume.ByteMutator;
 import dev.mover.volume.Extent;
 import dev.mover.volume.TestVolume;
+import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -89,6 +90,24 @@ class NbdServerTest extends AbstractNbdTest {
 
     assertThat(server.getRefusalCount(RefusalReason.PROTOCOL_ERROR)).isEqualTo(1);
     assertThat(server.getRefusalCount(RefusalReason.OPEN_FAILED)).isEqualTo(1);
+  }
+
+  @Test
+  void answersALongUnknownOptionAndParsesTheNextOne() throws IOException {
+    Socket socket = closer.register(openSocket());
+    DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    input.skipNBytes(18);
+    output.writeInt(FLAG_FIXED_NEWSTYLE);
+
+    writeOption(output, 1000, new byte[100_000]);
+    writeOption(output, OPT_STRUCTURED_REPLY, new byte[0]);
+
+    for (int expectedType : List.of(NbdProtocol.REP_ERR_UNSUP, NbdProtocol.REP_ACK)) {
+      input.skipNBytes(12);
+      assertThat(input.readInt()).isEqualTo(expectedType);
+      input.skipNBytes(input.readInt());
+    }
   }
 
   @Test

@@ -128,10 +128,12 @@ public final class ApiService implements HttpService {
         allowedMethods.add(route.method());
       }
     }
-    throw allowedMethods.isEmpty()
-        ? HttpError.notFound("no route for " + exchange.getPath())
-        : new HttpError(
-            HttpError.Code.METHOD_NOT_ALLOWED, exchange.getPath() + " accepts " + allowedMethods);
+    if (allowedMethods.isEmpty()) {
+      throw HttpError.notFound("no route for " + exchange.getPath());
+    }
+    exchange.setHeader("Allow", String.join(", ", allowedMethods));
+    throw new HttpError(
+        HttpError.Code.METHOD_NOT_ALLOWED, exchange.getPath() + " accepts " + allowedMethods);
   }
 
   private static Parameters parseParameters(Exchange exchange, ApiRoute route) throws IOException {

@@ -139,7 +139,7 @@ public final class Exchange {
         .formatted(getRequestId(), getMethod(), request.getHttpURI().getPath());
   }
 
-  void setHeader(String name, String value) {
+  public void setHeader(String name, String value) {
     response.getHeaders().put(name, value);
   }
 

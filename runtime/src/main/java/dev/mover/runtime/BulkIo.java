@@ -13,6 +13,10 @@ import java.util.concurrent.locks.ReentrantLock;
  */
 public final class BulkIo {
   public static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+  /** The priority of this process's log over transfers and unlinks. */
+  public static final SyncPriority LOG_PRIORITY = new SyncPriority();
+
   static final int TRUNCATION_STEP_BYTES = 16 << 20;
   private static final int MAX_TRUNCATION_STEP_COUNT = 32;
 
@@ -35,6 +39,7 @@ public final class BulkIo {
   public static <T> T runExclusively(Operation<T> operation) throws IOException {
     DEVICE_LOCK.lock();
     try {
+      LOG_PRIORITY.yieldToSync();
       return operation.runOperation();
     } finally {
       DEVICE_LOCK.unlock();
@@ -60,13 +65,8 @@ public final class BulkIo {
     try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
       // A sparse file's size says nothing about its blocks, so the number of steps is bounded.
       long stepBytes = Math.max(TRUNCATION_STEP_BYTES, channel.size() / MAX_TRUNCATION_STEP_COUNT);
-      for (long sizeBytes = channel.size() - stepBytes; sizeBytes > 0; sizeBytes -= stepBytes) {
-        DEVICE_LOCK.lock();
-        try {
-          channel.truncate(sizeBytes);
-        } finally {
-          DEVICE_LOCK.unlock();
-        }
+      while (channel.size() > stepBytes) {
+        var _ = runExclusively(() -> channel.truncate(channel.size() - stepBytes));
       }
     }
   }

@@ -155,7 +155,15 @@ public final class DurableFiles {
                 && (int) Files.getAttribute(file, "unix:nlink") == 1) {
               BulkIo.truncateGradually(file);
             }
+            BulkIo.LOG_PRIORITY.yieldToSync();
             return super.visitFile(file, attributes);
+          }
+
+          @Override
+          public FileVisitResult postVisitDirectory(Path directory, @Nullable IOException failure)
+              throws IOException {
+            BulkIo.LOG_PRIORITY.yieldToSync();
+            return super.postVisitDirectory(directory, failure);
           }
         });
   }

@@ -77,6 +77,12 @@ public final class Settings {
           "8192",
           SettingParsers::parsePositiveInteger,
           "Replicas that a storage node keeps open.");
+  public static final Setting<Duration> STORAGE_LOG_SYNC_TARGET =
+      define(
+          "storage.logSyncTarget",
+          "2ms",
+          Durations::parse,
+          "Copying, verification and deletion wait while a sync of the log has taken longer than this.");
   public static final Setting<Duration> STORAGE_SHUTDOWN_TIMEOUT =
       define(
           "storage.shutdownTimeout",

@@ -12,6 +12,7 @@ import dev.mover.rpc.NodeMetrics;
 import dev.mover.rpc.RpcClient;
 import dev.mover.rpc.RpcServer;
 import dev.mover.rpc.StorageMethods;
+import dev.mover.runtime.BulkIo;
 import dev.mover.runtime.DurableFiles;
 import dev.mover.runtime.NodeConfig;
 import dev.mover.runtime.PeriodicTask;
@@ -119,6 +120,7 @@ public final class StorageNode implements Closeable {
       ReportSink reportSink)
       throws IOException {
     DurableFiles.enableGroupSync(config.dataDirectory());
+    BulkIo.LOG_PRIORITY.setTarget(config.settings().get(Settings.STORAGE_LOG_SYNC_TARGET));
     StorageNode node = new StorageNode(config, stores, client, namespaces);
     node.group.attachLog(RaftLog.start(RaftOptions.fromConfig(config), node.state, server, client));
     node.registerMethods(server, secret);

@@ -1,6 +1,7 @@
 package dev.mover.replication.store;
 
 import com.google.protobuf.ByteString;
+import dev.mover.runtime.BulkIo;
 import dev.mover.runtime.Failpoints;
 import java.io.Closeable;
 import java.io.IOException;
@@ -72,10 +73,12 @@ final class SegmentLog implements Closeable {
   }
 
   synchronized void sync() throws IOException {
-    buffer.drain();
-    segmentSyncCount++;
-    Failpoints.reach("log.sync");
-    segments.getLast().file.sync();
+    try (var _ = BulkIo.LOG_PRIORITY.beginSync()) {
+      buffer.drain();
+      segmentSyncCount++;
+      Failpoints.reach("log.sync");
+      segments.getLast().file.sync();
+    }
   }
 
   /** Releases the oldest segments that hold no entry above {@code index}. One caller at a time. */

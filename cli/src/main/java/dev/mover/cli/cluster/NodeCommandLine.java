@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
-/** Builds the process of a local node from this JVM's installation and class path. */
+/**
+ * Builds the process of a local node from this JVM's installation and class path, unless the {@code
+ * mover.node*} system properties name another build.
+ */
 final class NodeCommandLine {
   private static final String MAIN_CLASS = "dev.mover.cli.Main";
   private static final String OPTIONS_VARIABLE = "MOVER_NODE_JAVA_OPTIONS";
@@ -63,7 +66,9 @@ final class NodeCommandLine {
     command.addAll(servesRequests && !hasHeapOption ? SERVING_HEAP_OPTIONS : List.of("-Xms64m"));
     command.add("-Xmx" + getMaxHeapSize(role));
     command.add("-Djava.io.tmpdir=" + temporaryDirectory);
-    command.add("-Djava.library.path=" + System.getProperty("java.library.path"));
+    command.add(
+        "-Djava.library.path="
+            + System.getProperty("mover.nodeLibraryPath", System.getProperty("java.library.path")));
     Optional.ofNullable(System.getProperty("mover.nodeStartupCache"))
         .ifPresent(file -> command.add("-XX:AOTCache=" + file));
     command.addAll(userOptions);
@@ -98,7 +103,8 @@ final class NodeCommandLine {
   private static String getAbsoluteClassPath() {
     return Splitter.on(File.pathSeparatorChar)
         .omitEmptyStrings()
-        .splitToStream(System.getProperty("java.class.path"))
+        .splitToStream(
+            System.getProperty("mover.nodeClassPath", System.getProperty("java.class.path")))
         .map(entry -> Path.of(entry).toAbsolutePath().toString())
         .collect(Collectors.joining(File.pathSeparator));
   }

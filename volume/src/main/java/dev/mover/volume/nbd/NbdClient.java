@@ -1,6 +1,5 @@
 package dev.mover.volume.nbd;
 
-import static dev.mover.volume.nbd.NbdProtocol.ALLOCATION_CONTEXT;
 import static dev.mover.volume.nbd.NbdProtocol.CMD_BLOCK_STATUS;
 import static dev.mover.volume.nbd.NbdProtocol.CMD_DISC;
 import static dev.mover.volume.nbd.NbdProtocol.CMD_FLUSH;
@@ -8,39 +7,22 @@ import static dev.mover.volume.nbd.NbdProtocol.CMD_READ;
 import static dev.mover.volume.nbd.NbdProtocol.CMD_TRIM;
 import static dev.mover.volume.nbd.NbdProtocol.CMD_WRITE;
 import static dev.mover.volume.nbd.NbdProtocol.CMD_WRITE_ZEROES;
-import static dev.mover.volume.nbd.NbdProtocol.FLAG_FIXED_NEWSTYLE;
-import static dev.mover.volume.nbd.NbdProtocol.INFO_EXPORT;
-import static dev.mover.volume.nbd.NbdProtocol.INIT_MAGIC;
 import static dev.mover.volume.nbd.NbdProtocol.MAX_PAYLOAD_BYTES;
-import static dev.mover.volume.nbd.NbdProtocol.OPTION_MAGIC;
-import static dev.mover.volume.nbd.NbdProtocol.OPTION_REPLY_MAGIC;
-import static dev.mover.volume.nbd.NbdProtocol.OPT_GO;
-import static dev.mover.volume.nbd.NbdProtocol.OPT_SET_META_CONTEXT;
-import static dev.mover.volume.nbd.NbdProtocol.OPT_STARTTLS;
-import static dev.mover.volume.nbd.NbdProtocol.OPT_STRUCTURED_REPLY;
 import static dev.mover.volume.nbd.NbdProtocol.REPLY_FLAG_DONE;
 import static dev.mover.volume.nbd.NbdProtocol.REPLY_TYPE_BLOCK_STATUS;
 import static dev.mover.volume.nbd.NbdProtocol.REPLY_TYPE_ERROR;
 import static dev.mover.volume.nbd.NbdProtocol.REPLY_TYPE_NONE;
 import static dev.mover.volume.nbd.NbdProtocol.REPLY_TYPE_OFFSET_DATA;
-import static dev.mover.volume.nbd.NbdProtocol.REP_ACK;
-import static dev.mover.volume.nbd.NbdProtocol.REP_INFO;
 import static dev.mover.volume.nbd.NbdProtocol.SIMPLE_REPLY_MAGIC;
 import static dev.mover.volume.nbd.NbdProtocol.STATE_ZERO;
 import static dev.mover.volume.nbd.NbdProtocol.STRUCTURED_REPLY_MAGIC;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.net.HostAndPort;
-import dev.mover.runtime.tls.TlsContexts;
 import dev.mover.runtime.tls.TlsTrust;
 import dev.mover.volume.Extent;
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.Socket;
 import java.net.SocketException;
@@ -59,9 +41,6 @@ import java.util.concurrent.locks.ReentrantLock;
  * flight together. An error reply leaves the connection usable, and any other failure closes it.
  */
 public final class NbdClient implements Closeable {
-  private static final int DEFAULT_PORT = 10809;
-  private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
-  private static final int REPLY_TIMEOUT_MILLIS = 300_000;
   private static final long MAX_RANGE_BYTES = 1L << 31;
   private static final byte[] NO_BYTES = new byte[0];
 
@@ -86,25 +65,22 @@ public final class NbdClient implements Closeable {
   private record PendingRequest(NbdRequest request, CompletableFuture<byte[]> reply) {}
 
   private final Socket socket;
+  private final DataInputStream input;
+  private final DataOutputStream output;
+  private final long sizeBytes;
   private final Map<Long, PendingRequest> pendingRequests = new ConcurrentHashMap<>();
   private final Lock sendLock = new ReentrantLock();
 
   /** One caller at a time reads replies, for all callers. */
   private boolean receiving;
 
-  private DataInputStream input;
-  private DataOutputStream output;
-  private long sizeBytes;
   private long nextCookie;
 
-  private NbdClient(Socket socket) throws IOException {
-    this.socket = socket;
-    openStreams(socket);
-  }
-
-  private void openStreams(Socket dataSocket) throws IOException {
-    input = new DataInputStream(new BufferedInputStream(dataSocket.getInputStream()));
-    output = new DataOutputStream(new BufferedOutputStream(dataSocket.getOutputStream()));
+  private NbdClient(NbdClientHandshake.Connection connection) {
+    this.socket = connection.socket();
+    this.input = connection.input();
+    this.output = connection.output();
+    this.sizeBytes = connection.sizeBytes();
   }
 
   /** Connects to {@code nbd://HOST[:PORT]/EXPORT_NAME}. */
@@ -114,30 +90,7 @@ public final class NbdClient implements Closeable {
 
   /** For the scheme {@code nbds}, requires TLS with a certificate that {@code trust} accepts. */
   public static NbdClient connect(URI uri, TlsTrust trust) throws IOException {
-    boolean encrypted = "nbds".equals(uri.getScheme());
-    if (!(encrypted || "nbd".equals(uri.getScheme())) || uri.getHost() == null) {
-      throw new IOException("an NBD URI must have the form nbd[s]://HOST[:PORT]/EXPORT_NAME");
-    }
-    Socket socket = new Socket();
-    try {
-      int port = uri.getPort() < 0 ? DEFAULT_PORT : uri.getPort();
-      socket.connect(new InetSocketAddress(uri.getHost(), port), CONNECT_TIMEOUT_MILLIS);
-      socket.setTcpNoDelay(true);
-      socket.setSoTimeout(REPLY_TIMEOUT_MILLIS);
-      NbdClient client = new NbdClient(socket);
-      client.exchangeFlags();
-      if (encrypted) {
-        client.exchangeOption(OPT_STARTTLS, NO_BYTES);
-        client.openStreams(
-            TlsContexts.createClientSocket(
-                trust.getContext(), socket, HostAndPort.fromParts(uri.getHost(), port)));
-      }
-      client.negotiateExport(uri.getPath().replaceFirst("^/", "").getBytes(UTF_8));
-      return client;
-    } catch (IOException | RuntimeException e) {
-      socket.close();
-      throw e;
-    }
+    return new NbdClient(NbdClientHandshake.connect(uri, trust));
   }
 
   public long getSizeBytes() {
@@ -206,47 +159,6 @@ public final class NbdClient implements Closeable {
     } catch (IOException e) {
       // The connection has already ended, and every request has had its reply.
     }
-  }
-
-  private void exchangeFlags() throws IOException {
-    if (input.readLong() != INIT_MAGIC
-        || input.readLong() != OPTION_MAGIC
-        || (input.readShort() & FLAG_FIXED_NEWSTYLE) == 0) {
-      throw new ProtocolException("the server does not use the fixed newstyle NBD handshake");
-    }
-    output.writeInt(FLAG_FIXED_NEWSTYLE);
-  }
-
-  private void negotiateExport(byte[] name) throws IOException {
-    exchangeOption(OPT_STRUCTURED_REPLY, NO_BYTES);
-    byte[] context = ALLOCATION_CONTEXT.getBytes(UTF_8);
-    ByteBuffer selection = ByteBuffer.allocate(12 + name.length + context.length);
-    selection.putInt(name.length).put(name).putInt(1).putInt(context.length).put(context);
-    exchangeOption(OPT_SET_META_CONTEXT, selection.array());
-    exchangeOption(
-        OPT_GO, ByteBuffer.allocate(6 + name.length).putInt(name.length).put(name).array());
-  }
-
-  private void exchangeOption(int option, byte[] data) throws IOException {
-    output.writeLong(OPTION_MAGIC);
-    output.writeInt(option);
-    output.writeInt(data.length);
-    output.write(data);
-    output.flush();
-    int type;
-    do {
-      if (input.readLong() != OPTION_REPLY_MAGIC || input.readInt() != option) {
-        throw new ProtocolException("invalid reply to NBD option " + option);
-      }
-      type = input.readInt();
-      ByteBuffer reply = ByteBuffer.wrap(readBytes(input.readInt()));
-      if (type < 0) {
-        throw new IOException("the NBD server refused the connection: " + UTF_8.decode(reply));
-      }
-      if (type == REP_INFO && reply.getShort() == INFO_EXPORT) {
-        sizeBytes = reply.getLong();
-      }
-    } while (type != REP_ACK);
   }
 
   private void executeOverRange(int command, long offset, long length) throws IOException {
@@ -340,7 +252,7 @@ public final class NbdClient implements Closeable {
     long cookie = input.readLong();
     int length = input.readInt();
     if (type == REPLY_TYPE_ERROR) {
-      completeRequest(cookie, ByteBuffer.wrap(readBytes(length)).getInt(), NO_BYTES);
+      completeRequest(cookie, ByteBuffer.wrap(readBytes(input, length)).getInt(), NO_BYTES);
       return;
     }
     int prefixBytes =
@@ -351,7 +263,7 @@ public final class NbdClient implements Closeable {
           default -> throw new ProtocolException("unsupported reply type " + type);
         };
     input.skipNBytes(prefixBytes);
-    completeRequest(cookie, 0, readBytes(length - prefixBytes));
+    completeRequest(cookie, 0, readBytes(input, length - prefixBytes));
   }
 
   private void completeRequest(long cookie, int error, byte[] data) throws IOException {
@@ -366,7 +278,7 @@ public final class NbdClient implements Closeable {
     }
   }
 
-  private byte[] readBytes(int length) throws IOException {
+  static byte[] readBytes(DataInputStream input, int length) throws IOException {
     if (length < 0 || length > MAX_PAYLOAD_BYTES) {
       throw new ProtocolException("invalid reply length " + length);
     }

@@ -71,14 +71,18 @@ final class Convergence {
     previousRestoreBytes = copiedBytes;
   }
 
-  /** Forgets the limit once the destination has caught up. */
+  /**
+   * Removes the limit once the destination has caught up. The cutover may still fail, so the
+   * reductions keep counting toward lifting the bandwidth limit.
+   */
   synchronized void reset() {
     growthBaseline = null;
-    previousRestoreBytes = Long.MAX_VALUE;
     previousRemainingBytes = 0;
     limitBytesPerSecond = 0;
     laggingNanos = 0;
-    reductionCount = 0;
+    if (reductionCount == 0) {
+      previousRestoreBytes = Long.MAX_VALUE;
+    }
   }
 
   /** Returns the limit for the writers, or 0 for none. */
@@ -91,7 +95,7 @@ final class Convergence {
    * enough concurrent writers can outrun a low limit however they are throttled.
    */
   synchronized boolean isBandwidthLimitLifted() {
-    return reductionCount > MAX_REDUCTION_COUNT;
+    return limitBytesPerSecond > 0 && reductionCount > MAX_REDUCTION_COUNT;
   }
 
   private void reduceLimit(long copiedBytes, long elapsedNanos) {
@@ -101,7 +105,7 @@ final class Convergence {
     }
     long copyBytesPerSecond = (long) (copiedBytes * 1e9 / Math.max(elapsedNanos, 1));
     long ceiling =
-        reductionCount == 0
+        limitBytesPerSecond == 0
             ? copyBytesPerSecond
             : Math.min(copyBytesPerSecond, limitBytesPerSecond);
     limitBytesPerSecond = Math.max(ceiling / 2, MIN_LIMIT_BYTES_PER_SECOND);

@@ -46,6 +46,20 @@ class ConvergenceTest {
     assertThat(convergence.isBandwidthLimitLifted()).isTrue();
   }
 
+  @Test
+  void aFailedCutoverDoesNotRepeatTheReductions() {
+    for (int count = 0; count < 5; count++) {
+      convergence.recordObsoleteRestore(64 * MIB, 8 * SECOND_NANOS);
+    }
+    convergence.reset();
+    assertThat(convergence.getWriterLimitBytesPerSecond()).isZero();
+    assertThat(convergence.isBandwidthLimitLifted()).isFalse();
+
+    convergence.recordObsoleteRestore(64 * MIB, 8 * SECOND_NANOS);
+    assertThat(convergence.getWriterLimitBytesPerSecond()).isEqualTo(4 * MIB);
+    assertThat(convergence.isBandwidthLimitLifted()).isTrue();
+  }
+
   private void recordGrowth(int timeSeconds, long sourceMib, long transferredMib) {
     convergence.recordGrowth(
         new Convergence.Sample(sourceMib * MIB, transferredMib * MIB, timeSeconds * SECOND_NANOS));

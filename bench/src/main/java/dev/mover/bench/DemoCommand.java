@@ -46,17 +46,16 @@ final class DemoCommand extends TemporaryClusterCommand {
             DRAIN_TIMEOUT,
             Optional.empty());
     DrainResult result = new DrainBenchmark(workload, options, cluster, console).run();
-    getOutput()
-        .printResult(
-            Map.of(
-                "timing",
-                result.timing(),
-                "cutover",
-                result.cutover(),
-                "correctness",
-                result.correctness()),
-            TextReport.formatDemo(result));
-    requireIntactData(result.correctness());
+    reportResult(
+        Map.of(
+            "timing",
+            result.timing(),
+            "cutover",
+            result.cutover(),
+            "correctness",
+            result.correctness()),
+        TextReport.formatDemo(result),
+        result.correctness());
     if (result.correctness().clientErrorCount() > 0) {
       throw new IOException(
           "a client saw an error: " + result.correctness().clientErrorSamples().getFirst());

@@ -14,16 +14,13 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
     name = "drain",
     description =
         "Drain ns-1 under load while sweeps run, check every write, and print the drain time last.")
-final class DrainCommand extends TemporaryClusterCommand {
-  @Mixin DrainOptions drainOptions = new DrainOptions();
-
+final class DrainCommand extends DrainWorkloadCommand {
   @Option(
       names = "--concurrency",
       paramLabel = "N",
@@ -52,25 +49,19 @@ final class DrainCommand extends TemporaryClusterCommand {
   Duration faultDuration = Duration.ofSeconds(5);
 
   @Override
-  String getWorkloadName() {
-    return drainOptions.workloadName;
-  }
-
-  @Override
   Optional<String> runWorkload(Workload workload, BenchCluster cluster, Console console)
       throws IOException {
     DrainBenchmark.Options options =
         new DrainBenchmark.Options(
-            drainOptions.getPushRate(workload),
+            getPushRate(workload),
             concurrency == null ? OptionalInt.empty() : OptionalInt.of(concurrency),
-            drainOptions.timeout,
+            timeout,
             Optional.ofNullable(fault)
                 .map(kind -> new Fault.Schedule(kind, faultDelay, faultDuration)));
     DrainBenchmark benchmark = new DrainBenchmark(workload, options, cluster, console);
     DrainResult result = benchmark.run();
-    getOutput().printResult(result, TextReport.formatDrain(result));
-    requireIntactData(result.correctness());
-    drainOptions.writePlot(benchmark.getLatencySeries(), workload);
+    reportResult(result, TextReport.formatDrain(result), result.correctness());
+    writePlot(benchmark.getLatencySeries(), workload);
     return result.violations().stream()
         .findFirst()
         .map(violation -> "the run does not count: " + violation);

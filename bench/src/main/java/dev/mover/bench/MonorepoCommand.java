@@ -4,7 +4,6 @@ import dev.mover.bench.harness.Console;
 import dev.mover.bench.load.Timeline;
 import dev.mover.bench.monorepo.MonorepoBenchmark;
 import dev.mover.bench.resource.MonorepoSpec;
-import dev.mover.cli.BaseCommand;
 import dev.mover.cli.Converters.CountConverter;
 import dev.mover.cli.Converters.DurationConverter;
 import dev.mover.cli.Converters.SizeConverter;
@@ -25,7 +24,7 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     description =
         "Move a generated monorepo and a 1 MB repository under pushes; see docs/large-resources.md. With --url or --cluster, uses that cluster and leaves both repositories in it.")
-final class MonorepoCommand extends BaseCommand {
+final class MonorepoCommand extends BenchmarkCommand {
   @Mixin TemporaryClusterOptions clusterOptions = new TemporaryClusterOptions();
 
   @Option(
@@ -113,8 +112,7 @@ final class MonorepoCommand extends BaseCommand {
         getGlobalOptions().hasClusterOption()
             ? runOnExistingCluster(options, console)
             : runOnTemporaryCluster(options, console);
-    getOutput().printResult(result, TextReport.formatMonorepo(result));
-    TemporaryClusterCommand.requireIntactData(result.correctness());
+    reportResult(result, TextReport.formatMonorepo(result), result.correctness());
   }
 
   private MonorepoBenchmark.Result runOnExistingCluster(

@@ -47,8 +47,7 @@ final class PushCommand extends TemporaryClusterCommand {
     PushBenchmark.Result result =
         new PushBenchmark(workload, cluster, console)
             .run(rates, Duration.ofSeconds(workload.traffic().referenceSeconds()));
-    getOutput().printResult(result, TextReport.formatPush(result));
-    requireIntactData(result.correctness());
+    reportResult(result, TextReport.formatPush(result), result.correctness());
     return Optional.empty();
   }
 }

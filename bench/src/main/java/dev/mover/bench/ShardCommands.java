@@ -14,7 +14,6 @@ import dev.mover.bench.sweep.SweepCheck;
 import dev.mover.bench.workload.Traffic;
 import dev.mover.bench.workload.Workload;
 import dev.mover.bench.workload.Workload.Placement;
-import dev.mover.cli.BaseCommand;
 import dev.mover.cli.Converters.CountConverter;
 import dev.mover.cli.Converters.DurationConverter;
 import dev.mover.cli.UsageException;
@@ -47,7 +46,7 @@ import picocli.CommandLine.Option;
       ShardCommands.Verify.class
     })
 final class ShardCommands {
-  abstract static class ShardCommand extends BaseCommand {
+  abstract static class ShardCommand extends BenchmarkCommand {
     @Option(
         names = "--workload",
         paramLabel = "NAME|FILE",
@@ -180,8 +179,7 @@ final class ShardCommands {
       PushBenchmark.Result result =
           PushBenchmark.Result.fromSteps(
               steps, population.readBack(_ -> false, Population::hasPushAttempts, console));
-      getOutput().printResult(result, TextReport.formatPush(result));
-      TemporaryClusterCommand.requireIntactData(result.correctness());
+      reportResult(result, TextReport.formatPush(result), result.correctness());
     }
   }
 
@@ -204,8 +202,7 @@ final class ShardCommands {
       ShardDrainLoad.Result result =
           new ShardDrainLoad(population, traffic, connectShard(), sourceNamespaces, console)
               .run(traffic.pushRate() / shardCount, runId, scratchDirectory, timeout);
-      getOutput().printResult(result, TextReport.formatShardDrain(result));
-      TemporaryClusterCommand.requireIntactData(result.correctness());
+      reportResult(result, TextReport.formatShardDrain(result), result.correctness());
     }
   }
 
@@ -227,11 +224,10 @@ final class ShardCommands {
       SweepCheck.Result result =
           new SweepCheck(population, connectShard(), sourceNamespaces.getFirst(), console)
               .run(timeout);
-      getOutput()
-          .printResult(
-              result,
-              result.outcomeCounts() + "\n" + TextReport.formatCorrectness(result.correctness()));
-      TemporaryClusterCommand.requireIntactData(result.correctness());
+      reportResult(
+          result,
+          result.outcomeCounts() + "\n" + TextReport.formatCorrectness(result.correctness()),
+          result.correctness());
     }
   }
 
@@ -251,8 +247,7 @@ final class ShardCommands {
                   resource instanceof TrackedRepository
                       || population.getPlacement(resource) == Placement.OTHERS,
               console);
-      getOutput().printResult(correctness, TextReport.formatCorrectness(correctness));
-      TemporaryClusterCommand.requireIntactData(correctness);
+      reportResult(correctness, TextReport.formatCorrectness(correctness), correctness);
     }
   }
 }

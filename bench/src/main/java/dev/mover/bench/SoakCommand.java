@@ -9,16 +9,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
     name = "soak",
     description =
         "Drain the namespaces in turn under load, and report latency, memory and backlogs over time.")
-final class SoakCommand extends TemporaryClusterCommand {
-  @Mixin DrainOptions drainOptions = new DrainOptions();
-
+final class SoakCommand extends DrainWorkloadCommand {
   @Option(
       names = "--duration",
       paramLabel = "DURATION",
@@ -27,21 +24,14 @@ final class SoakCommand extends TemporaryClusterCommand {
   Duration duration = Duration.ofMinutes(30);
 
   @Override
-  String getWorkloadName() {
-    return drainOptions.workloadName;
-  }
-
-  @Override
   Optional<String> runWorkload(Workload workload, BenchCluster cluster, Console console)
       throws IOException {
     SoakBenchmark.Options options =
-        new SoakBenchmark.Options(
-            drainOptions.getPushRate(workload), duration, drainOptions.timeout);
+        new SoakBenchmark.Options(getPushRate(workload), duration, timeout);
     SoakBenchmark benchmark = new SoakBenchmark(workload, options, cluster, console);
     SoakBenchmark.Result result = benchmark.run();
-    getOutput().printResult(result, TextReport.formatSoak(result));
-    requireIntactData(result.correctness());
-    drainOptions.writePlot(benchmark.getLatencySeries(), workload);
+    reportResult(result, TextReport.formatSoak(result), result.correctness());
+    writePlot(benchmark.getLatencySeries(), workload);
     return result.countFailedOperations() == 0
         ? Optional.empty()
         : Optional.of(result.countFailedOperations() + " operations failed despite retries");

@@ -2,9 +2,7 @@ package dev.mover.bench;
 
 import dev.mover.bench.harness.BenchCluster;
 import dev.mover.bench.harness.Console;
-import dev.mover.bench.resource.Correctness;
 import dev.mover.bench.workload.Workload;
-import dev.mover.cli.BaseCommand;
 import dev.mover.cli.cluster.ClusterSpec;
 import java.io.IOException;
 import java.util.List;
@@ -14,7 +12,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** A command that runs a workload on a cluster of its own, whose files it keeps only on failure. */
-abstract class TemporaryClusterCommand extends BaseCommand {
+abstract class TemporaryClusterCommand extends BenchmarkCommand {
   @Mixin TemporaryClusterOptions clusterOptions = new TemporaryClusterOptions();
 
   @Option(names = "--seed", paramLabel = "N", description = "Override the workload's seed.")
@@ -45,12 +43,6 @@ abstract class TemporaryClusterCommand extends BaseCommand {
             spec, getNodeJvmOptions(), console, cluster -> runWorkload(workload, cluster, console));
     if (failure.isPresent()) {
       throw new IOException(failure.get());
-    }
-  }
-
-  static void requireIntactData(Correctness correctness) throws IOException {
-    if (!correctness.readBack().errors().isEmpty()) {
-      throw new IOException("the read-back failed: " + correctness.readBack().errors().getFirst());
     }
   }
 }

@@ -13,7 +13,7 @@ class DrainCommandTest {
   @TempDir Path directory;
 
   @Test
-  void theLast1500CharactersOfAFaultRunHoldEveryHeadlineFigure() {
+  void theLast1500CharactersOfAFaultRunHoldEveryHeadlineValue() {
     StringWriter output = new StringWriter();
     StringWriter errors = new StringWriter();
     Path plotFile = directory.resolve("latency.svg");

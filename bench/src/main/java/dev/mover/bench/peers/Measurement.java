@@ -1,4 +1,4 @@
 package dev.mover.bench.peers;
 
-/** One figure of one system. */
+/** One measured value of one system. */
 public record Measurement(String measure, String system, double value, String unit) {}

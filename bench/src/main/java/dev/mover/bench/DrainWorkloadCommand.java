@@ -14,7 +14,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
 /** The options that {@code bench drain} and {@code bench soak} share. */
-final class DrainOptions {
+abstract class DrainWorkloadCommand extends TemporaryClusterCommand {
   @Option(
       names = "--workload",
       paramLabel = "NAME|FILE",
@@ -54,6 +54,11 @@ final class DrainOptions {
       }
       return file;
     }
+  }
+
+  @Override
+  String getWorkloadName() {
+    return workloadName;
   }
 
   double getPushRate(Workload workload) {

@@ -278,11 +278,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
 
   private GroupStatus describeGroup() throws IOException {
     context.lifecycle().checkRunning();
-    List<FollowerProgress> followers =
-        status.getView().leading()
-            ? getRunning().member().callCore(RaftCore::getFollowers)
-            : List.of();
-    return status.describeGroup(followers, recoveryGate);
+    return status.describeGroup(recoveryGate);
   }
 
   private Running getRunning() throws RpcException {

@@ -113,7 +113,7 @@ final class StatusTracker {
         context.store().getFirstRetainedIndex());
   }
 
-  GroupStatus describeGroup(List<FollowerProgress> followers, RecoveryGate gate) {
+  GroupStatus describeGroup(RecoveryGate gate) {
     LogStore store = context.store();
     Endpoint leader = view.leader();
     List<String> awaitedNodeIds = leader == null ? gate.getAwaitedNodeIds() : List.of();
@@ -127,7 +127,7 @@ final class StatusTracker {
         .setLeaderNodeId(leader == null ? "" : leader.getId())
         .addAllMembers(
             Memberships.streamMembers(membership)
-                .map(member -> describeMember(membership, member, followers))
+                .map(member -> describeMember(membership, member))
                 .toList())
         .addAllAwaitedNodeIds(awaitedNodeIds)
         .setFirstRetainedIndex(store.getFirstRetainedIndex())
@@ -150,23 +150,12 @@ final class StatusTracker {
     return getStatus().ready() ? GroupStatus.Phase.READY : GroupStatus.Phase.CATCHING_UP;
   }
 
-  private GroupMember describeMember(
-      Membership membership, Member member, List<FollowerProgress> followers) {
-    String diskId = member.getDiskId();
-    GroupMember.Builder result =
-        GroupMember.newBuilder()
-            .setNode(Memberships.toNodeAddress(member))
-            .setDiskId(diskId)
-            .setVoter(Memberships.isVoter(membership, diskId));
-    if (diskId.equals(context.getDiskId())) {
-      result.setMatchIndex(context.store().getLastIndex()).setResponsive(true);
-    }
-    followers.stream()
-        .filter(follower -> follower.member().getDiskId().equals(diskId))
-        .forEach(
-            follower ->
-                result.setMatchIndex(follower.matchIndex()).setResponsive(follower.responsive()));
-    return result.build();
+  private static GroupMember describeMember(Membership membership, Member member) {
+    return GroupMember.newBuilder()
+        .setNode(Memberships.toNodeAddress(member))
+        .setDiskId(member.getDiskId())
+        .setVoter(Memberships.isVoter(membership, member.getDiskId()))
+        .build();
   }
 
   /** A node whose new disk is a learner does not count as a voter: its old disk is gone. */

@@ -1,8 +1,10 @@
 package dev.mover.cli.importer;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.git.wire.PacketLines;
+import dev.mover.git.wire.PushRequest;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.FilterOutputStream;
@@ -120,19 +122,15 @@ final class RemoteRepository {
 
   private static void writeCommands(List<ReceiveCommand> commands, OutputStream body)
       throws IOException {
-    String capabilities = "\0report-status atomic ofs-delta";
-    for (ReceiveCommand command : commands) {
-      PacketLines.writeLine(
-          body,
-          command.getOldId().name()
-              + " "
-              + command.getNewId().name()
-              + " "
-              + PacketLines.encodeText(command.getRefName())
-              + capabilities);
-      capabilities = "";
-    }
-    PacketLines.writeFlush(body);
+    PushRequest.writeAtomicCommands(
+        Iterables.transform(
+            commands,
+            command ->
+                new PushRequest.Command(
+                    command.getOldId(),
+                    command.getNewId(),
+                    PacketLines.encodeText(command.getRefName()))),
+        body);
   }
 
   private static void verifyReport(HttpURLConnection connection, int commandCount)

@@ -3,6 +3,7 @@ package dev.mover.gateway.api;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
@@ -11,6 +12,7 @@ import dev.mover.gateway.routing.Router;
 import dev.mover.git.proto.PushOutcome;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.git.wire.PacketLines;
+import dev.mover.git.wire.PushRequest;
 import dev.mover.protocol.ReplicaReport;
 import dev.mover.rpc.RpcCall;
 import dev.mover.storage.spi.AccessException;
@@ -145,20 +147,13 @@ record RepositoryRecovery(
 
   private static void writeCommands(String prefix, Map<String, String> refs, OutputStream output)
       throws IOException {
-    String capabilities = "\0report-status atomic";
-    for (Map.Entry<String, String> ref : refs.entrySet()) {
-      PacketLines.writeLine(
-          output,
-          ObjectId.zeroId().name()
-              + " "
-              + ref.getValue()
-              + " "
-              + prefix
-              + ref.getKey()
-              + capabilities);
-      capabilities = "";
-    }
-    PacketLines.writeFlush(output);
+    PushRequest.writeAtomicCommands(
+        Iterables.transform(
+            refs.entrySet(),
+            ref ->
+                new PushRequest.Command(
+                    ObjectId.zeroId(), ObjectId.fromString(ref.getValue()), prefix + ref.getKey())),
+        output);
   }
 
   private void writePack(ReplicaReport replica, OutputStream output) throws IOException {

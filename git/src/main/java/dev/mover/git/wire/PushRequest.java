@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import dev.mover.storage.spi.InvalidRequestException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -54,6 +55,19 @@ public record PushRequest(List<Command> commands, Set<String> capabilities) {
       }
     }
     return new PushRequest(Collections.unmodifiableList(commands), capabilities);
+  }
+
+  /** Writes the commands of an atomic push with a status report, and their flush packet. */
+  public static void writeAtomicCommands(Iterable<Command> commands, OutputStream output)
+      throws IOException {
+    String suffix = "\0report-status atomic";
+    for (Command command : commands) {
+      PacketLines.writeLine(
+          output,
+          String.join(" ", command.oldId.name(), command.newId.name(), command.refName + suffix));
+      suffix = "";
+    }
+    PacketLines.writeFlush(output);
   }
 
   public boolean isAtomic() {

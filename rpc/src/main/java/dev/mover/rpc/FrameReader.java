@@ -96,7 +96,7 @@ final class FrameReader {
     if (limit - frameEnd >= requiredBytes) {
       return;
     }
-    // Room for one more header saves a system call per bulk frame and keeps compaction cheap.
+    // Space for one more header saves a system call per bulk frame and keeps compaction cheap.
     compactInto(requiredBytes > buffer.length ? new byte[requiredBytes + HEADER_BYTES] : buffer);
     while (limit < requiredBytes) {
       int count = source.read(buffer, limit, buffer.length - limit);

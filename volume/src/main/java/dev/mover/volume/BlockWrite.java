@@ -36,7 +36,9 @@ public record BlockWrite(long offset, long length, ByteString data) {
     private long changeBytes = CHANGE_HEADER_BYTES;
     private long zeroBytes;
 
-    /** Counts {@code write} and returns true, or returns false if the batch has no room for it. */
+    /**
+     * Counts {@code write} and returns true, or returns false if the batch has no capacity for it.
+     */
     public boolean tryAdd(BlockWrite write) {
       long newChangeBytes = changeBytes + write.getMaxChangeBytes();
       long newZeroBytes = zeroBytes + (write.isZeroing() ? write.length : 0);

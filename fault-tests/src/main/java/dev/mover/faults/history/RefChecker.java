@@ -105,12 +105,12 @@ final class RefChecker {
                     .formatted(ref, value, call, observer)));
         return OptionalLong.empty();
       }
-      Call competitor = successors.putIfAbsent(write.oldId(), call);
-      if (competitor != null) {
+      Call conflictingCall = successors.putIfAbsent(write.oldId(), call);
+      if (conflictingCall != null) {
         violations.accept(
             new Violation(
                 Promise.SINGLE_WRITER,
-                "two pushes replaced the same value: " + competitor + " and " + call));
+                "two pushes replaced the same value: " + conflictingCall + " and " + call));
         return OptionalLong.empty();
       }
       OptionalLong parentIndex = addValue(write.oldId(), observer);

@@ -32,7 +32,7 @@ final class NamespaceLog {
     this.checker = checker;
   }
 
-  /** If the leader crashes first, the entry may or may not be applied, and nobody is told. */
+  /** If the leader crashes first, the entry may or may not be applied, and no reply is sent. */
   void proposeCommand(NamespaceCommand command, Consumer<CommandResult> onApplied) {
     int proposalTerm = term;
     loop.scheduleAction(

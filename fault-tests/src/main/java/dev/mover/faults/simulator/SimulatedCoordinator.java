@@ -31,7 +31,7 @@ import java.util.function.Consumer;
 
 /**
  * One coordinator process around the production planners. It drives every move and every drain, so
- * any two coordinators are rivals, and its sweeps overlap.
+ * any two coordinators race with each other, and its sweeps overlap.
  */
 final class SimulatedCoordinator {
   private static final MovePolicy MOVE_POLICY =

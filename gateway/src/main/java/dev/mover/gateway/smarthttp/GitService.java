@@ -29,7 +29,7 @@ public final class GitService implements HttpService {
   private static final String RECEIVE_PACK = "git-receive-pack";
   private static final String UPLOAD_PACK_RESULT_TYPE = "application/x-git-upload-pack-result";
 
-  /** Room for a want and a have line for each of a million refs. */
+  /** Space for a want and a have line for each of a million refs. */
   private static final long MAX_FETCH_REQUEST_BYTES = 128 << 20;
 
   private static final int SMALL_ADVERTISEMENT_BYTES = 8192;

@@ -40,7 +40,7 @@ public final class PushHandler implements Closeable {
 
   private static final String RESULT_TYPE = "application/x-git-receive-pack-result";
 
-  /** Leaves room for the header that {@link GitRequests#encodePush} adds. */
+  /** Leaves space for the header that {@link GitRequests#encodePush} adds. */
   private static final int MAX_MULTIPLEXED_PUSH_BYTES = RpcClient.MAX_MULTIPLEXED_BODY_BYTES - 64;
 
   private static final long LARGE_PUSH_BYTES = 8 << 20;

@@ -20,8 +20,8 @@ import java.util.Set;
 
 /**
  * Decides which resource of the {@link DrainQueue} a drain moves next, and where. The directory
- * enforces the concurrency when it applies BeginMove, so rival schedulers cannot exceed it. Not
- * thread-safe.
+ * enforces the concurrency when it applies BeginMove, so concurrent schedulers cannot exceed it.
+ * Not thread-safe.
  */
 public final class DrainScheduler {
   /** A resource whose current copy, with {@code epoch}, is in the drained namespace. */
@@ -195,7 +195,7 @@ public final class DrainScheduler {
     String reason =
         permitted.isEmpty()
             ? "no destination accepts placement"
-            : "no available destination has room for " + candidate.sizeBytes() + " bytes";
+            : "no available destination has space for " + candidate.sizeBytes() + " bytes";
     return DirectoryCommand.newBuilder()
         .setFailDrainResource(
             FailDrainResource.newBuilder()

@@ -60,7 +60,7 @@ class ResourceTransitionsTest {
   }
 
   @Test
-  void delayedDuplicateDoesNotReviveAbortedReservation() {
+  void delayedDuplicateDoesNotRestoreAbortedReservation() {
     directory.assertAccepted(reserveName(FIRST, "acme/web", "ns-1"));
     directory.assertAccepted(abortCreate(FIRST));
     directory.assertAcceptedWithoutEffect(reserveName(FIRST, "acme/web", "ns-1"));

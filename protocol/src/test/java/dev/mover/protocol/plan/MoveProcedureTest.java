@@ -61,7 +61,7 @@ final class MoveProcedureTest {
   }
 
   @Test
-  void finishesAnAbortThatACrashedRivalBegan() {
+  void finishesAnAbortThatACrashedCoordinatorBegan() {
     cluster.runMove(procedure, 1);
     cluster.updateFirstCopy(command -> command.getAbortBuilder().setMoveEpoch(2));
     cluster.unreachableNamespaces.add("ns-2");

@@ -42,11 +42,11 @@ public final class ReportCollector {
   /** Each member first applies everything committed before the call. */
   public InspectResponse inspectCopy(InspectRequest request) throws IOException {
     group.checkLeader();
-    boolean isQuick =
+    boolean isBatchable =
         request.getDepth() != InspectRequest.Depth.LOCATION
             && replicas.findReplica(request.getCopy()).map(Replica::getSizeBytes).orElse(0L)
                 <= MAX_BATCHED_BYTES;
-    return isQuick ? batcher.sendRequest(request) : inspectCopies(List.of(request)).getFirst();
+    return isBatchable ? batcher.sendRequest(request) : inspectCopies(List.of(request)).getFirst();
   }
 
   private List<InspectResponse> inspectCopies(List<InspectRequest> requests) throws IOException {

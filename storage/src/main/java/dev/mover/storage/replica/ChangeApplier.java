@@ -70,8 +70,9 @@ final class ChangeApplier {
     for (Change change : changes) {
       byteCount += change.getPayloadsCount() > 0 ? MAX_INLINE_BYTES : change.getSerializedSize();
     }
-    boolean isCheap = files.isOpen() && byteCount < MAX_INLINE_BYTES && !applyLock.isLocked();
-    return isCheap || pendingChanges.isHalfFull();
+    boolean canApplyInline =
+        files.isOpen() && byteCount < MAX_INLINE_BYTES && !applyLock.isLocked();
+    return canApplyInline || pendingChanges.isHalfFull();
   }
 
   boolean hasDiskSpace() {

@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 
 /**
  * Long-running jobs that callers poll. A job outlives the call that started it, and callers with
- * the same key share it, so a retry or a rival coordinator does not repeat the work.
+ * the same key share it, so a retry or a second coordinator does not repeat the work.
  */
 final class SharedJobs<J extends Runnable> {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);

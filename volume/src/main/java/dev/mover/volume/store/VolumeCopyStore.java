@@ -172,7 +172,8 @@ final class VolumeCopyStore implements CopyStore {
   }
 
   /**
-   * Without the marker, a modification of the files can be told from a torn write after a crash.
+   * Without the marker, a modification of the files can be distinguished from a torn write after a
+   * crash.
    */
   @Override
   public void runMaintenance(boolean pinned) {

@@ -58,7 +58,7 @@ class NbdFencingTest extends AbstractNbdTest {
   }
 
   @Test
-  void returningToFirstGatewayDoesNotReviveItsOldConnection() throws IOException {
+  void returningToFirstGatewayDoesNotRestoreItsOldConnection() throws IOException {
     NbdClient abandoned = connectClient(server);
     connectClient(otherServer).write(0, OLD_DATA);
     NbdClient current = connectClient(server);

@@ -16,6 +16,12 @@ public final class JGitEnvironment extends SystemReader.Delegate {
 
   private JGitEnvironment() {
     super(SystemReader.getInstance());
+    // An import can copy a whole pack only without this index. A repository's own value wins.
+    userConfig.setBoolean(
+        ConfigConstants.CONFIG_CORE_SECTION,
+        null,
+        ConfigConstants.CONFIG_KEY_MULTIPACKINDEX,
+        false);
   }
 
   public static void isolateConfiguration() {

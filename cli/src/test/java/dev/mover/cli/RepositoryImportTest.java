@@ -84,6 +84,23 @@ final class RepositoryImportTest {
   }
 
   @Test
+  void importsOverlappingPacksWithAMultiPackIndex() throws Exception {
+    Path work = createRepository("work");
+    for (int index = 0; index < 3; index++) {
+      commitRandomFile(work, "file-" + index, 10);
+      runGit(work, "repack -a");
+    }
+    runGit(work, "multi-pack-index write --bitmap");
+
+    runner.runJson("repo import " + work + " --name acme/default-index");
+    runGit(work, "config core.multiPackIndex true");
+    runner.runJson("repo import " + work + " --name acme/enabled-index");
+
+    assertReplicaMatches("acme/default-index", work);
+    assertReplicaMatches("acme/enabled-index", work);
+  }
+
+  @Test
   void neverOverwritesADifferentRepository() throws Exception {
     Path original = createRepository("original");
     runner.runJson("repo import " + original + " --name acme/taken");

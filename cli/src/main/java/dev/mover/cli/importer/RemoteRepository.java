@@ -24,6 +24,7 @@ import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.eclipse.jgit.internal.storage.pack.PackWriter;
 import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.CoreConfig;
 import org.eclipse.jgit.lib.NullProgressMonitor;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.Repository;
@@ -97,7 +98,8 @@ final class RemoteRepository {
     try (PackWriter pack = new PackWriter(new PackConfig(), source.newObjectReader())) {
       pack.setIndexDisabled(true);
       pack.setUseBitmaps(true);
-      pack.setUseCachedPacks(true);
+      // JGit would concatenate the packs of a multi-pack index, with the objects that they share.
+      pack.setUseCachedPacks(!source.getConfig().get(CoreConfig.KEY).useMultiPackIndex());
       pack.setDeltaBaseAsOffset(true);
       // The receiver hashes every object and checks connectivity.
       pack.setReuseValidatingObjects(false);

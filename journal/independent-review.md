@@ -1,12 +1,67 @@
 # Review against specifications, libraries and the intended design
 
 The product has its own pack reader, upload-pack, NBD server and Raft store, and its tests were written
-with that code. A model that had written none of it read the code beside git's `shallow.c`, the NBD
-specification's rules for TLS and disconnects, and the source of MicroRaft 0.9. Git's other formats, the rest
-of NBD, JGit, RocksDB, Jetty and Linux's sync calls were checked from the model's knowledge of them and by
-the runs below, not against their text.
+with that code. Two models that had written none of it reviewed it, one after the other.
 
-## Faults
+| Review | Text | Read against |
+|---|---|---|
+| First | Git's `shallow.c`; NBD's rules for TLS and disconnects; the source of MicroRaft 0.9 | The code that uses them. Everything else was checked from the model's knowledge and by runs |
+| Second | Git at `b8df996a24`, in full: `gitprotocol-http`, `-pack`, `-v2`, `-capabilities` and `-common`, `gitformat-pack`, `gitrepository-layout`, `git-check-ref-format`. In part: `repository-version`, `extensions.*`, and the C functions that parse commits, tags, tree entries, the `packed-refs` header, depth requests and haves | All of `git/`; the gateway's `smarthttp/` |
+| Second | NBD at `d420410`, in full: `proto.md`, `uri.md` | All of `volume/nbd/`; the read and extent paths of `volume/store/`; `NbdEndpoint` |
+| Second | JGit 7.8.0, the main methods in use of `SHA1`, `SHA1Java`, the object id classes, `ObjectIdOwnerMap`, `PackedObjectInfo`, the index writer, `SideBandOutputStream`, `RawParseUtils`, `NB` and `Constants`; the listing in `RefDirectory`, reftable name decoding, `FileRepository`'s constructor and `PackWriter`'s object selection | `git/`; the CLI's `importer/` |
+| Second | RocksDB: handle ownership, defaults and library loading in the Java binding 11.8.1. From 11.14: the header comments on the WAL, flushes, checkpoints, iterators and closing; `FlushMemTableImpl`; the list of bugs fixed since 11.8 | `RocksDatabase`, `DirectoryStore`, `CheckpointTransfer` |
+| Second | Jetty at `882721af0e4` (12.1.17-SNAPSHOT; no source archive of 12.1.15 was available): accepting and shutdown in the connectors, `GracefulHandler`, `NetworkConnectionLimit`, selection, completion and idle timeouts in `HttpConnection` and `HttpChannelState` (with their changes since 12.1.15), the stream adapters, TLS and SNI setup, configuration defaults | The gateway's `http/` and `smarthttp/`; `ApiService` |
+
+Neither read the HTTP RFCs or the manual pages of Linux's sync calls. The servers use neither JGit's `ObjectChecker`
+nor RocksDB's ingestion.
+
+## Faults that the texts revealed
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| **An import lost a branch's latest commits without a warning.** Git sorts refs as bytes; JGit trusts the `sorted` trait and merges loose and packed refs in UTF-16 order. Where the orders differ it lists a ref twice, and the packed value won. With reftables it also revived a deleted branch | Branches `（draft）` and `🐛fix`, git 2.56; `RepositoryImportTest` | The loose value wins. In reftables, each name that is not ASCII is looked up by itself |
+| JGit falls back to the packed value if a ref's file is corrupt or unreadable, and the import said nothing | An empty ref file; `RepositoryImportTest` | A warning |
+| From reftables, a name that is not UTF-8 was imported under another name, a linked work tree got the main work tree's HEAD, and every import warned about the placeholder file `refs/heads` | Runs with git 2.56. There is no test, because git 2.39 has no reftables | Warnings for the first two, none for the third |
+| With a multi-pack bitmap JGit concatenates the covered packs, so shared objects appeared twice and the import was refused. The first trial passed, and the suspicion was dismissed until a second one failed | 12 of 12 further repositories failed, and none after the fix; `RepositoryImportTest` | Ignore the index, or copy single objects if the repository enables it explicitly |
+| The import read a repository with an unknown extension, which format version 1 forbids | `RepositoryImportTest` | Refuse it |
+| `deepen-since 0` counted as no depth request. Under protocol version 2, `git fetch --shallow-since=never` succeeded and left 1 of 12 commits; under version 0 it failed | `FetchTest` | -1 means absent |
+| Protocol version 2 ignored capabilities that it had not advertised | `FetchTest` | Refuse them |
+| An NBD option above 16 KiB closed the connection instead of getting `NBD_REP_ERR_UNSUP` | Reading; `NbdServerTest` | Discard up to 32 MiB and reply |
+| `NbdClient` never sent `NBD_CMD_DISC` | Reading only | Send it when idle |
+| Status 405 had no `Allow` header | curl | Send it |
+
+The worst faults were in the importer, the one place that reads repositories through a library. None that loses
+data was found in the servers.
+
+### Wrong suspicions
+
+| Suspicion | Finding |
+|---|---|
+| A user's `core.sha1Implementation` turns off collision detection | JGit does read it, but `JGitEnvironment` hides the user's configuration from nodes |
+| `extensions.preciousObjects` is ignored under format version 0 | Git respects this extension under any version |
+| Block status reports a damaged range as a hole, so an export writes zeros | The hashes behind it are verified against their sums |
+| Closing the connector makes Jetty's acceptor spin until the server stops | `AbstractNetworkConnector` ends the thread: 30 to 60 ms of CPU in 3 s of a shutdown, three runs |
+| `HttpThreadPool`, which runs a connection inline, overflows the stack under pipelining | 4,001 of 4,001 pipelined requests were answered |
+| Closing a gzip body before its last HTTP chunk fails the request | It succeeds with that chunk 0.5 s late |
+| After `Connection: close` Jetty does not chunk, so git takes an aborted clone for complete, or hangs | Jetty does not chunk, but with storage killed in mid-clone git fails under both protocol versions |
+| A RocksDB flush with an empty memtable returns before an earlier flush is durable | It waits for the immutable memtables too |
+| The base iterator of a scan leaks | The batch's iterator owns it |
+
+Clones, fetches, pushes and deletions by libgit2 1.5.0 and dulwich succeeded. Libnbd 1.14.2 got a permitted answer to
+16 boundary requests, with simple and with structured replies, and 6,000 random unaligned requests matched a model.
+
+### Departures that remain
+
+| Text | Product | Reason |
+|---|---|---|
+| Status 403 for an existing repository that the client may not access | 404 | A token learns no other names |
+| A `version 1` line on request; an error for unknown version 0 capabilities | Version 0; ignored | Git accepts the answer |
+| `NBD_CMD_FLAG_NO_HOLE` reserves space | It does not | Volumes are thin-provisioned |
+| `NBD_ESHUTDOWN` during a shutdown | Requests in progress are answered, then the connection closes | A client can reconnect and resend without seeing an error |
+| Requests before `NBD_CMD_DISC` are handled | 1,000 of 1,000 writes if the client reads the replies; 256 if it closes its socket at once | The close resets the connection, and the client has read no acknowledgment |
+| A server disconnects only after a violation | Also for [stalls, revoked tokens and fencing](../docs/volumes.md) | Bounded memory, and the order of writes |
+
+## Faults of the first review
 
 | Fault | Evidence | Fix |
 |---|---|---|

@@ -12,6 +12,7 @@ with that code. Two models that had written none of it reviewed it, one after th
 | Second | RocksDB: handle ownership, defaults and library loading in the Java binding 11.8.1. From 11.14: the header comments on the WAL, flushes, checkpoints, iterators and closing; `FlushMemTableImpl`; the list of bugs fixed since 11.8 | `RocksDatabase`, `DirectoryStore`, `CheckpointTransfer` |
 | Second | Jetty at `882721af0e4` (12.1.17-SNAPSHOT; no source archive of 12.1.15 was available): accepting and shutdown in the connectors, `GracefulHandler`, `NetworkConnectionLimit`, selection, completion and idle timeouts in `HttpConnection` and `HttpChannelState` (with their changes since 12.1.15), the stream adapters, TLS and SNI setup, configuration defaults | The gateway's `http/` and `smarthttp/`; `ApiService` |
 
+The second review read the product at `fc1a8b5`, and later the B+ tree that replaced its ref table, but no other later change.
 Neither read the HTTP RFCs or the manual pages of Linux's sync calls. The servers use neither JGit's `ObjectChecker`
 nor RocksDB's ingestion.
 
@@ -49,6 +50,8 @@ data was found in the servers.
 
 Clones, fetches, pushes and deletions by libgit2 1.5.0 and dulwich succeeded. Libnbd 1.14.2 got a permitted answer to
 16 boundary requests, with simple and with structured replies, and 6,000 random unaligned requests matched a model.
+After the fixes, twelve layouts made by git 2.56 (bitmap extensions, cruft packs, commit graphs, reftables and others)
+were imported with the source's refs and HEAD, both at once and in stages.
 
 ### Departures that remain
 

@@ -705,7 +705,7 @@ paths:
   /tokens/revoke:
     post:
       operationId: revokeToken
-      summary: Revoke a token, given its id or its value
+      summary: Revoke a token, given its id or its value, and every token that it issued
       requestBody:
         content:
           application/json:

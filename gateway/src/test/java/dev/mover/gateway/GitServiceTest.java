@@ -85,6 +85,20 @@ class GitServiceTest extends GitServiceFixture {
   }
 
   @Test
+  void refusesATokenWithARevokedIndirectIssuer() throws Exception {
+    Claims root = Claims.create(Scope.ADMIN, Claims.ALL_RESOURCES, Claims.NO_EXPIRY);
+    Claims revoked = root.deriveToken(Scope.ADMIN, Claims.ALL_RESOURCES, Long.MAX_VALUE);
+    Claims sibling = root.deriveToken(Scope.READ, RESOURCE_ID, Long.MAX_VALUE);
+    Claims descendant = revoked.deriveToken(Scope.ADMIN, Claims.ALL_RESOURCES, Long.MAX_VALUE).deriveToken(Scope.READ, RESOURCE_ID, Long.MAX_VALUE);
+    String header = "Bearer " + tokens.encodeToken(descendant);
+
+    assertThat(getStatus(NAME, header)).isEqualTo(200);
+    cluster.revokedTokenIds.add(revoked.tokenId());
+    assertThat(getStatus(NAME, header)).isEqualTo(401);
+    assertThat(getStatus(NAME, "Bearer " + tokens.encodeToken(sibling))).isEqualTo(200);
+  }
+
+  @Test
   void answersTheProbeWithoutStorage() throws Exception {
     HttpResponse<String> response = sendRequest(createPush("0000".getBytes(UTF_8)));
 

@@ -1,5 +1,7 @@
 package dev.mover.gateway;
 
+import java.util.stream.IntStream;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.gateway.auth.Claims;
@@ -19,19 +21,21 @@ class TokensTest {
       @ForAll Scope scope,
       @ForAll boolean coversAll,
       @ForAll long expiresAtMillis,
-      @ForAll long attachment) {
+      @ForAll long attachment, @ForAll @IntRange(max = Claims.MAX_ISSUER_COUNT) int issuerCount) {
     String resourceId = coversAll ? Claims.ALL_RESOURCES : "0".repeat(32);
-    Claims claims = new Claims("f".repeat(32), scope, resourceId, expiresAtMillis, attachment);
+    List<String> issuerIds = IntStream.range(0, issuerCount).mapToObj("%032x"::formatted).toList();
+    Claims claims = new Claims("f".repeat(32), scope, resourceId, expiresAtMillis, attachment, issuerIds);
 
     assertThat(tokens.decodeToken(tokens.encodeToken(claims))).contains(claims);
     assertThat(tokens.decodeExportName(tokens.encodeExportName(claims))).contains(claims);
-    assertThat(tokens.encodeToken(claims)).matches("mvr_[A-Za-z0-9_-]{112}");
+    assertThat(tokens.encodeToken(claims)).matches("mvr_[A-Za-z0-9_-]{112,283}");
   }
 
   @Property(seed = "1", tries = 5000)
   void rejectsAChangedOrTruncatedToken(
-      @ForAll @IntRange(max = 115) int index, @ForAll @IntRange(min = 1, max = 255) int mask) {
-    String token = tokens.issueAdmin();
+      @ForAll @IntRange(max = 137) int index, @ForAll @IntRange(min = 1, max = 255) int mask) {
+    Claims issuer = Claims.create(Scope.ADMIN, Claims.ALL_RESOURCES, Claims.NO_EXPIRY);
+ String token = tokens.encodeToken(issuer.deriveToken(Scope.READ, Claims.ALL_RESOURCES, 1));
     char[] changed = token.toCharArray();
     changed[index] = (char) (changed[index] ^ mask);
 

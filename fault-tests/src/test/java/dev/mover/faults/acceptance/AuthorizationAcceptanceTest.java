@@ -219,6 +219,24 @@ class AuthorizationAcceptanceTest extends ClusterTestBase {
   }
 
   @Test
+  void revocationCoversTheLongestChainOfIssuedTokensAndItsAttachment() {
+    GatewayClient issuer = gateway.createToken("admin", "*");
+    GatewayClient descendant = issuer;
+    for (int issuerCount = 2; issuerCount <= 8; issuerCount++) {
+      descendant = descendant.createToken("admin", "*");
+    }
+    assertThat(descendant.sendRequest("POST", "/api/v1/tokens", "{\"scope\": \"read\", \"resource\": \"*\"}").body())
+        .contains("at most 8 issuers");
+    QemuIo volume = descendant.attachVolume(VOLUME);
+    volume.runCommands("write 0 4k");
+
+    gateway.postJson("/tokens/revoke", Map.of("token", issuer.token()));
+
+    assertEveryEndpointRefuses(descendant);
+    volume.tryCommands("read 0 4k").assertFailure();
+  }
+
+  @Test
   void aTokenGivesNoAccessToTheNextOwnerOfItsName() {
     String name = "acme/reused";
     createRepository(name);

@@ -106,13 +106,9 @@ final class ResourceWriteRoutes {
     return createExport(request, resolveName(request, ResourceKind.VOLUME).getId(), Scope.READ, 0);
   }
 
-  /** The export name has the id and expiry of the request's token, so it never outlives it. */
   private AttachmentView createExport(
       ApiRequest request, String resourceId, Scope scope, long attachment) {
-    Claims token = request.claims();
-    String exportName =
-        tokens.encodeExportName(
-            new Claims(token.tokenId(), scope, resourceId, token.expiresAtMillis(), attachment));
+    String exportName = tokens.encodeExportName(request.claims().deriveExport(scope, resourceId, attachment));
     String uri = nbdEndpoint.formatUri(request.serverName(), exportName);
     return new AttachmentView(uri, exportName, attachment);
   }

@@ -49,13 +49,16 @@ final class TokenRoutes {
     }
     long ttlMillis =
         parameters.getLongOrDefault("ttlMillis", 1, MAX_TTL_MILLIS, DEFAULT_TTL_MILLIS);
-    // Otherwise a temporary admin could extend its own access without limit.
-    long expiresAtMillis = request.claims().limitExpiry(clock.millis() + ttlMillis);
+    if (request.claims().issuerIds().size() >= Claims.MAX_ISSUER_COUNT) {
+      throw HttpError.refused(
+          "a token may have a chain of at most %d issuers; use an admin token closer to the one from 'token bootstrap'".formatted(Claims.MAX_ISSUER_COUNT));
+    }
     String resourceId =
         resource.equals(Claims.ALL_RESOURCES)
             ? resource
             : DirectoryCalls.getResource(directory, resource).getId();
-    Claims claims = Claims.create(scope, resourceId, expiresAtMillis);
+    Claims claims = request.claims().deriveToken(scope, resourceId, clock.millis() + ttlMillis);
+    long expiresAtMillis = claims.expiresAtMillis();
     String detail =
         "%s on %s until %s".formatted(scope, resource, Instant.ofEpochMilli(expiresAtMillis));
     DirectoryCalls.recordEvent(directory, request, "token.create", claims.tokenId(), detail);

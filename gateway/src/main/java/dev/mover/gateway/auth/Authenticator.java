@@ -96,9 +96,15 @@ public final class Authenticator {
     if (!catalog.isLoaded()) {
       throw HttpError.unavailable("the gateway has not reached the directory yet, please retry");
     }
-    return catalog.isRevoked(claims.tokenId())
-        ? Optional.of("the token is revoked")
-        : Optional.empty();
+    if (catalog.isRevoked(claims.tokenId())) {
+      return Optional.of("the token is revoked");
+    }
+    for (String issuerId : claims.issuerIds()) {
+      if (catalog.isRevoked(issuerId)) {
+        return Optional.of("the token is revoked together with its issuer, token " + issuerId);
+      }
+    }
+    return Optional.empty();
   }
 
   private static String extractToken(String authorization) throws HttpError {

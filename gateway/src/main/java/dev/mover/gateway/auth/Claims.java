@@ -1,5 +1,7 @@
 package dev.mover.gateway.auth;
 
+import java.util.stream.Stream;
+import java.util.List;
 import java.util.UUID;
 
 /**
@@ -9,28 +11,45 @@ import java.util.UUID;
  * @param resourceId the only resource that the token covers, or {@link #ALL_RESOURCES}
  * @param expiresAtMillis the end of validity, or {@link #NO_EXPIRY}
  * @param attachment the volume attachment of an export name; 0 in a token
+ * @param issuerIds the ids of the chain of tokens that issued this one, starting at the root.
+ *     Revoking any of them revokes this token
  */
 public record Claims(
-    String tokenId, Scope scope, String resourceId, long expiresAtMillis, long attachment) {
+    String tokenId, Scope scope, String resourceId, long expiresAtMillis, long attachment, List<String> issuerIds) {
   public static final String ALL_RESOURCES = "*";
   public static final long NO_EXPIRY = 0;
+  public static final int MAX_ISSUER_COUNT = 8;
 
-  /** Returns the claims of a new token, with a random id. */
+  public Claims {
+    issuerIds = List.copyOf(issuerIds);
+  }
+
+  /** Returns the claims of a new token, with a random id and no issuer. */
   public static Claims create(Scope scope, String resourceId, long expiresAtMillis) {
-    String tokenId = UUID.randomUUID().toString().replace("-", "");
-    return new Claims(tokenId, scope, resourceId, expiresAtMillis, 0);
+    return new Claims(generateId(), scope, resourceId, expiresAtMillis, 0, List.of());
+  }
+
+  /** Returns the claims of a new token that neither outlives this one nor survives its revocation. */
+  public Claims deriveToken(Scope newScope, String newResourceId, long requestedExpiryMillis) {
+    long expiryMillis = isExpired(requestedExpiryMillis) ? expiresAtMillis : requestedExpiryMillis;
+    List<String> chain = Stream.concat(issuerIds.stream(), Stream.of(tokenId)).toList();
+    return new Claims(generateId(), newScope, newResourceId, expiryMillis, 0, chain);
+  }
+
+  /** Returns the claims of an export name that is valid exactly as long as this token. */
+  public Claims deriveExport(Scope newScope, String volumeId, long newAttachment) {
+    return new Claims(tokenId, newScope, volumeId, expiresAtMillis, newAttachment, issuerIds);
   }
 
   public boolean coversAllResources() {
     return resourceId.equals(ALL_RESOURCES);
   }
 
-  /** Returns the earlier of {@code timeMillis} and this token's expiry. */
-  public long limitExpiry(long timeMillis) {
-    return isExpired(timeMillis) ? expiresAtMillis : timeMillis;
-  }
-
   boolean isExpired(long nowMillis) {
     return expiresAtMillis != NO_EXPIRY && nowMillis >= expiresAtMillis;
+  }
+
+  private static String generateId() {
+    return UUID.randomUUID().toString().replace("-", "");
   }
 }

@@ -1,5 +1,7 @@
 package dev.mover.gateway.auth;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.mover.rpc.ClusterSecret;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -12,19 +14,19 @@ import java.util.Optional;
  *
  * <pre>
  * version (2 bytes), scope (1), all resources (1), token id (16), resource id (16),
- * expiry (8), attachment (8), HMAC-SHA256 (32)
+ * expiry (8), attachment (8), issuer ids (16 each), HMAC-SHA256 (32)
  * </pre>
  *
- * The prefix is part of the signature domain, so neither can be used as the other.
+ * Version 1 has no issuer id, and version 2 at least one. The prefix is part of the signature domain, so neither can be used as the other.
  */
 public final class Tokens {
   private static final String TOKEN_PREFIX = "mvr_";
   private static final String EXPORT_PREFIX = "mvx_";
-  private static final short FORMAT_VERSION = 1;
   private static final int ID_BYTES = 16;
-  private static final int CLAIMS_BYTES = 52;
-  private static final int SIGNED_BYTES = CLAIMS_BYTES + ClusterSecret.SIGNATURE_BYTES;
+  private static final int FIXED_CLAIMS_BYTES = 52;
+  private static final int MIN_SIGNED_BYTES = FIXED_CLAIMS_BYTES + ClusterSecret.SIGNATURE_BYTES;
   private static final HexFormat HEX = HexFormat.of();
+  private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
 
   private final ClusterSecret secret;
 
@@ -57,19 +59,19 @@ public final class Tokens {
 
   private String encodeClaims(String prefix, Claims claims) {
     boolean coversAll = claims.coversAllResources();
-    byte[] content =
-        ByteBuffer.allocate(CLAIMS_BYTES)
-            .putShort(FORMAT_VERSION)
+    int contentBytes = FIXED_CLAIMS_BYTES + ID_BYTES * claims.issuerIds().size();
+    ByteBuffer signed =
+        ByteBuffer.allocate(contentBytes + ClusterSecret.SIGNATURE_BYTES)
+            .putShort(getFormatVersion(contentBytes))
             .put((byte) claims.scope().level)
             .put((byte) (coversAll ? 1 : 0))
             .put(HEX.parseHex(claims.tokenId()))
             .put(coversAll ? new byte[ID_BYTES] : HEX.parseHex(claims.resourceId()))
             .putLong(claims.expiresAtMillis())
-            .putLong(claims.attachment())
-            .array();
-    byte[] signed =
-        ByteBuffer.allocate(SIGNED_BYTES).put(content).put(secret.sign(prefix, content)).array();
-    return prefix + Base64.getUrlEncoder().encodeToString(signed);
+            .putLong(claims.attachment());
+    claims.issuerIds().forEach(issuerId -> signed.put(HEX.parseHex(issuerId)));
+    signed.put(secret.sign(prefix, Arrays.copyOf(signed.array(), contentBytes)));
+    return prefix + ENCODER.encodeToString(signed.array());
   }
 
   private Optional<Claims> decodeClaims(String prefix, String text) {
@@ -82,17 +84,17 @@ public final class Tokens {
     } catch (IllegalArgumentException e) {
       return Optional.empty();
     }
-    if (signed.length != SIGNED_BYTES) {
+    if (signed.length < MIN_SIGNED_BYTES || (signed.length - MIN_SIGNED_BYTES) % ID_BYTES != 0 || !text.equals(prefix + ENCODER.encodeToString(signed))) {
       return Optional.empty();
     }
-    byte[] content = Arrays.copyOf(signed, CLAIMS_BYTES);
-    return secret.verify(prefix, content, Arrays.copyOfRange(signed, CLAIMS_BYTES, SIGNED_BYTES))
+    byte[] content = Arrays.copyOf(signed, signed.length - ClusterSecret.SIGNATURE_BYTES);
+    return secret.verify(prefix, content, Arrays.copyOfRange(signed, content.length, signed.length))
         ? parseClaims(ByteBuffer.wrap(content))
         : Optional.empty();
   }
 
   private static Optional<Claims> parseClaims(ByteBuffer content) {
-    if (content.getShort() != FORMAT_VERSION) {
+    if (content.getShort() != getFormatVersion(content.limit())) {
       return Optional.empty();
     }
     int scopeLevel = content.get();
@@ -102,13 +104,21 @@ public final class Tokens {
     String resourceId = coversAll ? Claims.ALL_RESOURCES : encodedResourceId;
     long expiresAtMillis = content.getLong();
     long attachment = content.getLong();
+    List<String> issuerIds = new ArrayList<>();
+    while (content.hasRemaining()) {
+      issuerIds.add(readId(content));
+    }
     return Scope.findByLevel(scopeLevel)
-        .map(scope -> new Claims(tokenId, scope, resourceId, expiresAtMillis, attachment));
+        .map(scope -> new Claims(tokenId, scope, resourceId, expiresAtMillis, attachment, issuerIds));
   }
 
   private static String readId(ByteBuffer content) {
     byte[] id = new byte[ID_BYTES];
     content.get(id);
     return HEX.formatHex(id);
+  }
+
+  private static short getFormatVersion(int contentBytes) {
+    return (short) (contentBytes == FIXED_CLAIMS_BYTES ? 1 : 2);
   }
 }

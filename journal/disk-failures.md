@@ -40,4 +40,8 @@ error at failpoints, not in a device.
 | Offline, with a new group id | Chosen. A returning member gets no valid probe reply from the survivor, so even both together never pass the recovery gate |
 
 The lost nodes stay as learners with unused disk ids. No command to add a member was needed: an empty disk rejoins, and
-`node replace` works. A survivor whose checkpoint is ahead of its log halts at its next start; this is not handled.
+`node replace` works.
+
+A member that stops between a state transfer and the reset of its log has a checkpoint ahead of its log, and halted as the
+survivor. The rebuild now reads the checkpoint's index and starts the log there. Doing so at every start of a sole voter was
+rejected: it would hide a log that has lost committed entries.

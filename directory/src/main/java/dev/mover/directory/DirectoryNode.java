@@ -44,7 +44,7 @@ public final class DirectoryNode implements Closeable {
    */
   public static DirectoryNode start(NodeConfig config, RpcServer server, RpcClient client)
       throws IOException {
-    DirectoryStore store = DirectoryStore.open(config.dataDirectory().resolve("directory"), client);
+    DirectoryStore store = openStore(config, client);
     try {
       ReplicatedLog<DirectoryResults> log =
           RaftLog.start(RaftOptions.fromConfig(config), store, server, client);
@@ -60,6 +60,13 @@ public final class DirectoryNode implements Closeable {
     } catch (IOException | RuntimeException e) {
       store.close();
       throw e;
+    }
+  }
+
+  /** Returns the log index of a stopped member's database. */
+  public static long readDurableIndex(NodeConfig config, RpcClient client) throws IOException {
+    try (DirectoryStore store = openStore(config, client)) {
+      return store.getDurableIndex();
     }
   }
 
@@ -84,5 +91,9 @@ public final class DirectoryNode implements Closeable {
                   .setNode(NodeAddress.newBuilder().setNodeId(nodeId))
                   .build());
     }
+  }
+
+  private static DirectoryStore openStore(NodeConfig config, RpcClient client) throws IOException {
+    return DirectoryStore.open(config.dataDirectory().resolve("directory"), client);
   }
 }

@@ -1,5 +1,7 @@
 package dev.mover.replication;
 
+import dev.mover.replication.proto.LogPosition;
+import dev.mover.replication.proto.SnapshotMarker;
 import com.google.protobuf.Empty;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.replication.proto.Member;
@@ -31,8 +33,12 @@ public final class GroupRebuilder {
 
   private GroupRebuilder() {}
 
-  /** The caller holds the lock on the data directory. Refuses if another member is running. */
-  public static Result rebuildGroup(RaftOptions options, RpcClient client) throws IOException {
+  /**
+   * The caller holds the lock on the data directory. Refuses if another member is running.
+   *
+   * @param durableIndex the index of the state machine's checkpoint. It exceeds the log's last index if the member stopped just after a state transfer
+   */
+  public static Result rebuildGroup(RaftOptions options, long durableIndex, RpcClient client) throws IOException {
     String nodeId = options.localNode().getNodeId();
     try (LogStore store = LogStore.open(options.directory())) {
       Membership membership = store.getLatestMembership();
@@ -55,16 +61,31 @@ public final class GroupRebuilder {
                   .formatted(node.getNodeId(), options.groupName()));
         }
       }
+      startNewGroup(store, durableIndex);
       long lastIndex = store.getLastIndex();
       commitSoleVoter(store, Memberships.createMember(options.localNode(), diskId), lostNodes);
       return new Result(lastIndex, lostNodes.stream().map(NodeAddress::getNodeId).toList());
     }
   }
 
+  /** The group id changes first, so that the old group never sees the new base's term. */
+  private static void startNewGroup(LogStore store, long durableIndex) throws IOException {
+    int term = store.getState().getTerm() + 1;
+    store.updateState(
+        state -> state.setGroupId(UUID.randomUUID().toString()).setTerm(term).setVotedDiskId(state.getDiskId()));
+    if (durableIndex > store.getLastIndex()) {
+      store.resetTo(
+          SnapshotMarker.newBuilder()
+              .setPosition(LogPosition.newBuilder().setIndex(durableIndex).setTerm(term))
+              .setMembership(store.getLatestMembership())
+              .build());
+    }
+  }
+
   private static void commitSoleVoter(LogStore store, Member survivor, List<NodeAddress> lostNodes)
       throws IOException {
     long index = store.getLastIndex() + 1;
-    int term = store.getState().getTerm() + 1;
+    int term = store.getState().getTerm();
     Membership.Builder membership = Membership.newBuilder().setIndex(index).addVoters(survivor);
     for (NodeAddress node : lostNodes) {
       membership.addLearners(Memberships.createMember(node, UUID.randomUUID().toString()));
@@ -72,12 +93,6 @@ public final class GroupRebuilder {
     MembershipChange change =
         MembershipChange.newBuilder().setMembership(membership).setSubject(survivor).build();
 
-    store.updateState(
-        state ->
-            state
-                .setGroupId(UUID.randomUUID().toString())
-                .setTerm(term)
-                .setVotedDiskId(survivor.getDiskId()));
     store.appendEntry(
         index,
         WireEntry.newBuilder()

@@ -22,14 +22,14 @@ final class GroupRebuilderTest {
       group.waitForNames(expected);
       List<TestNode> lostNodes = group.getOtherMembers(survivor);
       survivor.crash();
-      assertThatThrownBy(() -> GroupRebuilder.rebuildGroup(survivor.createOptions(), group.client))
+      assertThatThrownBy(() -> GroupRebuilder.rebuildGroup(survivor.createOptions(), 0, group.client))
           .hasMessageContaining("is running");
       assertThat(group.proposeNames("lost", 5)).hasSize(5);
       for (TestNode node : lostNodes) {
         node.crash();
       }
 
-      assertThat(GroupRebuilder.rebuildGroup(survivor.createOptions(), group.client).lostNodeIds())
+      assertThat(GroupRebuilder.rebuildGroup(survivor.createOptions(), 0, group.client).lostNodeIds())
           .containsExactlyInAnyOrder(lostNodes.getFirst().id, lostNodes.getLast().id);
       survivor.start();
       for (TestNode node : lostNodes) {
@@ -56,12 +56,44 @@ final class GroupRebuilderTest {
   }
 
   @Test
+  void survivorWhoseCheckpointIsAheadOfItsLogKeepsTheCheckpoint() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      List<String> expected = group.proposeNames("a", 5);
+      group.waitForNames(expected);
+      TestNode survivor = group.getOtherMembers(group.waitForLeader()).getFirst();
+      survivor.crash();
+      expected.addAll(group.proposeNames("b", 20));
+      TestNode leader = group.waitForLeader();
+      long readIndex = leader.getLog().awaitReadIndex();
+      leader.getLog().requestCheckpoint();
+      group.waitUntil("the checkpoint is durable", () -> leader.getState().getDurableIndex() >= readIndex);
+      // The disk of a member that stopped between a state transfer and the reset of its log.
+      survivor.getState().transferState(group.getAddress(leader), readIndex);
+      for (TestNode node : group.getOtherMembers(survivor)) {
+        node.crash();
+        node.wipeDisk();
+      }
+
+      long durableIndex = survivor.getState().getDurableIndex();
+      assertThat(GroupRebuilder.rebuildGroup(survivor.createOptions(), durableIndex, group.client).lastIndex()).isEqualTo(durableIndex);
+      survivor.start();
+      expected.addAll(group.proposeNames("c", 5));
+      for (TestNode node : group.getOtherMembers(survivor)) {
+        node.start();
+      }
+
+      group.waitForVoters(group.members);
+      group.waitForNames(expected);
+    }
+  }
+
+  @Test
   void emptyDiskCannotBeTheSurvivor() throws IOException {
     try (TestGroup group = new TestGroup(directory, 3, Map.of())) {
       assertThatThrownBy(
               () ->
                   GroupRebuilder.rebuildGroup(
-                      group.members.getFirst().createOptions(), group.client))
+                      group.members.getFirst().createOptions(), 0, group.client))
           .hasMessageContaining("cannot be the survivor");
     }
   }

@@ -1,5 +1,8 @@
 package dev.mover.cli.command;
 
+import dev.mover.storage.state.NamespaceState;
+import dev.mover.directory.DirectoryNode;
+import dev.mover.runtime.NodeRole;
 import dev.mover.cli.CommandSupport;
 import dev.mover.cli.UsageException;
 import dev.mover.cli.cluster.LocalCluster;
@@ -55,7 +58,11 @@ final class RebuildGroupCommand extends CommandSupport implements Callable<Integ
     }
     try (var _ = DataDirectory.open(config);
         RpcClient client = RpcClient.createWithCredentials(config)) {
-      GroupRebuilder.Result result = GroupRebuilder.rebuildGroup(options, client);
+      long durableIndex =
+          config.role() == NodeRole.DIRECTORY
+              ? DirectoryNode.readDurableIndex(config, client)
+              : NamespaceState.readDurableIndex(config.dataDirectory());
+      GroupRebuilder.Result result = GroupRebuilder.rebuildGroup(options, durableIndex, client);
       getOutput()
           .printResult(
               Map.of(

@@ -1,5 +1,6 @@
 package dev.mover.storage.state;
 
+import java.util.Optional;
 import com.google.common.hash.Hashing;
 import dev.mover.protocol.CopyCheckpoint;
 import dev.mover.protocol.CopyId;
@@ -21,6 +22,10 @@ import java.util.zip.CheckedOutputStream;
  */
 record NamespaceCheckpoint(long index, List<CopyCheckpoint> copies, List<CopyId> faultyReplicas) {
   private static final int FORMAT_VERSION = 1;
+
+  static Optional<NamespaceCheckpoint> load(Path file) throws IOException {
+    return Files.exists(file) ? Optional.of(parse(Files.readAllBytes(file), file.toString())) : Optional.empty();
+  }
 
   static NamespaceCheckpoint parse(byte[] bytes, String origin) throws IOException {
     int length = bytes.length - Integer.BYTES;

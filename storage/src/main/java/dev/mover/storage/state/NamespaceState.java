@@ -49,6 +49,7 @@ import java.util.function.Supplier;
  * crash the records restart from that file, and each replica skips the changes that it has.
  */
 public final class NamespaceState implements ReplicatedStateMachine<CommandResult> {
+  private static final String CHECKPOINT_FILE_NAME = "checkpoint";
   private static final int MIN_SHARED_COMMAND_BYTES = 1 << 20;
 
   /** Payloads stay on disk until the log is truncated, so they trigger a checkpoint too. */
@@ -81,7 +82,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
       ReplicaRepairer repairer,
       DiskSpace diskSpace)
       throws IOException {
-    this.checkpointFile = dataDirectory.resolve("checkpoint");
+    this.checkpointFile = dataDirectory.resolve(CHECKPOINT_FILE_NAME);
     this.group = group;
     this.replicas = replicas;
     this.payloads = payloads;
@@ -89,10 +90,12 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     this.diskSpace = diskSpace;
     this.repairer = repairer;
     this.unflushedReplicas = new UnflushedReplicas(group, Runtime.getRuntime().maxMemory() / 5);
-    if (Files.exists(checkpointFile)) {
-      installCheckpoint(
-          NamespaceCheckpoint.parse(Files.readAllBytes(checkpointFile), checkpointFile.toString()));
-    }
+    NamespaceCheckpoint.load(checkpointFile).ifPresent(this::installCheckpoint);
+  }
+
+  /** Returns the log index of a stopped member's checkpoint, or 0. */
+  public static long readDurableIndex(Path dataDirectory) throws IOException {
+    return NamespaceCheckpoint.load(dataDirectory.resolve(CHECKPOINT_FILE_NAME)).map(NamespaceCheckpoint::index).orElse(0L);
   }
 
   public void registerMethods(RpcServer server) {

@@ -142,5 +142,3 @@ Three unused methods were deleted. These remain:
   places (`NativeCalls`, `SystemCalls`), and pkt-lines have two writers (`PacketLines`, `PacketOutput`).
 - `NbdClient` holds both the handshake and the transmission phase.
 - No Java code reads `NodeHeartbeat.nbd_address`.
-- An idle replica is flushed while its close excludes all requests, 16 replicas at a time. With shared `syncfs`
-  rounds, that can delay a request to it by several rounds.

@@ -1,5 +1,7 @@
 package dev.mover.storage;
 
+import java.util.concurrent.Semaphore;
+import java.util.Map;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
@@ -23,11 +25,16 @@ import org.slf4j.LoggerFactory;
  * Ends cutovers whose coordinator has stopped. The source's leader resumes a pause that has lasted
  * too long on its monotonic clock or began under another leader, and activates the successor of a
  * sealed copy. Both commands are safe at any time.
+ *
+ * <p>Every move of a drain can be overdue at once, so each waits on a virtual thread.
  */
 final class CutoverWatchdog {
   private static final Logger LOG = LoggerFactory.getLogger(CutoverWatchdog.class);
   private static final long ACTIVATION_DELAY_NANOS = Duration.ofMillis(500).toNanos();
   private static final long MAX_EXPIRY_MARGIN_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Each call occupies a connection and a platform thread of the destination's leader. */
+  private static final int MAX_CALLS_PER_DESTINATION = 64;
 
   private final NamespaceGroup group;
   private final NamespaceState state;
@@ -35,6 +42,7 @@ final class CutoverWatchdog {
   private final long pauseExpiryNanos;
   private final Set<CopyId> busyCopies = ConcurrentHashMap.newKeySet();
   private final Set<CopyId> activatedCopies = ConcurrentHashMap.newKeySet();
+  private final Map<String, Semaphore> callPermitsByNamespace = new ConcurrentHashMap<>();
   private long observedTerm = -1;
   private long termStartNanos;
 
@@ -61,7 +69,7 @@ final class CutoverWatchdog {
     activatedCopies.removeIf(id -> state.getRecords().getRecord(id).getState() != CopyState.SEALED);
     for (NamespaceState.Cutover cutover : state.getCutovers()) {
       if (isOverdue(cutover, nowNanos) && busyCopies.add(cutover.record().getId())) {
-        WorkerThreads.startTask(() -> finishCutover(cutover.record()));
+        Thread.startVirtualThread(() -> finishCutover(cutover.record()));
       }
     }
   }
@@ -88,12 +96,7 @@ final class CutoverWatchdog {
                     NamespaceCommand.Resume.newBuilder().setPauseNumber(record.getPauseNumber())));
       } else {
         Failpoints.reach("storage.activateSuccessor", record.getId().getResourceId());
-        namespaces
-            .getClient(record.getSuccessor().getNamespace())
-            .call(
-                StorageMethods.EXECUTE,
-                Copies.createActivation(record),
-                NamespaceGroup.CALL_TIMEOUT);
+        activateSuccessor(record);
         activatedCopies.add(record.getId());
       }
     } catch (IOException e) {
@@ -103,6 +106,17 @@ final class CutoverWatchdog {
           e.getMessage());
     } finally {
       busyCopies.remove(record.getId());
+    }
+  }
+
+  private void activateSuccessor(CopyRecord record) throws IOException {
+    String destination = record.getSuccessor().getNamespace();
+    Semaphore permits = callPermitsByNamespace.computeIfAbsent(destination, _ -> new Semaphore(MAX_CALLS_PER_DESTINATION));
+    permits.acquireUninterruptibly();
+    try {
+      namespaces.getClient(destination).call(StorageMethods.EXECUTE, Copies.createActivation(record), NamespaceGroup.CALL_TIMEOUT);
+    } finally {
+      permits.release();
     }
   }
 }

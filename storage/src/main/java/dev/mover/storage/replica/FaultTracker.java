@@ -26,11 +26,17 @@ final class FaultTracker {
     return fault;
   }
 
-  /** Throws unless the store may apply and flush changes. */
+  /** Returns whether the store may apply and flush changes. */
+  boolean isUsable() {
+    ReplicaFault current = fault;
+    return replica.getRecord().getState() != CopyState.DELETED && (current == null || current.kind() == ReplicaFault.Kind.DAMAGED);
+  }
+
+  /** Throws unless {@link #isUsable}. */
   void checkUsable() throws ReplicaUnavailableException {
     checkNotDeleted();
     ReplicaFault current = fault;
-    if (current != null && current.kind() != ReplicaFault.Kind.DAMAGED) {
+    if (current != null && !isUsable()) {
       throw new ReplicaUnavailableException(replica.getId(), current.detail());
     }
   }

@@ -46,6 +46,7 @@ public final class Replica {
   private static final int ALL_PERMITS = Integer.MAX_VALUE;
   private static final Executor OLD_COPY_FLUSHES =
       WorkerThreads.createBoundedExecutor("old-copy-flush", 128);
+  private static final Executor DEFERRED_APPLIES = WorkerThreads.createBoundedExecutor("replica-apply", 64);
   private static final Duration PERMIT_TIMEOUT = Duration.ofSeconds(1);
 
   /** Brings a closed replica's directory up to date. */
@@ -55,6 +56,7 @@ public final class Replica {
   }
 
   private final Semaphore permits = new Semaphore(ALL_PERMITS, true);
+  private final CoalescingTask applyTask = new CoalescingTask(DEFERRED_APPLIES, this::applyPendingChanges);
   private final FaultTracker faults;
   private final ReplicaFiles files;
   private final ChangeApplier applier;
@@ -272,7 +274,7 @@ public final class Replica {
       applyPendingChanges();
       applier.dropExcessChanges();
     } else {
-      WorkerThreads.startTask(this::applyPendingChanges);
+      applyTask.requestRun();
     }
   }
 
@@ -313,11 +315,24 @@ public final class Replica {
     return lastChangeNanos;
   }
 
-  /** Flushes and closes the store, unless it is in use. */
-  void closeIfUnused() {
-    if (permits.tryAcquire(ALL_PERMITS)) {
+  /**
+   * Flushes the store while it still serves requests, and then closes it unless it was used after
+   * {@code idleSinceNanos}, an earlier result of {@link #getLastUseNanos}.
+   */
+  void closeIfIdle(long idleSinceNanos) {
+    if (lastUseNanos != idleSinceNanos || !permits.tryAcquire()) {
+      return;
+    }
+    try {
+      files.flushIfUsable();
+    } finally {
+      permits.release();
+    }
+    if (lastUseNanos == idleSinceNanos && permits.tryAcquire(ALL_PERMITS)) {
       try {
-        files.closeStore();
+        if (!files.needsFlush()) {
+          files.closeStore();
+        }
       } finally {
         permits.release(ALL_PERMITS);
       }

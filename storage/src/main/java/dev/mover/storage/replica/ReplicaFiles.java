@@ -116,17 +116,33 @@ final class ReplicaFiles {
     }
   }
 
+  /** Returns whether {@link #closeStore} would have to flush. */
+  boolean needsFlush() {
+    CopyStore openStore = store;
+    return openStore != null && faults.isUsable() && openStore.getVersionedDigest().version() > flushedVersion;
+  }
+
+  /** Flushes the store, if it is open and the replica is usable. */
+  void flushIfUsable() {
+    CopyStore openStore = store;
+    try {
+      if (openStore != null) {
+        flushStore(openStore);
+      }
+    } catch (ReplicaUnavailableException e) {
+      LOG.debug("Closing a replica without a flush", e);
+    }
+  }
+
   /** Closes the store, after a flush if the replica is usable. */
   void closeStore() {
     CopyStore openStore = store;
     if (openStore == null) {
       return;
     }
-    try {
-      flushStore(openStore);
+    flushIfUsable();
+    if (faults.isUsable()) {
       closedSizeBytes = openStore.getSizeBytes();
-    } catch (ReplicaUnavailableException e) {
-      LOG.debug("Closing a replica without a flush", e);
     }
     store = null;
     context.openReplicas().remove(replica);

@@ -86,7 +86,7 @@ public final class ReplicaMaintenance {
     ParallelTasks.runAll(
         usages.subList((int) Math.min(recentCount, maxOpenReplicas), usages.size()),
         CLOSE_CONCURRENCY,
-        usage -> usage.replica().closeIfUnused());
+        usage -> usage.replica().closeIfIdle(nowNanos - usage.idleNanos()));
   }
 
   /** Lets each current replica that was flushed since its last compaction compact its files. */

@@ -71,7 +71,7 @@ public final class SnapshotService {
     sessions.forEach(
         (id, session) -> {
           if (System.nanoTime() - session.renewedNanos().get() > SESSION_TIMEOUT_NANOS) {
-            WorkerThreads.startTask(() -> closeSession(id));
+            Thread.startVirtualThread(() -> closeSession(id));
           }
         });
   }

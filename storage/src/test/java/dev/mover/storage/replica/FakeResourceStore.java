@@ -22,6 +22,8 @@ import java.util.Optional;
 /** A format for one replica whose only content is its version. */
 final class FakeResourceStore implements ResourceStore {
   long storedVersion = -1;
+  volatile Runnable applyHook = () -> {};
+  volatile Runnable flushHook = () -> {};
 
   CopyStore storeVersion(long version) {
     storedVersion = version;
@@ -54,7 +56,13 @@ final class FakeResourceStore implements ResourceStore {
     throw new UnsupportedOperationException();
   }
 
-  private record FakeCopyStore(long version) implements CopyStore {
+  private final class FakeCopyStore implements CopyStore {
+    private volatile long version;
+
+    FakeCopyStore(long version) {
+      this.version = version;
+    }
+
     @Override
     public VersionedDigest getVersionedDigest() {
       return new VersionedDigest(version, Digest.EMPTY);
@@ -67,11 +75,12 @@ final class FakeResourceStore implements ResourceStore {
 
     @Override
     public void apply(Change change, PayloadFiles payloads) {
-      throw new UnsupportedOperationException();
+      applyHook.run();
+      version = change.getReceipt().getVersion();
     }
 
     @Override
-    public void flush() {}
+    public void flush() { flushHook.run(); }
 
     @Override
     public PreparedWrite prepareWrite(InputStream body, PayloadFiles payloads) {

@@ -39,7 +39,7 @@ final class StatusReporter {
     this.diskSpace = diskSpace;
   }
 
-  StorageReport createReport() throws IOException {
+  StorageReport createReport() {
     LogStatus status = group.getStatus();
     return StorageReport.newBuilder()
         .setNamespace(namespace)
@@ -49,6 +49,7 @@ final class StatusReporter {
         .addAllMembers(status.members())
         .setMembershipIndex(status.membershipIndex())
         .setFreeBytes(diskSpace.getFreeBytes())
+        .setFreeReplicaCount(diskSpace.getFreeReplicaCount())
         .setCapacityBytes(diskSpace.getCapacityBytes())
         .setCopyCount(replicas.getReplicas().size())
         .setWritesPerSecond(sampleWriteRate())

@@ -1,5 +1,6 @@
 package dev.mover.protocol.directory;
 
+import dev.mover.protocol.StorageReport;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
 import java.util.Comparator;
@@ -25,12 +26,14 @@ public final class Placement {
 
   private static final class Candidate {
     final NamespaceStatus status;
+    final long freeReplicaCount;
     long usableBytes;
     long chosenCount;
 
     Candidate(NamespaceStatus status) {
       this.status = status;
       this.usableBytes = getUsableBytes(status);
+      this.freeReplicaCount = status.getReportsList().stream().filter(StorageReport::hasFreeReplicaCount).mapToLong(StorageReport::getFreeReplicaCount).min().orElse(Long.MAX_VALUE);
     }
 
     long getResourceCount() {
@@ -69,13 +72,13 @@ public final class Placement {
         0, status.getFreeBytes() - (long) (status.getCapacityBytes() * RESERVED_CAPACITY_FRACTION));
   }
 
-  /** Returns an {@code eligible} namespace with more than {@code sizeBytes} of usable space. */
+  /** Returns an {@code eligible} namespace with more than {@code sizeBytes} of usable space, and inodes for another copy. */
   public Optional<String> chooseNamespace(long sizeBytes, Predicate<String> eligible) {
     List<Candidate> fitting =
         candidates.stream()
             .filter(
                 candidate ->
-                    candidate.usableBytes > sizeBytes
+                    candidate.usableBytes > sizeBytes && candidate.getPendingCount() < candidate.freeReplicaCount
                         && eligible.test(candidate.status.getRecord().getName()))
             .toList();
     double maxCost =

@@ -1,5 +1,6 @@
 package dev.mover.protocol.directory;
 
+import dev.mover.protocol.StorageReport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.protocol.NamespaceRecord;
@@ -50,6 +51,15 @@ class PlacementTest {
                 createStatus("small", 150).build()));
     assertThat(placement.chooseNamespace(100, name -> !name.equals("source"))).contains("small");
     assertThat(placement.chooseNamespace(100, name -> !name.equals("source"))).isEmpty();
+  }
+
+  @Test
+  void namespaceReceivesNoMoreCopiesThanEveryMemberHasInodesFor() {
+    NamespaceStatus.Builder limited = createStatus("ns-1", 100 * GIB)
+        .addReports(StorageReport.newBuilder().setFreeReplicaCount(5_000))
+        .addReports(StorageReport.newBuilder().setFreeReplicaCount(30));
+    limited.getRecordBuilder().setInboundMoveCount(10);
+    assertThat(countChoicesOfFirst(limited, createStatus("ns-2", GIB))).isEqualTo(20);
   }
 
   private static long countChoicesOfFirst(

@@ -1,5 +1,6 @@
 package dev.mover.storage.replica;
 
+import dev.mover.runtime.FileSystemUsage;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.FileStore;
@@ -19,22 +20,40 @@ import org.slf4j.LoggerFactory;
  * below half (256 MiB at most)   critical: a follower accepts no content, and lags
  * below a quarter of that        replica writes and checkpoints wait
  * </pre>
+ *
+ * <p>Inodes have the same three levels. Their reserve is one for each 16 KiB of reserved space, and at most a sixteenth of all.
  */
 public final class DiskSpace {
   private static final Logger LOG = LoggerFactory.getLogger(DiskSpace.class);
   private static final long MAX_CRITICAL_BYTES = 256L << 20;
   private static final long MAX_UNMEASURED_BYTES = 128 << 10;
+  private static final long RESERVED_BYTES_PER_INODE = 16 << 10;
+  private static final long INODES_PER_SMALL_REPLICA = 14;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
-  private final FileStore fileStore;
+  /** Measures the file system. */
+  @FunctionalInterface
+  interface UsageSource {
+    FileSystemUsage measureUsage() throws IOException;
+  }
+
+  private final UsageSource source;
+  private final long reservedInodeCount;
   private final long reservedBytes;
   private final long criticalBytes;
   private final AtomicLong unmeasuredBytes = new AtomicLong();
   private volatile long usableBytes = Long.MAX_VALUE;
+  private volatile long usableInodeCount = Long.MAX_VALUE;
+  private volatile long capacityBytes;
   private volatile boolean isMajorityFull;
 
   public DiskSpace(Path dataDirectory, long reservedBytes) throws IOException {
-    this.fileStore = Files.getFileStore(dataDirectory);
+    this(() -> FileSystemUsage.measurePath(dataDirectory), reservedBytes);
+  }
+
+  DiskSpace(UsageSource source, long reservedBytes) throws IOException {
+    this.source = source;
+    this.reservedInodeCount = Math.min(reservedBytes / RESERVED_BYTES_PER_INODE, source.measureUsage().totalInodeCount() / 16);
     this.reservedBytes = reservedBytes;
     this.criticalBytes = Math.min(reservedBytes / 2, MAX_CRITICAL_BYTES);
     refresh();
@@ -45,21 +64,28 @@ public final class DiskSpace {
     unmeasuredBytes.set(0);
     boolean wasCritical = isCritical();
     try {
-      usableBytes = fileStore.getUsableSpace();
+      FileSystemUsage usage = source.measureUsage();
+      usableBytes = usage.usableBytes();
+      capacityBytes = usage.totalBytes();
+      usableInodeCount = usage.totalInodeCount() > 0 ? usage.usableInodeCount() : Long.MAX_VALUE;
     } catch (IOException e) {
       LOG.warn("Cannot measure free space: {}", e.toString());
     }
     if (isCritical() && !wasCritical) {
       LOG.warn(
-          "Only {} bytes of disk space are free; this member stores no new content until {} are",
-          usableBytes,
-          criticalBytes);
+          "Only {} bytes of disk space are free, and {} inodes; this member stores no new content until {} and {} are",
+          usableBytes, usableInodeCount, criticalBytes, reservedInodeCount / 2);
     }
   }
 
-  /** Returns the bytes above the reserve at the last refresh. */
+  /** Returns the bytes above the reserve at the last refresh, or 0 if inodes are exhausted. */
   public long getFreeBytes() {
-    return Math.max(0, usableBytes - reservedBytes);
+    return getFreeReplicaCount() == 0 ? 0 : Math.max(0, usableBytes - reservedBytes);
+  }
+
+  /** Returns the number of small replicas that the inodes above the reserve suffice for. */
+  public long getFreeReplicaCount() {
+    return Math.max(0, usableInodeCount - reservedInodeCount) / INODES_PER_SMALL_REPLICA;
   }
 
   /** Measures now, for a decision that is not retried. */
@@ -88,7 +114,7 @@ public final class DiskSpace {
   }
 
   public boolean isCritical() {
-    return usableBytes < criticalBytes;
+    return usableBytes < criticalBytes || usableInodeCount < reservedInodeCount / 2;
   }
 
   /**
@@ -96,13 +122,13 @@ public final class DiskSpace {
    */
   public void checkRoomForReplication(long byteCount) throws IOException {
     expectBytes(byteCount);
-    if (usableBytes - byteCount < criticalBytes) {
-      throw new IOException("only " + usableBytes + " bytes of disk space are free");
+    if (isCritical() || usableBytes - byteCount < criticalBytes) {
+      throw new IOException("only " + usableBytes + " bytes of disk space are free, and " + usableInodeCount + " inodes");
     }
   }
 
   boolean isWritable() {
-    return usableBytes >= criticalBytes / 4;
+    return usableBytes >= criticalBytes / 4 && usableInodeCount >= reservedInodeCount / 8;
   }
 
   /** Blocks while a write could fail for lack of space. To the group, that is a stalled disk. */
@@ -113,7 +139,7 @@ public final class DiskSpace {
     }
   }
 
-  public long getCapacityBytes() throws IOException {
-    return fileStore.getTotalSpace();
+  public long getCapacityBytes() {
+    return capacityBytes;
   }
 }

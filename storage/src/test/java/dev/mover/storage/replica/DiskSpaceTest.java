@@ -1,0 +1,30 @@
+package dev.mover.storage.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mover.runtime.FileSystemUsage;
+import java.io.IOException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class DiskSpaceTest {
+  private static final long GIB = 1L << 30;
+
+  @ParameterizedTest
+  @CsvSource({
+    "70000, 10000000, true,  false, true",
+    "65000, 10000000, false, false, true",
+    "32000, 10000000, false, true,  true",
+    "8000,  10000000, false, true,  false",
+    "8000,  16000,    true,  false, true",
+    "0,     0,        true,  false, true"
+  })
+  void inodesLimitADiskWithFreeBytes(long usableInodeCount, long totalInodeCount, boolean acceptsContent, boolean isCritical, boolean isWritable) throws IOException {
+    DiskSpace space = new DiskSpace(() -> new FileSystemUsage(100 * GIB, 200 * GIB, usableInodeCount, totalInodeCount), GIB);
+
+    assertThat(space.acceptsContent()).isEqualTo(acceptsContent);
+    assertThat(space.hasRoomFor(1)).isEqualTo(acceptsContent);
+    assertThat(space.isCritical()).isEqualTo(isCritical);
+    assertThat(space.isWritable()).isEqualTo(isWritable);
+  }
+}

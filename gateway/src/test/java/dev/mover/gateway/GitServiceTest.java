@@ -89,7 +89,10 @@ class GitServiceTest extends GitServiceFixture {
     Claims root = Claims.create(Scope.ADMIN, Claims.ALL_RESOURCES, Claims.NO_EXPIRY);
     Claims revoked = root.deriveToken(Scope.ADMIN, Claims.ALL_RESOURCES, Long.MAX_VALUE);
     Claims sibling = root.deriveToken(Scope.READ, RESOURCE_ID, Long.MAX_VALUE);
-    Claims descendant = revoked.deriveToken(Scope.ADMIN, Claims.ALL_RESOURCES, Long.MAX_VALUE).deriveToken(Scope.READ, RESOURCE_ID, Long.MAX_VALUE);
+    Claims descendant =
+        revoked
+            .deriveToken(Scope.ADMIN, Claims.ALL_RESOURCES, Long.MAX_VALUE)
+            .deriveToken(Scope.READ, RESOURCE_ID, Long.MAX_VALUE);
     String header = "Bearer " + tokens.encodeToken(descendant);
 
     assertThat(getStatus(NAME, header)).isEqualTo(200);

@@ -1,13 +1,13 @@
 package dev.mover.gateway;
 
-import java.util.stream.IntStream;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.gateway.auth.Claims;
 import dev.mover.gateway.auth.Scope;
 import dev.mover.gateway.auth.Tokens;
 import dev.mover.rpc.ClusterSecret;
+import java.util.List;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -21,10 +21,12 @@ class TokensTest {
       @ForAll Scope scope,
       @ForAll boolean coversAll,
       @ForAll long expiresAtMillis,
-      @ForAll long attachment, @ForAll @IntRange(max = Claims.MAX_ISSUER_COUNT) int issuerCount) {
+      @ForAll long attachment,
+      @ForAll @IntRange(max = Claims.MAX_ISSUER_COUNT) int issuerCount) {
     String resourceId = coversAll ? Claims.ALL_RESOURCES : "0".repeat(32);
     List<String> issuerIds = IntStream.range(0, issuerCount).mapToObj("%032x"::formatted).toList();
-    Claims claims = new Claims("f".repeat(32), scope, resourceId, expiresAtMillis, attachment, issuerIds);
+    Claims claims =
+        new Claims("f".repeat(32), scope, resourceId, expiresAtMillis, attachment, issuerIds);
 
     assertThat(tokens.decodeToken(tokens.encodeToken(claims))).contains(claims);
     assertThat(tokens.decodeExportName(tokens.encodeExportName(claims))).contains(claims);
@@ -35,7 +37,7 @@ class TokensTest {
   void rejectsAChangedOrTruncatedToken(
       @ForAll @IntRange(max = 137) int index, @ForAll @IntRange(min = 1, max = 255) int mask) {
     Claims issuer = Claims.create(Scope.ADMIN, Claims.ALL_RESOURCES, Claims.NO_EXPIRY);
- String token = tokens.encodeToken(issuer.deriveToken(Scope.READ, Claims.ALL_RESOURCES, 1));
+    String token = tokens.encodeToken(issuer.deriveToken(Scope.READ, Claims.ALL_RESOURCES, 1));
     char[] changed = token.toCharArray();
     changed[index] = (char) (changed[index] ^ mask);
 

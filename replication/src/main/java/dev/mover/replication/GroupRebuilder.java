@@ -1,12 +1,12 @@
 package dev.mover.replication;
 
-import dev.mover.replication.proto.LogPosition;
-import dev.mover.replication.proto.SnapshotMarker;
 import com.google.protobuf.Empty;
 import dev.mover.protocol.NodeAddress;
+import dev.mover.replication.proto.LogPosition;
 import dev.mover.replication.proto.Member;
 import dev.mover.replication.proto.Membership;
 import dev.mover.replication.proto.MembershipChange;
+import dev.mover.replication.proto.SnapshotMarker;
 import dev.mover.replication.proto.WireEntry;
 import dev.mover.replication.store.LogStore;
 import dev.mover.rpc.GroupMethods;
@@ -36,9 +36,11 @@ public final class GroupRebuilder {
   /**
    * The caller holds the lock on the data directory. Refuses if another member is running.
    *
-   * @param durableIndex the index of the state machine's checkpoint. It exceeds the log's last index if the member stopped just after a state transfer
+   * @param durableIndex the index of the state machine's checkpoint. It exceeds the log's last
+   *     index if the member stopped just after a state transfer
    */
-  public static Result rebuildGroup(RaftOptions options, long durableIndex, RpcClient client) throws IOException {
+  public static Result rebuildGroup(RaftOptions options, long durableIndex, RpcClient client)
+      throws IOException {
     String nodeId = options.localNode().getNodeId();
     try (LogStore store = LogStore.open(options.directory())) {
       Membership membership = store.getLatestMembership();
@@ -72,7 +74,11 @@ public final class GroupRebuilder {
   private static void startNewGroup(LogStore store, long durableIndex) throws IOException {
     int term = store.getState().getTerm() + 1;
     store.updateState(
-        state -> state.setGroupId(UUID.randomUUID().toString()).setTerm(term).setVotedDiskId(state.getDiskId()));
+        state ->
+            state
+                .setGroupId(UUID.randomUUID().toString())
+                .setTerm(term)
+                .setVotedDiskId(state.getDiskId()));
     if (durableIndex > store.getLastIndex()) {
       store.resetTo(
           SnapshotMarker.newBuilder()

@@ -22,14 +22,16 @@ final class GroupRebuilderTest {
       group.waitForNames(expected);
       List<TestNode> lostNodes = group.getOtherMembers(survivor);
       survivor.crash();
-      assertThatThrownBy(() -> GroupRebuilder.rebuildGroup(survivor.createOptions(), 0, group.client))
+      assertThatThrownBy(
+              () -> GroupRebuilder.rebuildGroup(survivor.createOptions(), 0, group.client))
           .hasMessageContaining("is running");
       assertThat(group.proposeNames("lost", 5)).hasSize(5);
       for (TestNode node : lostNodes) {
         node.crash();
       }
 
-      assertThat(GroupRebuilder.rebuildGroup(survivor.createOptions(), 0, group.client).lostNodeIds())
+      assertThat(
+              GroupRebuilder.rebuildGroup(survivor.createOptions(), 0, group.client).lostNodeIds())
           .containsExactlyInAnyOrder(lostNodes.getFirst().id, lostNodes.getLast().id);
       survivor.start();
       for (TestNode node : lostNodes) {
@@ -66,7 +68,8 @@ final class GroupRebuilderTest {
       TestNode leader = group.waitForLeader();
       long readIndex = leader.getLog().awaitReadIndex();
       leader.getLog().requestCheckpoint();
-      group.waitUntil("the checkpoint is durable", () -> leader.getState().getDurableIndex() >= readIndex);
+      group.waitUntil(
+          "the checkpoint is durable", () -> leader.getState().getDurableIndex() >= readIndex);
       // The disk of a member that stopped between a state transfer and the reset of its log.
       survivor.getState().transferState(group.getAddress(leader), readIndex);
       for (TestNode node : group.getOtherMembers(survivor)) {
@@ -75,7 +78,10 @@ final class GroupRebuilderTest {
       }
 
       long durableIndex = survivor.getState().getDurableIndex();
-      assertThat(GroupRebuilder.rebuildGroup(survivor.createOptions(), durableIndex, group.client).lastIndex()).isEqualTo(durableIndex);
+      assertThat(
+              GroupRebuilder.rebuildGroup(survivor.createOptions(), durableIndex, group.client)
+                  .lastIndex())
+          .isEqualTo(durableIndex);
       survivor.start();
       expected.addAll(group.proposeNames("c", 5));
       for (TestNode node : group.getOtherMembers(survivor)) {

@@ -12,8 +12,10 @@ import java.nio.file.Path;
  *
  * @param totalInodeCount 0 if the file system has no limit, as Btrfs
  */
-public record FileSystemUsage(long usableBytes, long totalBytes, long usableInodeCount, long totalInodeCount) {
-  private static final MethodHandle STATVFS = NativeCalls.linkFunction("statvfs", ValueLayout.ADDRESS, ValueLayout.ADDRESS);
+public record FileSystemUsage(
+    long usableBytes, long totalBytes, long usableInodeCount, long totalInodeCount) {
+  private static final MethodHandle STATVFS =
+      NativeCalls.linkFunction("statvfs", ValueLayout.ADDRESS, ValueLayout.ADDRESS);
 
   // On 64-bit Linux, struct statvfs has the size of 14 longs; these are indexes into them.
   private static final int FIELD_COUNT = 14;
@@ -30,7 +32,11 @@ public record FileSystemUsage(long usableBytes, long totalBytes, long usableInod
         throw new IOException("statvfs failed for " + path);
       }
       long[] fields = result.toArray(ValueLayout.JAVA_LONG);
-      return new FileSystemUsage(fields[F_BAVAIL] * fields[F_FRSIZE], fields[F_BLOCKS] * fields[F_FRSIZE], fields[F_FAVAIL], fields[F_FILES]);
+      return new FileSystemUsage(
+          fields[F_BAVAIL] * fields[F_FRSIZE],
+          fields[F_BLOCKS] * fields[F_FRSIZE],
+          fields[F_FAVAIL],
+          fields[F_FILES]);
     }
   }
 }

@@ -18,7 +18,8 @@ final class FileSystemUsageTest {
   void totalsMatchTheJdkAndStat() throws IOException {
     FileSystemUsage usage = FileSystemUsage.measurePath(directory);
     Process stat = new ProcessBuilder("stat", "-f", "-c", "%c", directory.toString()).start();
-    long expectedInodeCount = Long.parseLong(new String(stat.getInputStream().readAllBytes(), UTF_8).strip());
+    long expectedInodeCount =
+        Long.parseLong(new String(stat.getInputStream().readAllBytes(), UTF_8).strip());
 
     assertThat(usage.totalBytes()).isEqualTo(Files.getFileStore(directory).getTotalSpace());
     assertThat(usage.usableBytes()).isBetween(1L, usage.totalBytes());
@@ -29,6 +30,8 @@ final class FileSystemUsageTest {
 
   @Test
   void missingPathIsAnError() {
-    assertThatThrownBy(() -> FileSystemUsage.measurePath(directory.resolve("missing"))).isInstanceOf(IOException.class).hasMessageContaining("missing");
+    assertThatThrownBy(() -> FileSystemUsage.measurePath(directory.resolve("missing")))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("missing");
   }
 }

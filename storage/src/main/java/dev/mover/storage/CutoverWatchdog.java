@@ -1,7 +1,5 @@
 package dev.mover.storage;
 
-import java.util.concurrent.Semaphore;
-import java.util.Map;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
@@ -11,13 +9,14 @@ import dev.mover.replication.LogStatus;
 import dev.mover.rpc.NamespaceLocator;
 import dev.mover.rpc.StorageMethods;
 import dev.mover.runtime.Failpoints;
-import dev.mover.runtime.WorkerThreads;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -111,10 +110,15 @@ final class CutoverWatchdog {
 
   private void activateSuccessor(CopyRecord record) throws IOException {
     String destination = record.getSuccessor().getNamespace();
-    Semaphore permits = callPermitsByNamespace.computeIfAbsent(destination, _ -> new Semaphore(MAX_CALLS_PER_DESTINATION));
+    Semaphore permits =
+        callPermitsByNamespace.computeIfAbsent(
+            destination, _ -> new Semaphore(MAX_CALLS_PER_DESTINATION));
     permits.acquireUninterruptibly();
     try {
-      namespaces.getClient(destination).call(StorageMethods.EXECUTE, Copies.createActivation(record), NamespaceGroup.CALL_TIMEOUT);
+      namespaces
+          .getClient(destination)
+          .call(
+              StorageMethods.EXECUTE, Copies.createActivation(record), NamespaceGroup.CALL_TIMEOUT);
     } finally {
       permits.release();
     }

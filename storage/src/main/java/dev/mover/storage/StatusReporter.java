@@ -7,7 +7,6 @@ import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.state.NamespaceState;
 import dev.mover.storage.transfer.ReplicaRepairer;
-import java.io.IOException;
 import java.time.Duration;
 
 /** Describes this node for the directory and for operators. */

@@ -1,16 +1,16 @@
 package dev.mover.cli.command;
 
-import dev.mover.storage.state.NamespaceState;
-import dev.mover.directory.DirectoryNode;
-import dev.mover.runtime.NodeRole;
 import dev.mover.cli.CommandSupport;
 import dev.mover.cli.UsageException;
 import dev.mover.cli.cluster.LocalCluster;
+import dev.mover.directory.DirectoryNode;
 import dev.mover.replication.GroupRebuilder;
 import dev.mover.replication.RaftOptions;
 import dev.mover.rpc.RpcClient;
 import dev.mover.runtime.DataDirectory;
 import dev.mover.runtime.NodeConfig;
+import dev.mover.runtime.NodeRole;
+import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -71,7 +71,9 @@ final class TokenCommands extends CommandSupport {
     getOutput().printResult(Map.of("token", token), token);
   }
 
-  @Command(name = "revoke", description = "Revoke a token, and every token that it issued directly or indirectly.")
+  @Command(
+      name = "revoke",
+      description = "Revoke a token, and every token that it issued directly or indirectly.")
   void revokeToken(
       @Parameters(
               paramLabel = "ID",
@@ -85,6 +87,9 @@ final class TokenCommands extends CommandSupport {
                 new String(System.in.readNBytes(MAX_TOKEN_BYTES), StandardCharsets.UTF_8).strip())
             : Map.of("id", id);
     JsonNode result = connect().post("/tokens/revoke", request);
-    getOutput().printResult(result, "Revoked token " + result.path("id").asText() + " and every token that it issued.");
+    getOutput()
+        .printResult(
+            result,
+            "Revoked token " + result.path("id").asText() + " and every token that it issued.");
   }
 }

@@ -222,10 +222,14 @@ class AuthorizationAcceptanceTest extends ClusterTestBase {
   void revocationCoversTheLongestChainOfIssuedTokensAndItsAttachment() {
     GatewayClient issuer = gateway.createToken("admin", "*");
     GatewayClient descendant = issuer;
-    for (int issuerCount = 2; issuerCount <= 8; issuerCount++) {
+    // The token of `gateway` already has one issuer.
+    for (int issuerCount = 3; issuerCount <= 8; issuerCount++) {
       descendant = descendant.createToken("admin", "*");
     }
-    assertThat(descendant.sendRequest("POST", "/api/v1/tokens", "{\"scope\": \"read\", \"resource\": \"*\"}").body())
+    assertThat(
+            descendant
+                .sendRequest("POST", "/api/v1/tokens", "{\"scope\": \"read\", \"resource\": \"*\"}")
+                .body())
         .contains("at most 8 issuers");
     QemuIo volume = descendant.attachVolume(VOLUME);
     volume.runCommands("write 0 4k");

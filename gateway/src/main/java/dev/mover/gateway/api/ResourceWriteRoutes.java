@@ -2,7 +2,6 @@ package dev.mover.gateway.api;
 
 import dev.mover.directory.DirectoryClient;
 import dev.mover.gateway.auth.Authorizer;
-import dev.mover.gateway.auth.Claims;
 import dev.mover.gateway.auth.Scope;
 import dev.mover.gateway.auth.Tokens;
 import dev.mover.gateway.routing.Router;
@@ -108,7 +107,8 @@ final class ResourceWriteRoutes {
 
   private AttachmentView createExport(
       ApiRequest request, String resourceId, Scope scope, long attachment) {
-    String exportName = tokens.encodeExportName(request.claims().deriveExport(scope, resourceId, attachment));
+    String exportName =
+        tokens.encodeExportName(request.claims().deriveExport(scope, resourceId, attachment));
     String uri = nbdEndpoint.formatUri(request.serverName(), exportName);
     return new AttachmentView(uri, exportName, attachment);
   }

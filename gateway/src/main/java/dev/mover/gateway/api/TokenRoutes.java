@@ -51,7 +51,8 @@ final class TokenRoutes {
         parameters.getLongOrDefault("ttlMillis", 1, MAX_TTL_MILLIS, DEFAULT_TTL_MILLIS);
     if (request.claims().issuerIds().size() >= Claims.MAX_ISSUER_COUNT) {
       throw HttpError.refused(
-          "a token may have a chain of at most %d issuers; use an admin token closer to the one from 'token bootstrap'".formatted(Claims.MAX_ISSUER_COUNT));
+          "a token may have a chain of at most %d issuers; use an admin token closer to the one from 'token bootstrap'"
+              .formatted(Claims.MAX_ISSUER_COUNT));
     }
     String resourceId =
         resource.equals(Claims.ALL_RESOURCES)

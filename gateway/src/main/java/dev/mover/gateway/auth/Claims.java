@@ -1,8 +1,8 @@
 package dev.mover.gateway.auth;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * The signed content of a token or an NBD export name.
@@ -15,7 +15,12 @@ import java.util.UUID;
  *     Revoking any of them revokes this token
  */
 public record Claims(
-    String tokenId, Scope scope, String resourceId, long expiresAtMillis, long attachment, List<String> issuerIds) {
+    String tokenId,
+    Scope scope,
+    String resourceId,
+    long expiresAtMillis,
+    long attachment,
+    List<String> issuerIds) {
   public static final String ALL_RESOURCES = "*";
   public static final long NO_EXPIRY = 0;
   public static final int MAX_ISSUER_COUNT = 8;
@@ -29,7 +34,9 @@ public record Claims(
     return new Claims(generateId(), scope, resourceId, expiresAtMillis, 0, List.of());
   }
 
-  /** Returns the claims of a new token that neither outlives this one nor survives its revocation. */
+  /**
+   * Returns the claims of a new token that neither outlives this one nor survives its revocation.
+   */
   public Claims deriveToken(Scope newScope, String newResourceId, long requestedExpiryMillis) {
     long expiryMillis = isExpired(requestedExpiryMillis) ? expiresAtMillis : requestedExpiryMillis;
     List<String> chain = Stream.concat(issuerIds.stream(), Stream.of(tokenId)).toList();

@@ -1,12 +1,12 @@
 package dev.mover.gateway.auth;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.mover.rpc.ClusterSecret;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -17,7 +17,8 @@ import java.util.Optional;
  * expiry (8), attachment (8), issuer ids (16 each), HMAC-SHA256 (32)
  * </pre>
  *
- * Version 1 has no issuer id, and version 2 at least one. The prefix is part of the signature domain, so neither can be used as the other.
+ * Version 1 has no issuer id, and version 2 at least one. The prefix is part of the signature
+ * domain, so neither can be used as the other.
  */
 public final class Tokens {
   private static final String TOKEN_PREFIX = "mvr_";
@@ -84,7 +85,9 @@ public final class Tokens {
     } catch (IllegalArgumentException e) {
       return Optional.empty();
     }
-    if (signed.length < MIN_SIGNED_BYTES || (signed.length - MIN_SIGNED_BYTES) % ID_BYTES != 0 || !text.equals(prefix + ENCODER.encodeToString(signed))) {
+    if (signed.length < MIN_SIGNED_BYTES
+        || (signed.length - MIN_SIGNED_BYTES) % ID_BYTES != 0
+        || !text.equals(prefix + ENCODER.encodeToString(signed))) {
       return Optional.empty();
     }
     byte[] content = Arrays.copyOf(signed, signed.length - ClusterSecret.SIGNATURE_BYTES);
@@ -109,7 +112,9 @@ public final class Tokens {
       issuerIds.add(readId(content));
     }
     return Scope.findByLevel(scopeLevel)
-        .map(scope -> new Claims(tokenId, scope, resourceId, expiresAtMillis, attachment, issuerIds));
+        .map(
+            scope ->
+                new Claims(tokenId, scope, resourceId, expiresAtMillis, attachment, issuerIds));
   }
 
   private static String readId(ByteBuffer content) {

@@ -1,8 +1,8 @@
 package dev.mover.protocol.directory;
 
-import dev.mover.protocol.StorageReport;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.StorageReport;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -33,7 +33,12 @@ public final class Placement {
     Candidate(NamespaceStatus status) {
       this.status = status;
       this.usableBytes = getUsableBytes(status);
-      this.freeReplicaCount = status.getReportsList().stream().filter(StorageReport::hasFreeReplicaCount).mapToLong(StorageReport::getFreeReplicaCount).min().orElse(Long.MAX_VALUE);
+      this.freeReplicaCount =
+          status.getReportsList().stream()
+              .filter(StorageReport::hasFreeReplicaCount)
+              .mapToLong(StorageReport::getFreeReplicaCount)
+              .min()
+              .orElse(Long.MAX_VALUE);
     }
 
     long getResourceCount() {
@@ -72,13 +77,17 @@ public final class Placement {
         0, status.getFreeBytes() - (long) (status.getCapacityBytes() * RESERVED_CAPACITY_FRACTION));
   }
 
-  /** Returns an {@code eligible} namespace with more than {@code sizeBytes} of usable space, and inodes for another copy. */
+  /**
+   * Returns an {@code eligible} namespace with more than {@code sizeBytes} of usable space, and
+   * inodes for another copy.
+   */
   public Optional<String> chooseNamespace(long sizeBytes, Predicate<String> eligible) {
     List<Candidate> fitting =
         candidates.stream()
             .filter(
                 candidate ->
-                    candidate.usableBytes > sizeBytes && candidate.getPendingCount() < candidate.freeReplicaCount
+                    candidate.usableBytes > sizeBytes
+                        && candidate.getPendingCount() < candidate.freeReplicaCount
                         && eligible.test(candidate.status.getRecord().getName()))
             .toList();
     double maxCost =

@@ -1,10 +1,10 @@
 package dev.mover.protocol.directory;
 
-import dev.mover.protocol.StorageReport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.StorageReport;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -55,9 +55,10 @@ class PlacementTest {
 
   @Test
   void namespaceReceivesNoMoreCopiesThanEveryMemberHasInodesFor() {
-    NamespaceStatus.Builder limited = createStatus("ns-1", 100 * GIB)
-        .addReports(StorageReport.newBuilder().setFreeReplicaCount(5_000))
-        .addReports(StorageReport.newBuilder().setFreeReplicaCount(30));
+    NamespaceStatus.Builder limited =
+        createStatus("ns-1", 100 * GIB)
+            .addReports(StorageReport.newBuilder().setFreeReplicaCount(5_000))
+            .addReports(StorageReport.newBuilder().setFreeReplicaCount(30));
     limited.getRecordBuilder().setInboundMoveCount(10);
     assertThat(countChoicesOfFirst(limited, createStatus("ns-2", GIB))).isEqualTo(20);
   }

@@ -1,10 +1,8 @@
 package dev.mover.storage.replica;
 
-import dev.mover.runtime.FileSystemUsage;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.mover.runtime.FileSystemUsage;
 import java.io.IOException;
-import java.nio.file.FileStore;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,7 +19,8 @@ import org.slf4j.LoggerFactory;
  * below a quarter of that        replica writes and checkpoints wait
  * </pre>
  *
- * <p>Inodes have the same three levels. Their reserve is one for each 16 KiB of reserved space, and at most a sixteenth of all.
+ * <p>Inodes have the same three levels. Their reserve is one for each 16 KiB of reserved space, and
+ * at most a sixteenth of all.
  */
 public final class DiskSpace {
   private static final Logger LOG = LoggerFactory.getLogger(DiskSpace.class);
@@ -53,7 +52,9 @@ public final class DiskSpace {
 
   DiskSpace(UsageSource source, long reservedBytes) throws IOException {
     this.source = source;
-    this.reservedInodeCount = Math.min(reservedBytes / RESERVED_BYTES_PER_INODE, source.measureUsage().totalInodeCount() / 16);
+    this.reservedInodeCount =
+        Math.min(
+            reservedBytes / RESERVED_BYTES_PER_INODE, source.measureUsage().totalInodeCount() / 16);
     this.reservedBytes = reservedBytes;
     this.criticalBytes = Math.min(reservedBytes / 2, MAX_CRITICAL_BYTES);
     refresh();
@@ -74,7 +75,10 @@ public final class DiskSpace {
     if (isCritical() && !wasCritical) {
       LOG.warn(
           "Only {} bytes of disk space are free, and {} inodes; this member stores no new content until {} and {} are",
-          usableBytes, usableInodeCount, criticalBytes, reservedInodeCount / 2);
+          usableBytes,
+          usableInodeCount,
+          criticalBytes,
+          reservedInodeCount / 2);
     }
   }
 
@@ -123,7 +127,12 @@ public final class DiskSpace {
   public void checkRoomForReplication(long byteCount) throws IOException {
     expectBytes(byteCount);
     if (isCritical() || usableBytes - byteCount < criticalBytes) {
-      throw new IOException("only " + usableBytes + " bytes of disk space are free, and " + usableInodeCount + " inodes");
+      throw new IOException(
+          "only "
+              + usableBytes
+              + " bytes of disk space are free, and "
+              + usableInodeCount
+              + " inodes");
     }
   }
 

@@ -29,7 +29,8 @@ final class FaultTracker {
   /** Returns whether the store may apply and flush changes. */
   boolean isUsable() {
     ReplicaFault current = fault;
-    return replica.getRecord().getState() != CopyState.DELETED && (current == null || current.kind() == ReplicaFault.Kind.DAMAGED);
+    return replica.getRecord().getState() != CopyState.DELETED
+        && (current == null || current.kind() == ReplicaFault.Kind.DAMAGED);
   }
 
   /** Throws unless {@link #isUsable}. */

@@ -46,7 +46,8 @@ public final class Replica {
   private static final int ALL_PERMITS = Integer.MAX_VALUE;
   private static final Executor OLD_COPY_FLUSHES =
       WorkerThreads.createBoundedExecutor("old-copy-flush", 128);
-  private static final Executor DEFERRED_APPLIES = WorkerThreads.createBoundedExecutor("replica-apply", 64);
+  private static final Executor DEFERRED_APPLIES =
+      WorkerThreads.createBoundedExecutor("replica-apply", 64);
   private static final Duration PERMIT_TIMEOUT = Duration.ofSeconds(1);
 
   /** Brings a closed replica's directory up to date. */
@@ -56,7 +57,8 @@ public final class Replica {
   }
 
   private final Semaphore permits = new Semaphore(ALL_PERMITS, true);
-  private final CoalescingTask applyTask = new CoalescingTask(DEFERRED_APPLIES, this::applyPendingChanges);
+  private final CoalescingTask applyTask =
+      new CoalescingTask(DEFERRED_APPLIES, this::applyPendingChanges);
   private final FaultTracker faults;
   private final ReplicaFiles files;
   private final ChangeApplier applier;

@@ -119,7 +119,9 @@ final class ReplicaFiles {
   /** Returns whether {@link #closeStore} would have to flush. */
   boolean needsFlush() {
     CopyStore openStore = store;
-    return openStore != null && faults.isUsable() && openStore.getVersionedDigest().version() > flushedVersion;
+    return openStore != null
+        && faults.isUsable()
+        && openStore.getVersionedDigest().version() > flushedVersion;
   }
 
   /** Flushes the store, if it is open and the replica is usable. */

@@ -1,6 +1,5 @@
 package dev.mover.storage.state;
 
-import java.util.Optional;
 import com.google.common.hash.Hashing;
 import dev.mover.protocol.CopyCheckpoint;
 import dev.mover.protocol.CopyId;
@@ -11,8 +10,11 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 
@@ -24,7 +26,9 @@ record NamespaceCheckpoint(long index, List<CopyCheckpoint> copies, List<CopyId>
   private static final int FORMAT_VERSION = 1;
 
   static Optional<NamespaceCheckpoint> load(Path file) throws IOException {
-    return Files.exists(file) ? Optional.of(parse(Files.readAllBytes(file), file.toString())) : Optional.empty();
+    return Files.exists(file)
+        ? Optional.of(parse(Files.readAllBytes(file), file.toString()))
+        : Optional.empty();
   }
 
   static NamespaceCheckpoint parse(byte[] bytes, String origin) throws IOException {

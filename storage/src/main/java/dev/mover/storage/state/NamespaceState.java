@@ -95,7 +95,9 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
 
   /** Returns the log index of a stopped member's checkpoint, or 0. */
   public static long readDurableIndex(Path dataDirectory) throws IOException {
-    return NamespaceCheckpoint.load(dataDirectory.resolve(CHECKPOINT_FILE_NAME)).map(NamespaceCheckpoint::index).orElse(0L);
+    return NamespaceCheckpoint.load(dataDirectory.resolve(CHECKPOINT_FILE_NAME))
+        .map(NamespaceCheckpoint::index)
+        .orElse(0L);
   }
 
   public void registerMethods(RpcServer server) {

@@ -7,7 +7,6 @@ import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcExchange;
 import dev.mover.rpc.RpcServer;
 import dev.mover.runtime.Failpoints;
-import dev.mover.runtime.WorkerThreads;
 import dev.mover.storage.peer.FetchSnapshotRequest;
 import dev.mover.storage.peer.InlineFetch;
 import dev.mover.storage.peer.NamespaceGroup;

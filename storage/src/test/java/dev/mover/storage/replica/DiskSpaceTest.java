@@ -19,8 +19,17 @@ final class DiskSpaceTest {
     "8000,  16000,    true,  false, true",
     "0,     0,        true,  false, true"
   })
-  void inodesLimitADiskWithFreeBytes(long usableInodeCount, long totalInodeCount, boolean acceptsContent, boolean isCritical, boolean isWritable) throws IOException {
-    DiskSpace space = new DiskSpace(() -> new FileSystemUsage(100 * GIB, 200 * GIB, usableInodeCount, totalInodeCount), GIB);
+  void inodesLimitADiskWithFreeBytes(
+      long usableInodeCount,
+      long totalInodeCount,
+      boolean acceptsContent,
+      boolean isCritical,
+      boolean isWritable)
+      throws IOException {
+    DiskSpace space =
+        new DiskSpace(
+            () -> new FileSystemUsage(100 * GIB, 200 * GIB, usableInodeCount, totalInodeCount),
+            GIB);
 
     assertThat(space.acceptsContent()).isEqualTo(acceptsContent);
     assertThat(space.hasRoomFor(1)).isEqualTo(acceptsContent);

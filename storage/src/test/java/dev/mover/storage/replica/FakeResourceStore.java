@@ -80,7 +80,9 @@ final class FakeResourceStore implements ResourceStore {
     }
 
     @Override
-    public void flush() { flushHook.run(); }
+    public void flush() {
+      flushHook.run();
+    }
 
     @Override
     public PreparedWrite prepareWrite(InputStream body, PayloadFiles payloads) {

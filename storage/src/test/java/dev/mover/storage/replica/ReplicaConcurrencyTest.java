@@ -8,7 +8,6 @@ import dev.mover.protocol.CopyState;
 import dev.mover.protocol.Receipt;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
-
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.storage.payload.PayloadStore;
 import java.io.IOException;
@@ -35,7 +34,13 @@ final class ReplicaConcurrencyTest {
   private final ReplicaSet replicas;
 
   ReplicaConcurrencyTest(@TempDir Path directory) throws IOException {
-    replicas = new ReplicaSet(new ReplicaLayout(directory), List.of(format), new PayloadStore(directory), new DiskSpace(directory, 0), () -> true);
+    replicas =
+        new ReplicaSet(
+            new ReplicaLayout(directory),
+            List.of(format),
+            new PayloadStore(directory),
+            new DiskSpace(directory, 0),
+            () -> true);
   }
 
   @AfterEach
@@ -124,7 +129,8 @@ final class ReplicaConcurrencyTest {
   }
 
   private void advanceVersion(int index, long version) {
-    Change change = Change.newBuilder().setReceipt(Receipt.newBuilder().setVersion(version)).build();
+    Change change =
+        Change.newBuilder().setReceipt(Receipt.newBuilder().setVersion(version)).build();
     replicas.advanceReplica(createRecord(index, CopyState.ACTIVE, version), List.of(change));
   }
 

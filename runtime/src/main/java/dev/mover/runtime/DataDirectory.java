@@ -1,5 +1,8 @@
 package dev.mover.runtime;
 
+import java.nio.file.attribute.PosixFilePermissions;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -16,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class DataDirectory implements Closeable {
   public static final String IDENTITY_FILE_NAME = "identity.json";
   public static final String LOCK_FILE_NAME = "node.lock";
+  private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
   private static final int FORMAT_VERSION = 1;
 
   // Closing any descriptor of a file releases the process's POSIX lock on it, so a second open in
@@ -36,7 +40,7 @@ public final class DataDirectory implements Closeable {
     this.lockChannel = lockChannel;
   }
 
-  /** Creates the directory if necessary, locks it, and verifies or records its identity. */
+  /** Creates the directory if necessary, locks it, and verifies or records its identity. The first use makes it owner-only. */
   public static DataDirectory open(NodeConfig config) throws IOException {
     DurableFiles.createDirectories(config.dataDirectory());
     Path path = config.dataDirectory().toRealPath();
@@ -83,6 +87,7 @@ public final class DataDirectory implements Closeable {
   private static void verifyIdentity(Path path, Identity expected) throws IOException {
     Path file = path.resolve(IDENTITY_FILE_NAME);
     if (Files.notExists(file)) {
+      restrictToOwner(path);
       JsonFiles.write(file, expected);
       return;
     }
@@ -104,6 +109,16 @@ public final class DataDirectory implements Closeable {
               + actual.describe()
               + ", not to "
               + expected.describe());
+    }
+  }
+
+  /** Under the usual umask, every local user could otherwise read every resource. */
+  private static void restrictToOwner(Path path) {
+    try {
+      Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
+    } catch (IOException e) {
+      // Another user owns it, as with a container's volume, and has chosen its mode.
+      LOG.warn("Cannot set the mode of dataDirectory {} to 0700: {}", path, e.toString());
     }
   }
 }

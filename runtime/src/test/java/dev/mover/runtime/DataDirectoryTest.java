@@ -1,5 +1,8 @@
 package dev.mover.runtime;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -32,6 +35,13 @@ final class DataDirectoryTest {
         directory.resolve(DataDirectory.IDENTITY_FILE_NAME),
         new DataDirectory.Identity(2, "a", "storage", "ns-1"));
     assertThatThrownBy(() -> openDirectory("a", "ns-1")).hasMessageContaining("format version 2");
+  }
+
+  @Test
+  void firstUseMakesTheDirectoryOwnerOnly() throws IOException {
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
+    openDirectory("a", "ns-1").close();
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(directory))).isEqualTo("rwx------");
   }
 
   private DataDirectory openDirectory(String nodeId, String namespace) throws IOException {

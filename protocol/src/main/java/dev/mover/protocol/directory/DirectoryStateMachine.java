@@ -100,7 +100,7 @@ public final class DirectoryStateMachine {
       case RESERVE_NAME -> resources.reserveName(command);
       case COMMIT_CREATE -> resources.commitCreate(command.getCommitCreate().getResourceId());
       case ABORT_CREATE -> resources.abortCreate(command.getAbortCreate().getResourceId());
-      case SET_CLOSED -> resources.setClosed(command.getSetClosed());
+      case SET_CLOSED -> resources.setClosed(command.getSetClosed(), command.getTimeMillis());
       case BEGIN_MOVE -> moves.beginMove(command);
       case UPDATE_MOVE -> moves.updateMove(command.getUpdateMove());
       case RELEASE_MOVE -> moves.releaseMove(command);

@@ -106,11 +106,12 @@ final class ResourceTransitions {
     }
   }
 
-  void setClosed(SetClosed update) throws GuardException {
+  void setClosed(SetClosed update, long timeMillis) throws GuardException {
     ResourceRecord resource = requireResource(update.getResourceId());
-    if (Resources.isLive(resource) && update.getVersion() >= resource.getClosedVersion()) {
+    boolean isDuplicate = update.getVersion() == resource.getClosedVersion() && update.getClosed() == resource.getClosed();
+    if (Resources.isLive(resource) && update.getVersion() >= resource.getClosedVersion() && !isDuplicate) {
       tables.putResource(
-          resource.toBuilder().setClosed(update.getClosed()).setClosedVersion(update.getVersion()));
+          resource.toBuilder().setClosed(update.getClosed()).setClosedVersion(update.getVersion()).setClosedAtMillis(update.getClosed() ? timeMillis : 0));
     }
   }
 

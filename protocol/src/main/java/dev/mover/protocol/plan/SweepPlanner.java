@@ -123,13 +123,15 @@ record SweepPlanner(
     if (!closed || !resource.getClosed()) {
       return new Plan.Done();
     }
+    // The later of two clocks, so that one that is behind does not shorten the retention.
+    long closedAtMillis = Math.max(copy.getAttributes().getClosedAtMillis(), resource.getClosedAtMillis());
     Purge.Builder purge = Purge.newBuilder().setVersion(copy.getVersion());
     if (!policy.deletedRetention().isZero()) {
       purge.setNotBeforeMillis(
-          copy.getAttributes().getClosedAtMillis() + policy.deletedRetention().toMillis());
+          closedAtMillis + policy.deletedRetention().toMillis());
     }
     return waitUntilExpired(
-            "restorable", copy.getAttributes().getClosedAtMillis(), policy.deletedRetention())
+            "restorable", closedAtMillis, policy.deletedRetention())
         .orElseGet(() -> address.planCommand(command -> command.setPurge(purge)));
   }
 

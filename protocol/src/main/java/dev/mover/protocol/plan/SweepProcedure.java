@@ -93,7 +93,7 @@ public final class SweepProcedure {
           if (step.equals(previousStep)) {
             keepCopy(route, previousFailure);
           } else if (dryRun && !(step instanceof Step.ReadCopy)) {
-            reportDryRun(route, step);
+            reportDryRun(route, step, nowMillis);
           } else {
             previousStep = step;
             return Optional.of(step);
@@ -161,7 +161,7 @@ public final class SweepProcedure {
     }
   }
 
-  private void reportDryRun(Route route, Step step) {
+  private void reportDryRun(Route route, Step step, long nowMillis) {
     if (!(step instanceof Step.UpdateDirectory(DirectoryCommand command))) {
       reclaimedCopies.add(describeCopy(route, getState(route), describeEligibility(route)));
     } else if (command.hasRecordDiverged()) {
@@ -171,6 +171,7 @@ public final class SweepProcedure {
           resource.toBuilder()
               .setClosed(command.getSetClosed().getClosed())
               .setClosedVersion(command.getSetClosed().getVersion())
+.setClosedAtMillis(nowMillis)
               .build();
       pendingRoutes.addLast(route);
     }

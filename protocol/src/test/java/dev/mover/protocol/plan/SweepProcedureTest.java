@@ -66,8 +66,19 @@ final class SweepProcedureTest {
   }
 
   @Test
-  void keepsTheNameOfAPurgedResourceWithADivergedCopy() {
+  void purgesNothingEarlyWhenTheLeaderClockWasBehindAtTheDeletion() {
     cluster.writeFirstCopy(true);
+    cluster.nowMillis += Duration.ofDays(30).toMillis();
+
+    assertThat(runSweep().getKeptCopies()).extracting(SweptCopy::getState).containsExactly(CopyState.ACTIVE);
+
+    expireRetention();
+    assertThat(runSweep().isNameReleased()).isTrue();
+  }
+
+  @Test
+  void keepsTheNameOfAPurgedResourceWithADivergedCopy() {
+    closeResource();
     MoveRecord move = moveTo("ns-2");
     expireRetention();
     cluster.modifiedNamespaces.add("ns-1");
@@ -104,10 +115,10 @@ final class SweepProcedureTest {
 
   @Test
   void losesToARestoreBetweenDecisionAndPurge() {
-    cluster.writeFirstCopy(true);
+    closeResource();
     expireRetention();
     SweepProcedure sweep = createSweep();
-    assertThat(cluster.runSweep(sweep, 2)).containsExactly("READ", "SET_CLOSED");
+    assertThat(cluster.runSweep(sweep, 1)).containsExactly("READ");
     cluster.writeFirstCopy(false);
     assertThat(cluster.runSweep(sweep)).containsExactly("PURGE", "SET_CLOSED");
     assertThat(cluster.getCopy("ns-1", 1).getState()).isEqualTo(CopyState.ACTIVE);
@@ -116,16 +127,16 @@ final class SweepProcedureTest {
 
   @Test
   void releasesTheNameAfterAPurgeThatACrashLeftUnrecorded() {
-    cluster.writeFirstCopy(true);
+    closeResource();
     expireRetention();
-    assertThat(cluster.runSweep(createSweep(), 3)).endsWith("PURGE");
+    assertThat(cluster.runSweep(createSweep(), 2)).endsWith("PURGE");
     assertThat(cluster.getResource().getClosed()).isTrue();
     assertThat(runSweep().isNameReleased()).isTrue();
   }
 
   @Test
   void onlyReadsInADryRun() {
-    cluster.writeFirstCopy(true);
+    closeResource();
     moveTo("ns-2");
     expireRetention();
     SweepProcedure dryRun = new SweepProcedure(cluster.getResource(), Map.of(), POLICY, true);
@@ -151,6 +162,11 @@ final class SweepProcedureTest {
     cluster.runSweep(sweep, 1);
     cluster.updateFirstCopy(NamespaceCommand.Builder::getCreateBuilder);
     assertThat(cluster.runSweep(sweep)).containsExactly("DISCARD", "COMMIT_CREATE");
+  }
+
+  private void closeResource() {
+    cluster.writeFirstCopy(true);
+    assertThat(cluster.runSweep(createSweep())).containsExactly("READ", "SET_CLOSED");
   }
 
   private MoveRecord moveTo(String namespace) {

@@ -1,5 +1,6 @@
 package dev.mover.replication;
 
+import dev.mover.runtime.IdleBackoff;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
@@ -46,6 +47,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
   private final Prober prober;
   private final RecoveryGate recoveryGate;
   private final StatusTracker status;
+  private final IdleBackoff idleBackoff = new IdleBackoff();
   private final CountDownLatch startupFinished = new CountDownLatch(1);
   private volatile @Nullable Running running;
 
@@ -232,7 +234,15 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
               membership.advanceReplacements();
             });
     applier.start();
-    member.start(() -> running = new Running(member, membership, List.of(compaction, replacement)));
+    List<PeriodicTask> tasks = List.of(compaction, replacement);
+    member.start(() -> running = new Running(member, membership, tasks), () -> adjustIntervals(tasks));
+  }
+
+  private void adjustIntervals(List<PeriodicTask> tasks) {
+    LogStatus current = status.getStatus();
+    boolean hasPendingWork = !current.ready() || current.members().size() > current.voterIds().size();
+    Duration minInterval = idleBackoff.computeMinInterval(current.appliedIndex(), hasPendingWork, System.nanoTime());
+    tasks.forEach(task -> task.setMinInterval(minInterval));
   }
 
   private void registerPeerMethods(RpcServer server) {

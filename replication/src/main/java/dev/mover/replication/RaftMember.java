@@ -89,8 +89,8 @@ final class RaftMember implements PeerTransport.Receiver, Closeable {
     flusher = new LeaderFlusher(context, core, thread);
   }
 
-  /** Starts Raft after {@code publisher} has run, and before any task that other threads submit. */
-  void start(Runnable publisher) {
+  /** Starts Raft after {@code publisher} has run, and before any task that other threads submit. {@code tickListener} runs on the Raft thread at every tick. */
+  void start(Runnable publisher, Runnable tickListener) {
     CountDownLatch published = new CountDownLatch(1);
     thread.submit(
         () -> {
@@ -98,7 +98,7 @@ final class RaftMember implements PeerTransport.Receiver, Closeable {
           core.start();
         });
     publisher.run();
-    thread.submit(this::runTick);
+    thread.submit(() -> runTick(tickListener));
     parts.transport().setReceiver(this);
     published.countDown();
   }
@@ -267,7 +267,8 @@ final class RaftMember implements PeerTransport.Receiver, Closeable {
     flusher.flushIfNeeded();
   }
 
-  private void runTick() {
+  private void runTick(Runnable tickListener) {
+    tickListener.run();
     List<FollowerProgress> followers = core.getFollowers();
     List<FollowerProgress> responsive =
         followers.stream().filter(FollowerProgress::responsive).toList();
@@ -289,6 +290,6 @@ final class RaftMember implements PeerTransport.Receiver, Closeable {
         core.stepDown();
       }
     }
-    thread.schedule(this::runTick, TICK_INTERVAL);
+    thread.schedule(() -> runTick(tickListener), TICK_INTERVAL);
   }
 }

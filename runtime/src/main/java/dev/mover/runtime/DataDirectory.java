@@ -1,16 +1,16 @@
 package dev.mover.runtime;
 
-import java.nio.file.attribute.PosixFilePermissions;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Exclusive ownership of a node's data directory. A file lock excludes a second running process; an
@@ -40,7 +40,10 @@ public final class DataDirectory implements Closeable {
     this.lockChannel = lockChannel;
   }
 
-  /** Creates the directory if necessary, locks it, and verifies or records its identity. The first use makes it owner-only. */
+  /**
+   * Creates the directory if necessary, locks it, and verifies or records its identity. The first
+   * use makes it owner-only.
+   */
   public static DataDirectory open(NodeConfig config) throws IOException {
     DurableFiles.createDirectories(config.dataDirectory());
     Path path = config.dataDirectory().toRealPath();

@@ -1,5 +1,6 @@
 package dev.mover.runtime;
 
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -29,7 +30,7 @@ public final class PeriodicTask implements Closeable {
   private final Action action;
   private final Thread thread;
   private volatile boolean closed;
-  private volatile int intervalFactor = 1;
+  private volatile Duration minInterval = Duration.ZERO;
   private String previousFailure = "";
 
   private PeriodicTask(String name, Duration initialDelay, Duration interval, Action action) {
@@ -58,10 +59,13 @@ public final class PeriodicTask implements Closeable {
     }
   }
 
-  /** Multiplies the interval by {@code factor} from now on. A reduction triggers a run. */
-  public void setIntervalFactor(int factor) {
-    boolean isReduced = factor < intervalFactor;
-    intervalFactor = factor;
+  /**
+   * Extends the interval to at least {@code newMinInterval} from now on. A reduction triggers a
+   * run.
+   */
+  public void setMinInterval(Duration newMinInterval) {
+    boolean isReduced = newMinInterval.compareTo(minInterval) < 0;
+    minInterval = newMinInterval;
     if (isReduced) {
       trigger();
     }
@@ -80,7 +84,7 @@ public final class PeriodicTask implements Closeable {
   private void runLoop(Duration initialDelay) {
     for (Duration delay = initialDelay;
         awaitNextRun(delay);
-        delay = interval.multipliedBy(intervalFactor)) {
+        delay = Comparators.max(interval, minInterval)) {
       try {
         action.run();
         previousFailure = "";

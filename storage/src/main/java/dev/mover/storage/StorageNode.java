@@ -1,5 +1,6 @@
 package dev.mover.storage;
 
+import dev.mover.runtime.IdleBackoff;
 import com.google.common.collect.Comparators;
 import dev.mover.protocol.StorageReport;
 import dev.mover.replication.LogStatus;
@@ -233,16 +234,17 @@ public final class StorageNode implements Closeable {
             HOUSEKEEPING_INTERVAL,
             () -> {
               adjustIntervals(frequentTasks);
+              diskSpace.refresh();
               reportSink.send(reporter.createReport());
             }));
   }
 
   private void adjustIntervals(List<PeriodicTask> frequentTasks) {
     boolean hasPendingWork = !state.getCutovers().isEmpty() || repairer.getBacklogCount() > 0;
-    int factor =
-        idleBackoff.computeIntervalFactor(
+    Duration minInterval =
+        idleBackoff.computeMinInterval(
             group.getStatus().appliedIndex(), hasPendingWork, System.nanoTime());
-    frequentTasks.forEach(task -> task.setIntervalFactor(factor));
+    frequentTasks.forEach(task -> task.setMinInterval(minInterval));
   }
 
   /** Starts a task that runs only while the member is ready. */

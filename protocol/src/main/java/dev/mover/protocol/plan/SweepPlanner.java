@@ -124,14 +124,13 @@ record SweepPlanner(
       return new Plan.Done();
     }
     // The later of two clocks, so that one that is behind does not shorten the retention.
-    long closedAtMillis = Math.max(copy.getAttributes().getClosedAtMillis(), resource.getClosedAtMillis());
+    long closedAtMillis =
+        Math.max(copy.getAttributes().getClosedAtMillis(), resource.getClosedAtMillis());
     Purge.Builder purge = Purge.newBuilder().setVersion(copy.getVersion());
     if (!policy.deletedRetention().isZero()) {
-      purge.setNotBeforeMillis(
-          closedAtMillis + policy.deletedRetention().toMillis());
+      purge.setNotBeforeMillis(closedAtMillis + policy.deletedRetention().toMillis());
     }
-    return waitUntilExpired(
-            "restorable", closedAtMillis, policy.deletedRetention())
+    return waitUntilExpired("restorable", closedAtMillis, policy.deletedRetention())
         .orElseGet(() -> address.planCommand(command -> command.setPurge(purge)));
   }
 

@@ -171,7 +171,7 @@ public final class SweepProcedure {
           resource.toBuilder()
               .setClosed(command.getSetClosed().getClosed())
               .setClosedVersion(command.getSetClosed().getVersion())
-.setClosedAtMillis(nowMillis)
+              .setClosedAtMillis(nowMillis)
               .build();
       pendingRoutes.addLast(route);
     }

@@ -196,7 +196,8 @@ final class ScriptedCluster {
                 .build());
       }
       case Step.UpdateDirectory(DirectoryCommand command) ->
-          new Reply.DirectoryReply(directory.apply(command));
+          new Reply.DirectoryReply(
+              directory.apply(command.toBuilder().setTimeMillis(nowMillis).build()));
     };
   }
 

@@ -70,7 +70,9 @@ final class SweepProcedureTest {
     cluster.writeFirstCopy(true);
     cluster.nowMillis += Duration.ofDays(30).toMillis();
 
-    assertThat(runSweep().getKeptCopies()).extracting(SweptCopy::getState).containsExactly(CopyState.ACTIVE);
+    assertThat(runSweep().getKeptCopies())
+        .extracting(SweptCopy::getState)
+        .containsExactly(CopyState.ACTIVE);
 
     expireRetention();
     assertThat(runSweep().isNameReleased()).isTrue();

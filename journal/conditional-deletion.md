@@ -51,3 +51,9 @@ directory. These options were compared by argument and in the [simulator](simula
 "Every replica of the current copy is intact" is a fact about another namespace that can stop being true. A
 sweeper frozen after its inspection can still delete the old copy, although a replica of the current one has
 been damaged since. The result equals damage just after the deletion, which replica repair handles.
+
+## The start of the retention
+
+It was the storage leader's time of the deletion, so one clock that was a week behind made the next sweep purge the resource.
+It is now the later of that and the directory's time of the `SetClosed` hint. The first version renewed the directory's time with
+every hint. The simulator, which repeats a deletion every second, then never purged; the time now changes only with `closed`.

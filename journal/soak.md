@@ -51,3 +51,25 @@ Triples are the second, sixth and last tenth of the run.
 
 At 300 pushes/s the drain time doubled and the latency rose in the last third, while the CPU per push stayed at 19 to 21 ms. The cause was
 not profiled. One guess is the data: the pushes added over 10 GiB, which every cycle of drains copies, and the page cache was full by then.
+
+## What is kept for each past move
+
+**Tombstones.** 200,000 synthetic tombstones of repositories, loaded into `NamespaceStateMachine`, took 618 bytes of heap and 116
+bytes of checkpoint each. A node would need 1.7 million departures, 48 full drains of 36,500 resources, to spend 1 GiB (extrapolated).
+
+| Option | Verdict |
+|---|---|
+| Keep only the highest epoch of a resource | Not built. It helps only when a resource returns to the same namespace, as in this benchmark, and `isSealedFor` and `isAbortedFor` would no longer stay true for a delayed coordinator |
+| Expire tombstones after a time | Unsafe. A delayed `Create` would make a second ACTIVE copy |
+| Keep them | Chosen. They end with the namespace |
+
+**The directory's memory.** Its live heap does not grow. In a soak of 404 resources, `jcmd GC.class_histogram` ran on each member once
+a minute. The host was starved of CPU, and the run had 13 client errors, one failed operation and no lost write.
+
+| Moves | Live heap of the three members, MB | RSS, MiB |
+|---|---|---|
+| Under 200 | 11.0, 12.8, 11.4 | 165, 184, 172 |
+| About 12,000 | 11.1, 13.1, 11.1 | 231, 258, 281 |
+
+The growth is therefore outside the live heap. It was not attributed further. The history of moves is in RocksDB, whose block cache
+fills gradually up to 256 MiB, beside write buffers of 32 MiB.

@@ -1,6 +1,5 @@
 package dev.mover.replication;
 
-import dev.mover.runtime.IdleBackoff;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
@@ -14,6 +13,7 @@ import dev.mover.rpc.GroupMethods;
 import dev.mover.rpc.RpcClient;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcServer;
+import dev.mover.runtime.IdleBackoff;
 import dev.mover.runtime.PeriodicTask;
 import java.io.IOException;
 import java.time.Duration;
@@ -235,13 +235,16 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
             });
     applier.start();
     List<PeriodicTask> tasks = List.of(compaction, replacement);
-    member.start(() -> running = new Running(member, membership, tasks), () -> adjustIntervals(tasks));
+    member.start(
+        () -> running = new Running(member, membership, tasks), () -> adjustIntervals(tasks));
   }
 
   private void adjustIntervals(List<PeriodicTask> tasks) {
     LogStatus current = status.getStatus();
-    boolean hasPendingWork = !current.ready() || current.members().size() > current.voterIds().size();
-    Duration minInterval = idleBackoff.computeMinInterval(current.appliedIndex(), hasPendingWork, System.nanoTime());
+    boolean hasPendingWork =
+        !current.ready() || current.members().size() > current.voterIds().size();
+    Duration minInterval =
+        idleBackoff.computeMinInterval(current.appliedIndex(), hasPendingWork, System.nanoTime());
     tasks.forEach(task -> task.setMinInterval(minInterval));
   }
 

@@ -89,7 +89,10 @@ final class RaftMember implements PeerTransport.Receiver, Closeable {
     flusher = new LeaderFlusher(context, core, thread);
   }
 
-  /** Starts Raft after {@code publisher} has run, and before any task that other threads submit. {@code tickListener} runs on the Raft thread at every tick. */
+  /**
+   * Starts Raft after {@code publisher} has run, and before any task that other threads submit.
+   * {@code tickListener} runs on the Raft thread at every tick.
+   */
   void start(Runnable publisher, Runnable tickListener) {
     CountDownLatch published = new CountDownLatch(1);
     thread.submit(

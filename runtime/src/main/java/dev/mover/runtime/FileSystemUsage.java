@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
 /**
@@ -14,9 +13,6 @@ import java.nio.file.Path;
  */
 public record FileSystemUsage(
     long usableBytes, long totalBytes, long usableInodeCount, long totalInodeCount) {
-  private static final MethodHandle STATVFS =
-      NativeCalls.linkFunction("statvfs", ValueLayout.ADDRESS, ValueLayout.ADDRESS);
-
   // On 64-bit Linux, struct statvfs has the size of 14 longs; these are indexes into them.
   private static final int FIELD_COUNT = 14;
   private static final int F_FRSIZE = 1;
@@ -28,8 +24,10 @@ public record FileSystemUsage(
   public static FileSystemUsage measurePath(Path path) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment result = arena.allocate(ValueLayout.JAVA_LONG, FIELD_COUNT);
-      if (NativeCalls.invokeFunction(STATVFS, arena.allocateFrom(path.toString()), result) != 0) {
-        throw new IOException("statvfs failed for " + path);
+      int status = SystemCalls.statvfs(path, result);
+      if (status < 0) {
+        throw new IOException(
+            "statvfs failed for " + path + ": " + SystemCalls.describeError(-status));
       }
       long[] fields = result.toArray(ValueLayout.JAVA_LONG);
       return new FileSystemUsage(

@@ -80,6 +80,8 @@ public final class SystemCalls {
           FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
   private static final MethodHandle MADVISE =
       linkFunction("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT), ERRNO);
+  private static final MethodHandle STATVFS =
+      linkFunction("statvfs", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS), ERRNO);
   private static final MethodHandle STRERROR =
       linkFunction("strerror", FunctionDescriptor.of(JAVA_LONG, JAVA_INT));
 
@@ -149,6 +151,13 @@ public final class SystemCalls {
   public static long madvise(MemorySegment memory, int advice) {
     return invokeFunction(
         state -> (int) MADVISE.invokeExact(state, memory, memory.byteSize(), advice));
+  }
+
+  static int statvfs(Path path, MemorySegment result) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment name = arena.allocateFrom(path.toString());
+      return (int) invokeFunction(state -> (int) STATVFS.invokeExact(state, name, result));
+    }
   }
 
   public static String describeError(int errno) {

@@ -1,6 +1,5 @@
 package dev.mover.storage;
 
-import dev.mover.runtime.IdleBackoff;
 import com.google.common.collect.Comparators;
 import dev.mover.protocol.StorageReport;
 import dev.mover.replication.LogStatus;
@@ -15,6 +14,7 @@ import dev.mover.rpc.RpcServer;
 import dev.mover.rpc.StorageMethods;
 import dev.mover.runtime.BulkIo;
 import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.IdleBackoff;
 import dev.mover.runtime.NodeConfig;
 import dev.mover.runtime.PeriodicTask;
 import dev.mover.runtime.Settings;

@@ -108,17 +108,8 @@ final class ResourceTransitions {
 
   void setClosed(SetClosed update, long timeMillis) throws GuardException {
     ResourceRecord resource = requireResource(update.getResourceId());
-    boolean isDuplicate =
-        update.getVersion() == resource.getClosedVersion()
-            && update.getClosed() == resource.getClosed();
-    if (Resources.isLive(resource)
-        && update.getVersion() >= resource.getClosedVersion()
-        && !isDuplicate) {
-      tables.putResource(
-          resource.toBuilder()
-              .setClosed(update.getClosed())
-              .setClosedVersion(update.getVersion())
-              .setClosedAtMillis(update.getClosed() ? timeMillis : 0));
+    if (Resources.isLive(resource) && update.getVersion() >= resource.getClosedVersion()) {
+      tables.putResource(Resources.applyClosedHint(resource, update, timeMillis));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.mover.protocol.directory;
 
 import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.CopyLocation.Role;
+import dev.mover.protocol.DirectoryCommand.SetClosed;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.ResourceRoute;
 import dev.mover.protocol.Route;
@@ -60,5 +61,15 @@ public final class Resources {
       }
     }
     resource.addCopies(copy);
+  }
+
+  /** A repeated deletion keeps the time of the first, so that it does not extend the retention. */
+  public static ResourceRecord.Builder applyClosedHint(
+      ResourceRecord resource, SetClosed hint, long timeMillis) {
+    long closedAtMillis = resource.getClosed() ? resource.getClosedAtMillis() : timeMillis;
+    return resource.toBuilder()
+        .setClosed(hint.getClosed())
+        .setClosedVersion(hint.getVersion())
+        .setClosedAtMillis(hint.getClosed() ? closedAtMillis : 0);
   }
 }

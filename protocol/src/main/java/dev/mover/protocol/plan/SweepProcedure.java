@@ -11,6 +11,7 @@ import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.Route;
 import dev.mover.protocol.SweptCopy;
+import dev.mover.protocol.directory.Resources;
 import dev.mover.protocol.namespace.Copies;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -167,12 +168,7 @@ public final class SweepProcedure {
     } else if (command.hasRecordDiverged()) {
       keepCopy(route, command.getRecordDiverged().getReason());
     } else if (command.hasSetClosed()) {
-      resource =
-          resource.toBuilder()
-              .setClosed(command.getSetClosed().getClosed())
-              .setClosedVersion(command.getSetClosed().getVersion())
-              .setClosedAtMillis(nowMillis)
-              .build();
+      resource = Resources.applyClosedHint(resource, command.getSetClosed(), nowMillis).build();
       pendingRoutes.addLast(route);
     }
   }

@@ -72,6 +72,11 @@ public final class DirectoryCache implements Closeable {
     return cached.isPresent() ? cached : refreshById(id);
   }
 
+  /** Like {@link #findById}, but never asks the directory. */
+  public Optional<ResourceRoute> findCachedById(String id) {
+    return routes.findById(id);
+  }
+
   /** Like {@link #findByName}, but never asks the directory. */
   public Optional<ResourceRoute> findCachedByName(String name) {
     return routes.findByName(name);

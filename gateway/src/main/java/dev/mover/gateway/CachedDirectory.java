@@ -46,6 +46,11 @@ record CachedDirectory(DirectoryCache cache) implements Catalog, RouteTable {
   }
 
   @Override
+  public Optional<Route> findCachedRoute(String resourceId) {
+    return cache.findCachedById(resourceId).map(ResourceRoute::getRoute);
+  }
+
+  @Override
   public void advanceRoute(String resourceId, Route route) {
     cache.advanceRoute(resourceId, route);
   }

@@ -95,6 +95,11 @@ final class FakeCluster implements Catalog, RouteTable, NamespaceLocator, AutoCl
   }
 
   @Override
+  public Optional<Route> findCachedRoute(String resourceId) {
+    return findRoute(resourceId);
+  }
+
+  @Override
   public void advanceRoute(String resourceId, Route route) {
     resourcesById.computeIfPresent(
         resourceId, (id, resource) -> resource.toBuilder().setRoute(route).build());

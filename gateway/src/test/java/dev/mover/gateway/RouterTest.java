@@ -14,10 +14,12 @@ import dev.mover.protocol.AccessResponse.Status;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.ResourceRoute;
 import dev.mover.protocol.Route;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.WriterFence;
 import dev.mover.rpc.RpcException;
+import dev.mover.runtime.Conditions;
 import dev.mover.storage.WriteCredentials;
 import dev.mover.storage.spi.AccessException;
 import dev.mover.storage.spi.AccessException.Reason;
@@ -25,7 +27,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -259,6 +263,43 @@ class RouterTest {
     try (InputStream response = router.read(RESOURCE_ID, 0, output -> {})) {
       assertThat(ByteString.readFrom(response)).isEqualTo(BODY);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"OVERLOADED", "NOT_LEADER"})
+  void aRefusingNamespaceReceivesFewerAttemptsThanRequestsAreHeld(RpcException.Status status) {
+    router = cluster.createRouter(SHORT_HOLD);
+    cluster.source.setReplies(failWith(status));
+
+    List<CompletableFuture<ByteString>> writes = startWrites(2000);
+
+    assertThat(writes)
+        .allSatisfy(
+            write -> assertThatThrownBy(write::join).hasCauseInstanceOf(AccessException.class));
+    assertThat(cluster.source.writes.size()).isLessThan(writes.size() / 2);
+  }
+
+  @Test
+  void queuedRequestsFollowANewerRouteWhileTheSourceIsStalled() {
+    CompletableFuture<AccessResponse> stalledResponse = new CompletableFuture<>();
+    cluster.source.setReplies(stalledResponse::join);
+    List<CompletableFuture<ByteString>> writes = startWrites(100);
+    Conditions.waitUntil(() -> !cluster.source.writes.isEmpty(), LONG_HOLD);
+
+    cluster.advanceRoute(RESOURCE_ID, DESTINATION);
+
+    // At most 64 writes of one repository are in flight.
+    Conditions.waitUntil(() -> cluster.destination.writes.size() >= 36, LONG_HOLD);
+    assertThat(cluster.destination.writes).hasSizeGreaterThanOrEqualTo(36);
+    stalledResponse.complete(
+        AccessResponse.newBuilder().setStatus(Status.MOVED).setRecord(SEALED).build());
+    writes.forEach(CompletableFuture::join);
+    assertThat(cluster.destination.writes).hasSameSizeAs(writes);
+  }
+
+  private List<CompletableFuture<ByteString>> startWrites(int count) {
+    ResourceRoute resource = cluster.findById(RESOURCE_ID).orElseThrow();
+    return Stream.generate(() -> router.writeAsync(resource, BODY)).limit(count).toList();
   }
 
   private void sendWrite() throws IOException {

@@ -3,10 +3,10 @@ package dev.mover.rpc;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.MessageLite;
 import dev.mover.rpc.RpcException.Status;
+import dev.mover.runtime.Backoff;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -15,10 +15,6 @@ import org.jspecify.annotations.Nullable;
  * Sends calls to the leader of a replicated group, and remembers which member that is. Thread-safe.
  */
 public final class GroupClient {
-  private static final int IMMEDIATE_RETRY_COUNT = 2;
-  private static final long BACKOFF_STEP_MILLIS = 5;
-  private static final long MAX_BACKOFF_MILLIS = 100;
-
   /** Covers the rest of the election that a silent leader causes. */
   private static final Duration EXCLUSION_DURATION = Duration.ofSeconds(1);
 
@@ -54,7 +50,8 @@ public final class GroupClient {
       RpcMethod<Q, R> method, Q request, Duration timeout) throws RpcException {
     long deadlineNanos = System.nanoTime() + Connection.toBoundedNanos(timeout);
     RpcException failure = null;
-    for (int attemptCount = 1; ; attemptCount++) {
+    Backoff backoff = new Backoff();
+    while (true) {
       try {
         return callOnce(method, request, Duration.ofNanos(deadlineNanos - System.nanoTime()));
       } catch (RpcException e) {
@@ -64,7 +61,7 @@ public final class GroupClient {
         if (failure == null || !failure.isOutcomeUnknown()) {
           failure = e;
         }
-        if (client.isClosed() || !waitBeforeRetry(attemptCount, deadlineNanos)) {
+        if (client.isClosed() || !waitBeforeRetry(backoff, deadlineNanos)) {
           throw failure;
         }
       }
@@ -145,14 +142,9 @@ public final class GroupClient {
   }
 
   /** Returns false if the deadline passes or the thread is interrupted. */
-  private static boolean waitBeforeRetry(int attemptCount, long deadlineNanos) {
-    long backoffMillis =
-        Math.clamp(
-            (attemptCount - IMMEDIATE_RETRY_COUNT) * BACKOFF_STEP_MILLIS, 0, MAX_BACKOFF_MILLIS);
-    long jitteredNanos =
-        (long) (backoffMillis * 1e6 * ThreadLocalRandom.current().nextDouble(0.5, 1));
+  private static boolean waitBeforeRetry(Backoff backoff, long deadlineNanos) {
     try {
-      Thread.sleep(Duration.ofNanos(Math.min(jitteredNanos, deadlineNanos - System.nanoTime())));
+      Thread.sleep(backoff.computeNextDelay(deadlineNanos));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       return false;

@@ -1,10 +1,8 @@
 package dev.mover.rpc;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.mover.runtime.WorkerThreads;
-import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,53 +17,31 @@ public final class HandlerPool {
   public record Limits(
       int threadCount, int threadCountPerKey, int queuedTaskCount, long queuedBytes) {}
 
-  private record Task(KeyState owner, int sizeBytes, Runnable action) {}
-
-  private static final class KeyState {
-    final String key;
-    final Queue<Task> queuedTasks = new ArrayDeque<>(1);
-    long queuedBytes;
-    int runningCount;
-    boolean ready;
-
-    KeyState(String key) {
-      this.key = key;
-    }
-  }
+  private record Task(String key, int sizeBytes, Runnable action) {}
 
   private final Limits limits;
 
-  // The monitor guards these fields and every KeyState.
-  private final Map<String, KeyState> statesByKey = new HashMap<>();
-
-  /** The keys that have a queued task and are below their share of the threads. */
-  private final Queue<KeyState> readyKeys = new ArrayDeque<>();
-
-  private int runningCount;
-  private int queuedCount;
-  private long queuedBytes;
+  // The monitor guards these fields.
+  private final FairQueue<Task> tasks;
+  private final Multiset<String> queuedBytesByKey = HashMultiset.create();
 
   public HandlerPool(Limits limits) {
     this.limits = limits;
+    tasks = new FairQueue<>(limits.threadCountPerKey());
   }
 
   /** Returns false if the queue, or the share of {@code key} in it, is full. */
   boolean trySubmit(String key, int sizeBytes, Runnable action) {
     Task next;
     synchronized (this) {
-      if (queuedCount >= limits.queuedTaskCount() || queuedBytes >= limits.queuedBytes()) {
+      if (tasks.getQueuedCount() >= limits.queuedTaskCount()
+          || queuedBytesByKey.size() >= limits.queuedBytes()
+          || tasks.getQueuedCount(key) >= limits.queuedTaskCount() / KEY_SHARE_DIVISOR
+          || queuedBytesByKey.count(key) >= limits.queuedBytes() / KEY_SHARE_DIVISOR) {
         return false;
       }
-      KeyState state = statesByKey.computeIfAbsent(key, KeyState::new);
-      if (state.queuedTasks.size() >= limits.queuedTaskCount() / KEY_SHARE_DIVISOR
-          || state.queuedBytes >= limits.queuedBytes() / KEY_SHARE_DIVISOR) {
-        return false;
-      }
-      state.queuedTasks.add(new Task(state, sizeBytes, action));
-      state.queuedBytes += sizeBytes;
-      queuedCount++;
-      queuedBytes += sizeBytes;
-      updateReadiness(state);
+      tasks.addLast(key, new Task(key, sizeBytes, action));
+      queuedBytesByKey.add(key, sizeBytes);
       next = takeTask();
     }
     startThread(next);
@@ -95,38 +71,16 @@ public final class HandlerPool {
 
   /** Returns the next task for the calling thread. */
   private synchronized @Nullable Task finishTask(Task task) {
-    KeyState state = task.owner();
-    runningCount--;
-    state.runningCount--;
-    if (state.runningCount == 0 && state.queuedTasks.isEmpty()) {
-      statesByKey.remove(state.key);
-    }
-    updateReadiness(state);
+    tasks.finishItem(task.key());
     return takeTask();
   }
 
   private @Nullable Task takeTask() {
-    KeyState state = runningCount < limits.threadCount() ? readyKeys.poll() : null;
-    if (state == null) {
+    if (tasks.getRunningCount() >= limits.threadCount() || !tasks.hasReadyItem()) {
       return null;
     }
-    Task task = state.queuedTasks.remove();
-    state.ready = false;
-    state.runningCount++;
-    state.queuedBytes -= task.sizeBytes();
-    runningCount++;
-    queuedCount--;
-    queuedBytes -= task.sizeBytes();
-    updateReadiness(state);
+    Task task = tasks.startFirst();
+    queuedBytesByKey.remove(task.key(), task.sizeBytes());
     return task;
-  }
-
-  private void updateReadiness(KeyState state) {
-    if (!state.ready
-        && !state.queuedTasks.isEmpty()
-        && state.runningCount < limits.threadCountPerKey()) {
-      state.ready = true;
-      readyKeys.add(state);
-    }
   }
 }

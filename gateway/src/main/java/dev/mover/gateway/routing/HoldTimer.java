@@ -1,8 +1,9 @@
 package dev.mover.gateway.routing;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.mover.rpc.RpcException;
+import dev.mover.runtime.Backoff;
 import java.time.Duration;
-import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * The time budget of one request across its attempts.
@@ -11,19 +12,18 @@ import java.util.concurrent.ThreadLocalRandom;
  * until that is spent, so sending and validating the body does not count as being held.
  */
 final class HoldTimer {
-  private static final long BACKOFF_STEP_NANOS = Duration.ofMillis(2).toNanos();
-  private static final long MAX_BACKOFF_NANOS = Duration.ofMillis(100).toNanos();
-
   /** An attempt with less time would turn a definite refusal into an unknown outcome. */
   private static final long MIN_ATTEMPT_NANOS = Duration.ofMillis(100).toNanos();
 
+  private final Backoff backoff = new Backoff();
+  private final long overloadReserveNanos;
   private long deadlineNanos;
   private long allowanceNanos;
-  private long backoffNanos;
 
   HoldTimer(Duration holdTimeout, Duration transferAllowance) {
     // The last 1% is reserved for delivering the refusal within holdTimeout.
     deadlineNanos = System.nanoTime() + holdTimeout.toNanos() / 100 * 99;
+    overloadReserveNanos = holdTimeout.toNanos() / 10;
     allowanceNanos = transferAllowance.toNanos();
   }
 
@@ -41,12 +41,18 @@ final class HoldTimer {
     return getRemainingNanos() < MIN_ATTEMPT_NANOS;
   }
 
+  /**
+   * Like {@link #isExpired}, but a hold whose {@code cause} is OVERLOADED ends a tenth earlier. An
+   * overloaded node would finish a later attempt only after its deadline.
+   */
+  boolean isExpiredFor(RpcException.Status cause) {
+    return isExpired()
+        || (cause == RpcException.Status.OVERLOADED && getRemainingNanos() < overloadReserveNanos);
+  }
+
   /** Sleeps for a jittered, growing time. The first call returns at once. */
   void waitBeforeRetry() {
-    long sleepNanos = ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos + 1);
-    Uninterruptibles.sleepUninterruptibly(
-        Duration.ofNanos(Math.min(sleepNanos, getRemainingNanos())));
-    backoffNanos = Math.min(backoffNanos * 3 / 2 + BACKOFF_STEP_NANOS, MAX_BACKOFF_NANOS);
+    Uninterruptibles.sleepUninterruptibly(backoff.computeNextDelay(deadlineNanos));
   }
 
   private long getRemainingNanos() {

@@ -8,6 +8,9 @@ import java.util.Optional;
 public interface RouteTable {
   Optional<Route> findRoute(String resourceId) throws IOException;
 
+  /** Like {@link #findRoute}, but never blocks. */
+  Optional<Route> findCachedRoute(String resourceId);
+
   /** Records {@code route} unless a higher epoch is known. */
   void advanceRoute(String resourceId, Route route);
 }

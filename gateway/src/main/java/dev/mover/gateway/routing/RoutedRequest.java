@@ -2,6 +2,7 @@ package dev.mover.gateway.routing;
 
 import dev.mover.gateway.routing.AttemptSender.Answer;
 import dev.mover.gateway.routing.AttemptSender.Attempt;
+import dev.mover.gateway.routing.NamespaceLimiter.Permit;
 import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,10 +41,14 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 final class RoutedRequest {
-  private record SentAttempt(Attempt attempt, CompletableFuture<Answer> answer) {}
+  /** The state that the requests of one {@link Router} share. */
+  record Context(
+      RouteTable routes,
+      NamespaceLocator namespaces,
+      ConcurrentMap<String, NamespaceLimiter> limitersByNamespace) {}
 
-  private final RouteTable routes;
-  private final NamespaceLocator namespaces;
+  private final Context context;
+  private final RequestClass requestClass;
   private final String resourceId;
   private final boolean isWrite;
   private final HoldTimer timer;
@@ -54,6 +60,9 @@ final class RoutedRequest {
   private int attemptCount;
   private String holdReason = "";
 
+  /** The next attempt follows a failure or a redirect, so it does not queue a second time. */
+  private boolean hasPriority;
+
   /** How far the storage clock is ahead; learned when storage finds a credential expired. */
   private long clockOffsetMillis;
 
@@ -61,14 +70,14 @@ final class RoutedRequest {
   private @Nullable CopyRecord sealedSource;
 
   RoutedRequest(
-      RouteTable routes,
-      NamespaceLocator namespaces,
+      Context context,
+      RequestClass requestClass,
       String resourceId,
       boolean isWrite,
       long knownVersion,
       HoldTimer timer) {
-    this.routes = routes;
-    this.namespaces = namespaces;
+    this.context = context;
+    this.requestClass = requestClass;
     this.resourceId = resourceId;
     this.isWrite = isWrite;
     this.knownVersion = knownVersion;
@@ -82,35 +91,36 @@ final class RoutedRequest {
 
   /**
    * Like {@link #sendUntilAnswered}, but never blocks. A request whose first attempt succeeds
-   * occupies no thread; any other continues on a virtual thread.
+   * occupies no thread, even while it is queued; any other continues on a virtual thread.
    *
    * @param sender must not block
    */
-  CompletableFuture<Answer> sendAsync(Route cachedRoute, AttemptSender sender) throws RpcException {
+  CompletableFuture<Answer> sendAsync(Route cachedRoute, AttemptSender sender) {
     route = cachedRoute;
     CompletableFuture<Answer> result = new CompletableFuture<>();
-    if (!namespaces.getClient(route.getNamespace()).hasPresumedLeader()
+    if (!context.namespaces().getClient(route.getNamespace()).hasPresumedLeader()
         || Failpoints.isConfigured("gateway.")) {
       continueOnThread(sender, null, result);
       return result;
     }
-    SentAttempt first = startAttempt(sender);
+    CompletableFuture<Answer> first =
+        requestPermit().thenCompose(permit -> startAttempt(sender, permit));
     var _ =
-        first
-            .answer()
-            .whenComplete(
-                (answer, failure) -> {
-                  if (failure == null && answer.isOk()) {
-                    result.complete(answer);
-                  } else {
-                    continueOnThread(sender, first, result);
-                  }
-                });
+        first.whenComplete(
+            (answer, failure) -> {
+              if (failure == null && answer.isOk()) {
+                result.complete(answer);
+              } else {
+                continueOnThread(sender, first, result);
+              }
+            });
     return result;
   }
 
   private void continueOnThread(
-      AttemptSender sender, @Nullable SentAttempt first, CompletableFuture<Answer> result) {
+      AttemptSender sender,
+      @Nullable CompletableFuture<Answer> first,
+      CompletableFuture<Answer> result) {
     Thread.startVirtualThread(
         () -> {
           try {
@@ -121,20 +131,22 @@ final class RoutedRequest {
         });
   }
 
-  private Answer continueUntilAnswered(AttemptSender sender, @Nullable SentAttempt first)
-      throws IOException {
-    SentAttempt unexamined = first;
+  private Answer continueUntilAnswered(
+      AttemptSender sender, @Nullable CompletableFuture<Answer> first) throws IOException {
+    CompletableFuture<Answer> unexamined = first;
     do {
       try {
         if (unexamined == null) {
           refreshRoute();
         }
-        SentAttempt sent = unexamined == null ? startAttempt(sender) : unexamined;
+        CompletableFuture<Answer> sent =
+            unexamined == null ? startAttempt(sender, awaitResult(requestPermit())) : unexamined;
         unexamined = null;
-        Answer answer = awaitAnswer(sent);
+        hasPriority = true;
+        Answer answer = awaitResult(sent);
         if (answer.isOk()) {
           if (sealedSource != null) {
-            routes.advanceRoute(resourceId, route);
+            context.routes().advanceRoute(resourceId, route);
           }
           return answer;
         }
@@ -146,6 +158,9 @@ final class RoutedRequest {
         }
         holdRequest(
             "namespace " + route.getNamespace() + " is unavailable (" + e.getStatus() + ")");
+        if (timer.isExpiredFor(e.getStatus())) {
+          break;
+        }
       }
     } while (!timer.isExpired());
     throw createFailure(Reason.UNAVAILABLE, "timed out, please retry: " + holdReason);
@@ -162,7 +177,7 @@ final class RoutedRequest {
   private void refreshRoute() throws AccessException {
     Optional<Route> cached;
     try {
-      cached = routes.findRoute(resourceId);
+      cached = context.routes().findRoute(resourceId);
     } catch (IOException e) {
       throw createFailure(Reason.UNAVAILABLE, "the directory is unavailable, please retry");
     }
@@ -175,33 +190,70 @@ final class RoutedRequest {
     }
   }
 
-  private SentAttempt startAttempt(AttemptSender sender) throws RpcException {
-    GroupClient group = namespaces.getClient(route.getNamespace());
-    Attempt attempt =
-        new Attempt(
-            group,
-            group.getLeaderAddress(),
-            getCopyId(),
-            knownVersion,
-            System.currentTimeMillis() + clockOffsetMillis);
-    attemptCount++;
-    long startNanos = System.nanoTime();
-    try {
-      return new SentAttempt(attempt, sender.sendAttempt(attempt));
-    } catch (IOException e) {
-      return new SentAttempt(attempt, CompletableFuture.failedFuture(e));
-    } finally {
-      timer.recordAttempt(System.nanoTime() - startNanos);
-    }
+  private CompletableFuture<Permit> requestPermit() {
+    long epoch = route.getEpoch();
+    return context
+        .limitersByNamespace()
+        .computeIfAbsent(route.getNamespace(), _ -> new NamespaceLimiter())
+        .requestPermit(
+            requestClass,
+            resourceId,
+            hasPriority,
+            cause -> timer.isExpiredFor(cause) || hasRouteAfter(epoch));
   }
 
-  private Answer awaitAnswer(SentAttempt sent) throws IOException {
+  private boolean hasRouteAfter(long epoch) {
+    return context
+        .routes()
+        .findCachedRoute(resourceId)
+        .filter(cached -> cached.getEpoch() > epoch)
+        .isPresent();
+  }
+
+  private CompletableFuture<Answer> startAttempt(AttemptSender sender, Permit permit) {
+    CompletableFuture<Answer> answer;
     try {
-      return sent.answer().join();
+      answer = sendToLeader(sender);
+    } catch (RpcException | RuntimeException e) {
+      answer = CompletableFuture.failedFuture(e);
+    }
+    return answer.whenComplete((_, failure) -> permit.release(unwrapFailure(failure)));
+  }
+
+  /** Updates the presumed leader before the result completes, and so before the next attempt. */
+  private CompletableFuture<Answer> sendToLeader(AttemptSender sender) throws RpcException {
+    GroupClient group = context.namespaces().getClient(route.getNamespace());
+    String address = group.getLeaderAddress();
+    long storageTimeMillis = System.currentTimeMillis() + clockOffsetMillis;
+    attemptCount++;
+    long startNanos = System.nanoTime();
+    CompletableFuture<Answer> answer;
+    try {
+      answer =
+          sender.sendAttempt(
+              new Attempt(group, address, getCopyId(), knownVersion, storageTimeMillis));
+    } catch (IOException e) {
+      answer = CompletableFuture.failedFuture(e);
+    }
+    timer.recordAttempt(System.nanoTime() - startNanos);
+    return answer.whenComplete(
+        (_, failure) -> {
+          if (unwrapFailure(failure) instanceof RpcException error) {
+            group.reportFailure(address, error);
+          }
+        });
+  }
+
+  private static @Nullable Throwable unwrapFailure(@Nullable Throwable failure) {
+    return failure instanceof CompletionException ? failure.getCause() : failure;
+  }
+
+  private <T> T awaitResult(CompletableFuture<T> result) throws IOException {
+    try {
+      return result.join();
     } catch (CompletionException e) {
       if (e.getCause() instanceof RpcException failure) {
         mayBeApplied |= isWrite && failure.isOutcomeUnknown();
-        sent.attempt().group().reportFailure(sent.attempt().address(), failure);
       }
       if (e.getCause() instanceof IOException failure) {
         throw failure;
@@ -228,9 +280,10 @@ final class RoutedRequest {
           holdRequest("the copy in namespace " + route.getNamespace() + " is not active");
         }
       }
-      case RETRY ->
-          holdRequest(
-              response.getMessage().isEmpty() ? "writes are paused" : response.getMessage());
+      case RETRY -> {
+        hasPriority = false; // Paused resources would otherwise keep the whole window.
+        holdRequest(response.getMessage().isEmpty() ? "writes are paused" : response.getMessage());
+      }
       case RECEIPT_EVICTED -> {
         holdReason = "storage has evicted the receipts after version " + knownVersion;
         if (mayBeApplied) {
@@ -258,7 +311,8 @@ final class RoutedRequest {
     NamespaceCommand command = Copies.createActivation(sealedSource);
     Failpoints.reach("gateway.before-activate", resourceId);
     CommandResult result =
-        namespaces
+        context
+            .namespaces()
             .getClient(route.getNamespace())
             .call(StorageMethods.EXECUTE, command, timer.getAttemptTimeout());
     Failpoints.reach("gateway.after-activate", resourceId);

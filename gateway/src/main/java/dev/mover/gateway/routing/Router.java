@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -46,8 +47,7 @@ public final class Router implements ResourceAccess {
 
   private static final int MAX_KNOWN_VERSION_COUNT = 200_000;
 
-  private final RouteTable routes;
-  private final NamespaceLocator namespaces;
+  private final RoutedRequest.Context context;
   private final WriteCredentials credentials;
   private final Duration holdTimeout;
   private final WriteObserver writeObserver;
@@ -60,8 +60,6 @@ public final class Router implements ResourceAccess {
           .<String, Long>build()
           .asMap();
 
-  private final StreamLimiter pushLimiter = new StreamLimiter();
-  private final StreamLimiter fetchLimiter = new StreamLimiter();
   private final long requestIdPrefix;
   private final AtomicLong requestIdSuffix;
 
@@ -71,8 +69,7 @@ public final class Router implements ResourceAccess {
       WriteCredentials credentials,
       Duration holdTimeout,
       WriteObserver writeObserver) {
-    this.routes = routes;
-    this.namespaces = namespaces;
+    context = new RoutedRequest.Context(routes, namespaces, new ConcurrentHashMap<>());
     this.credentials = credentials;
     this.holdTimeout = holdTimeout;
     this.writeObserver = writeObserver;
@@ -93,8 +90,10 @@ public final class Router implements ResourceAccess {
    */
   public ByteString writeWithAllowance(
       String resourceId, RequestBody body, Duration transferAllowance) throws IOException {
-    Write write = new Write(resourceId, WriteRequest.newBuilder(), transferAllowance);
-    return write.commit(pushLimiter.limitSender(write.createStreamSender(body))).getOutcome();
+    Write write =
+        new Write(
+            RequestClass.STREAMED_PUSH, resourceId, WriteRequest.newBuilder(), transferAllowance);
+    return write.commit(write.createStreamSender(body)).getOutcome();
   }
 
   @Override
@@ -115,12 +114,12 @@ public final class Router implements ResourceAccess {
 
   @Override
   public InputStream read(String resourceId, long attachment, RequestBody body) throws IOException {
-    return openStream(resourceId, createReadSender(attachment, body));
+    return openStream(RequestClass.UNLIMITED, resourceId, createReadSender(attachment, body));
   }
 
   /** Like {@link #read}, with a bound on the concurrent calls. */
   public InputStream readRepository(String resourceId, RequestBody body) throws IOException {
-    return openStream(resourceId, fetchLimiter.limitSender(createReadSender(0, body)));
+    return openStream(RequestClass.STREAMED_READ, resourceId, createReadSender(0, body));
   }
 
   private static AttemptSender createReadSender(long attachment, RequestBody body) {
@@ -133,9 +132,11 @@ public final class Router implements ResourceAccess {
             READ_INACTIVITY_TIMEOUT);
   }
 
-  private InputStream openStream(String resourceId, AttemptSender sender) throws IOException {
+  private InputStream openStream(RequestClass requestClass, String resourceId, AttemptSender sender)
+      throws IOException {
     Answer answer =
-        createRead(resourceId, new HoldTimer(holdTimeout, Duration.ZERO)).sendUntilAnswered(sender);
+        createRead(requestClass, resourceId, new HoldTimer(holdTimeout, Duration.ZERO))
+            .sendUntilAnswered(sender);
     recordVersion(resourceId, answer.response());
     return new ResponseStream(Objects.requireNonNull(answer.call()));
   }
@@ -144,8 +145,8 @@ public final class Router implements ResourceAccess {
    * Reads with a multiplexed call. Neither this method nor an action that depends on its result may
    * block. The result is empty if the response is too large or too slow, and needs {@link #read}.
    */
-  public CompletableFuture<Optional<ByteString>> readAsync(ResourceRoute resource, ByteString body)
-      throws IOException {
+  public CompletableFuture<Optional<ByteString>> readAsync(
+      RequestClass requestClass, ResourceRoute resource, ByteString body) {
     HoldTimer timer = new HoldTimer(holdTimeout, Duration.ZERO);
     AttemptSender sender =
         attempt ->
@@ -154,7 +155,7 @@ public final class Router implements ResourceAccess {
                 ReadRequest.newBuilder().setCopy(attempt.copy()).build(),
                 body,
                 timer.getAttemptTimeout());
-    RoutedRequest routed = createRead(resource.getId(), timer);
+    RoutedRequest routed = createRead(requestClass, resource.getId(), timer);
     return routed
         .sendAsync(resource.getRoute(), sender)
         .handle(
@@ -177,9 +178,9 @@ public final class Router implements ResourceAccess {
    * Writes to a repository with a multiplexed call, and yields the committed outcome. Neither this
    * method nor an action that depends on its result may block.
    */
-  public CompletableFuture<ByteString> writeAsync(ResourceRoute resource, ByteString body)
-      throws IOException {
-    Write write = new Write(resource.getId(), WriteRequest.newBuilder(), Duration.ZERO);
+  public CompletableFuture<ByteString> writeAsync(ResourceRoute resource, ByteString body) {
+    Write write =
+        new Write(RequestClass.PUSH, resource.getId(), WriteRequest.newBuilder(), Duration.ZERO);
     AttemptSender sender =
         attempt -> {
           Duration timeout = write.timer.getAttemptTimeout();
@@ -194,13 +195,13 @@ public final class Router implements ResourceAccess {
             (_, failure) -> write.recordOutcome(failure == null ? null : failure.getCause()));
   }
 
-  private RoutedRequest createRead(String resourceId, HoldTimer timer) {
-    return new RoutedRequest(routes, namespaces, resourceId, /* isWrite= */ false, 0, timer);
+  private RoutedRequest createRead(RequestClass requestClass, String resourceId, HoldTimer timer) {
+    return new RoutedRequest(context, requestClass, resourceId, /* isWrite= */ false, 0, timer);
   }
 
   private AccessResponse commitWrite(
       String resourceId, WriteRequest.Builder request, RequestBody body) throws IOException {
-    Write write = new Write(resourceId, request, Duration.ZERO);
+    Write write = new Write(RequestClass.UNLIMITED, resourceId, request, Duration.ZERO);
     return write.commit(write.createStreamSender(body));
   }
 
@@ -212,14 +213,18 @@ public final class Router implements ResourceAccess {
     private final String resourceId;
     private final WriteRequest.Builder request;
 
-    Write(String resourceId, WriteRequest.Builder request, Duration transferAllowance) {
+    Write(
+        RequestClass requestClass,
+        String resourceId,
+        WriteRequest.Builder request,
+        Duration transferAllowance) {
       this.resourceId = resourceId;
       this.request = request.setRequestId(generateRequestId());
       timer = new HoldTimer(holdTimeout, transferAllowance);
       long knownVersion = knownVersions.getOrDefault(resourceId, 0L);
       routed =
           new RoutedRequest(
-              routes, namespaces, resourceId, /* isWrite= */ true, knownVersion, timer);
+              context, requestClass, resourceId, /* isWrite= */ true, knownVersion, timer);
     }
 
     AttemptSender createStreamSender(RequestBody body) {

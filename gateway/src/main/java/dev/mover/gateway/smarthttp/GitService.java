@@ -10,6 +10,7 @@ import dev.mover.gateway.auth.Scope;
 import dev.mover.gateway.http.Exchange;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.http.HttpService;
+import dev.mover.gateway.routing.RequestClass;
 import dev.mover.gateway.routing.Router;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.protocol.ResourceKind;
@@ -38,7 +39,16 @@ public final class GitService implements HttpService {
   private static final int MAX_SMALL_FETCH_REQUEST_BYTES = 1024;
 
   /** A request whose token has the scope that its service needs. */
-  private record GitRequest(GitPath path, String service, Claims claims) {}
+  private record GitRequest(GitPath path, String service, Claims claims) {
+    RequestLimiter.Priority getPriority() {
+      if (path.endpoint() != GitPath.Endpoint.ADVERTISEMENT) {
+        return RequestLimiter.Priority.STARTED_OPERATION;
+      }
+      return service.equals(RECEIVE_PACK)
+          ? RequestLimiter.Priority.NEW_PUSH
+          : RequestLimiter.Priority.NEW_FETCH;
+    }
+  }
 
   private final Authenticator authenticator;
   private final Authorizer authorizer;
@@ -83,7 +93,12 @@ public final class GitService implements HttpService {
       result =
           switch (request.path().endpoint()) {
             case ADVERTISEMENT ->
-                readAsync(repository, prepareAdvertisement(exchange, request.service()));
+                readAsync(
+                    request.service().equals(RECEIVE_PACK)
+                        ? RequestClass.PUSH_ADVERTISEMENT
+                        : RequestClass.READ,
+                    repository,
+                    prepareAdvertisement(exchange, request.service()));
             case UPLOAD_PACK -> serveFetchAsync(exchange, repository);
             case RECEIVE_PACK -> pushes.servePushAsync(exchange, repository);
           };
@@ -143,7 +158,7 @@ public final class GitService implements HttpService {
     if (request.path().endpoint() != GitPath.Endpoint.ADVERTISEMENT) {
       checkContentType(exchange, request.service());
     }
-    limiter.acquirePermit(repository, request.path().endpoint());
+    limiter.acquirePermit(repository, request.getPriority());
   }
 
   private void serveEndpoint(Exchange exchange, GitRequest request, ResourceRoute repository)
@@ -173,6 +188,7 @@ public final class GitService implements HttpService {
             body ->
                 expectsSmallResponse(body.toString(ISO_8859_1))
                     ? readAsync(
+                        RequestClass.READ,
                         repository,
                         GitRequests.encodeUploadPack(getProtocolVersion(exchange), body::writeTo))
                     : HttpService.declineAsync());
@@ -184,11 +200,11 @@ public final class GitService implements HttpService {
   }
 
   private CompletableFuture<Optional<ByteString>> readAsync(
-      ResourceRoute repository, ResourceAccess.RequestBody request) {
+      RequestClass requestClass, ResourceRoute repository, ResourceAccess.RequestBody request) {
     try {
       ByteString.Output body = ByteString.newOutput(0);
       request.writeTo(body);
-      return router.readAsync(repository, body.toByteString());
+      return router.readAsync(requestClass, repository, body.toByteString());
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -7,16 +7,32 @@ import dev.mover.protocol.ResourceRoute;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Bounds the git requests in progress. One repository may use a quarter of the limit and one
- * namespace half, so a hot repository or an unavailable namespace leaves capacity for the others.
- *
- * <p>An advertisement, which starts every git operation, is refused at three quarters of each
- * limit. Under overload, the operations that have started therefore finish, and git displays the
- * refusal.
+ * Bounds the git requests in progress. One repository may use a quarter of the limit, and one
+ * namespace half of what the other namespaces leave. A hot repository or several unavailable
+ * namespaces therefore leave capacity for the others.
  */
 final class RequestLimiter {
+  /**
+   * The share of each limit that a request may fill. Under overload, an operation is refused at its
+   * advertisement, where git displays the refusal, and those that have started finish.
+   */
+  enum Priority {
+    NEW_FETCH(0.75),
+    NEW_PUSH(0.875),
+    STARTED_OPERATION(1);
+
+    private final double share;
+
+    Priority(double share) {
+      this.share = share;
+    }
+
+    private int scaleLimit(int limit) {
+      return (int) Math.ceil(limit * share);
+    }
+  }
+
   private final int maxCount;
-  private final int maxCountPerNamespace;
   private final int maxCountPerRepository;
   private final AtomicInteger totalCount = new AtomicInteger();
   private final Multiset<String> namespaces = ConcurrentHashMultiset.create();
@@ -24,21 +40,20 @@ final class RequestLimiter {
 
   RequestLimiter(int maxCount) {
     this.maxCount = maxCount;
-    this.maxCountPerNamespace = Math.max(1, maxCount / 2);
     this.maxCountPerRepository = Math.max(1, maxCount / 4);
   }
 
   /** Takes a permit, which the caller releases, or throws without waiting. */
-  void acquirePermit(ResourceRoute repository, GitPath.Endpoint endpoint) throws HttpError {
+  void acquirePermit(ResourceRoute repository, Priority priority) throws HttpError {
     int repositoryCount = resourceIds.add(repository.getId(), 1) + 1;
     int namespaceCount = namespaces.add(repository.getRoute().getNamespace(), 1) + 1;
-    if (totalCount.incrementAndGet() > computeLimit(maxCount, endpoint)
-        || namespaceCount > computeLimit(maxCountPerNamespace, endpoint)
-        || repositoryCount > computeLimit(maxCountPerRepository, endpoint)) {
+    int otherNamespacesCount = totalCount.incrementAndGet() - namespaceCount;
+    if (namespaceCount > Math.ceilDiv(priority.scaleLimit(maxCount) - otherNamespacesCount, 2)
+        || repositoryCount > priority.scaleLimit(maxCountPerRepository)) {
       releasePermit(repository);
       throw HttpError.unavailable(
-          "too many requests in progress (the limit is %d, %d for one namespace and %d for one repository), please retry"
-              .formatted(maxCount, maxCountPerNamespace, maxCountPerRepository));
+          "too many requests in progress (the limit is %d, %d for one repository, and for one namespace half of what the others leave), please retry"
+              .formatted(maxCount, maxCountPerRepository));
     }
   }
 
@@ -46,9 +61,5 @@ final class RequestLimiter {
     totalCount.decrementAndGet();
     namespaces.remove(repository.getRoute().getNamespace());
     resourceIds.remove(repository.getId());
-  }
-
-  private static int computeLimit(int limit, GitPath.Endpoint endpoint) {
-    return endpoint == GitPath.Endpoint.ADVERTISEMENT ? limit - limit / 4 : limit;
   }
 }

@@ -3,6 +3,7 @@ package dev.mover.gateway.smarthttp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.gateway.http.HttpError;
+import dev.mover.gateway.smarthttp.RequestLimiter.Priority;
 import dev.mover.protocol.ResourceRoute;
 import dev.mover.protocol.Route;
 import java.util.stream.Stream;
@@ -12,24 +13,25 @@ class RequestLimiterTest {
   private final RequestLimiter limiter = new RequestLimiter(32);
 
   @Test
-  void advertisementsAreRefusedBeforeThePushesThatFollowThem() {
-    assertThat(countAdmitted("a", "ns-1", GitPath.Endpoint.ADVERTISEMENT)).isEqualTo(6);
-    assertThat(countAdmitted("a", "ns-1", GitPath.Endpoint.RECEIVE_PACK)).isEqualTo(2);
+  void refusesNewFetchesThenNewPushesThenStartedOperations() {
+    assertThat(countAdmitted("a", "ns-1", Priority.NEW_FETCH)).isEqualTo(6);
+    assertThat(countAdmitted("a", "ns-1", Priority.NEW_PUSH)).isEqualTo(1);
+    assertThat(countAdmitted("a", "ns-1", Priority.STARTED_OPERATION)).isEqualTo(1);
   }
 
   @Test
-  void oneNamespaceGetsHalfOfTheLimit() {
+  void oneNamespaceGetsHalfOfWhatTheOthersLeave() {
     assertThat(
             Stream.of("a", "b", "c")
-                .map(id -> countAdmitted(id, "ns-1", GitPath.Endpoint.RECEIVE_PACK)))
+                .map(id -> countAdmitted(id, "ns-1", Priority.STARTED_OPERATION)))
         .containsExactly(8, 8, 0);
     assertThat(
-            Stream.of("d", "e", "f")
-                .map(id -> countAdmitted(id, "ns-" + id, GitPath.Endpoint.RECEIVE_PACK)))
-        .containsExactly(8, 8, 0);
+            Stream.of("d", "e", "f", "g", "h", "i")
+                .map(id -> countAdmitted(id, "ns-" + id, Priority.STARTED_OPERATION)))
+        .containsExactly(8, 4, 2, 1, 1, 0);
   }
 
-  private int countAdmitted(String resourceId, String namespace, GitPath.Endpoint endpoint) {
+  private int countAdmitted(String resourceId, String namespace, Priority priority) {
     ResourceRoute repository =
         ResourceRoute.newBuilder()
             .setId(resourceId)
@@ -37,7 +39,7 @@ class RequestLimiterTest {
             .build();
     for (int admittedCount = 0; ; admittedCount++) {
       try {
-        limiter.acquirePermit(repository, endpoint);
+        limiter.acquirePermit(repository, priority);
       } catch (HttpError e) {
         assertThat(e.getCode()).isEqualTo(HttpError.Code.UNAVAILABLE);
         return admittedCount;

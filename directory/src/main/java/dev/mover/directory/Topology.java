@@ -1,6 +1,7 @@
 package dev.mover.directory;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.protocol.ClusterView;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
@@ -60,11 +61,13 @@ public final class Topology implements NamespaceLocator, Closeable {
     return new Topology(rpcClient, directory, /* membersOnly= */ true);
   }
 
-  /** Reads the directory's current view. */
-  public void refresh() throws RpcException {
+  /** Reads the directory's current view, and returns it. */
+  @CanIgnoreReturnValue
+  public ClusterView refresh() throws RpcException {
     ClusterView latest = directory.getClusterView();
     mergeRecords(latest);
     view = latest;
+    return latest;
   }
 
   private void refreshMembers() throws RpcException {

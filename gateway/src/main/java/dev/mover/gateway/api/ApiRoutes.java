@@ -37,7 +37,7 @@ public record ApiRoutes(
             new RebalanceRoutes(directory, topology).getRoutes(),
             new SweepRoutes(directory, coordinators).getRoutes(),
             new MonitoringRoutes(client, directory, topology, metrics).getRoutes(),
-            new NamespaceRoutes(directory).getRoutes(),
+            new NamespaceRoutes(directory, topology).getRoutes(),
             new NodeRoutes(client, directory, topology, directoryAddresses).getRoutes(),
             new TokenRoutes(directory, cache, tokens, clock).getRoutes())
         .flatMap(List::stream)

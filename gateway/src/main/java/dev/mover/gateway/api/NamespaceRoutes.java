@@ -1,6 +1,7 @@
 package dev.mover.gateway.api;
 
 import dev.mover.directory.DirectoryClient;
+import dev.mover.directory.Topology;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.NamespaceRecord;
@@ -38,9 +39,11 @@ final class NamespaceRoutes {
   }
 
   private final DirectoryClient directory;
+  private final Topology topology;
 
-  NamespaceRoutes(DirectoryClient directory) {
+  NamespaceRoutes(DirectoryClient directory, Topology topology) {
     this.directory = directory;
+    this.topology = topology;
   }
 
   List<ApiRoute> getRoutes() {
@@ -58,8 +61,9 @@ final class NamespaceRoutes {
             request -> setState(request, NamespaceRecord.State.REMOVED)));
   }
 
+  /** This gateway can reach every namespace that it has listed, even without the directory. */
   private Stream<NamespaceView> listNamespaces() throws IOException {
-    return directory.getClusterView().getNamespacesList().stream().map(NamespaceView::from);
+    return topology.refresh().getNamespacesList().stream().map(NamespaceView::from);
   }
 
   private NamespaceView showNamespace(ApiRequest request) throws IOException {

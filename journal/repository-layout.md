@@ -24,7 +24,7 @@ The alternatives below were rejected from their source or by counting operations
 - **Every stored object is complete.** Walking from the new tips to the existing refs costs time in
   the number of refs. Instead, every link of every pushed object must resolve, and nothing is ever
   dropped, so presence proves completeness. The price is that garbage stays.
-- **Refs in a persistent treap.** Readers get a snapshot without a lock, and a batch of pushes is
+- **Refs in a persistent treap**, later [a B+ tree](ref-table.md). Readers get a snapshot without a lock, and a batch of pushes is
   decided on a tentative table that may never be committed.
 - **An append-only state file and in-place loose refs.** Replacing a file costs an inode and two
   fsyncs; appending or overwriting costs one fsync. A usual flush has five.

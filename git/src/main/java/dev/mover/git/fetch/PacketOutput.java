@@ -1,10 +1,10 @@
 package dev.mover.git.fetch;
 
 import com.google.protobuf.ByteString;
+import dev.mover.git.wire.PacketLines;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
-import java.util.HexFormat;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 
@@ -79,9 +79,8 @@ final class PacketOutput {
   private void beginPacket(int payloadBytes) throws IOException {
     int packetBytes = LENGTH_BYTES + payloadBytes;
     ensureCapacity(packetBytes);
-    for (int shift = 12; shift >= 0; shift -= 4) {
-      buffer[length++] = (byte) HexFormat.of().toLowHexDigit(packetBytes >> shift);
-    }
+    PacketLines.encodeLength(packetBytes, buffer, length);
+    length += LENGTH_BYTES;
   }
 
   private void ensureCapacity(int additionalBytes) throws IOException {

@@ -51,7 +51,10 @@ final class LooseRefs {
 
   /** Returns the id in {@code content}, or null if it is symbolic, zero or malformed. */
   static @Nullable ObjectId parseValue(@Nullable String content) {
-    ObjectId id = ObjectId.isId(content) ? ObjectId.fromString(content) : ObjectId.zeroId();
+    ObjectId id =
+        content != null && ObjectId.isId(content)
+            ? ObjectId.fromString(content.getBytes(ISO_8859_1), 0)
+            : ObjectId.zeroId();
     return id.equals(ObjectId.zeroId()) ? null : id;
   }
 

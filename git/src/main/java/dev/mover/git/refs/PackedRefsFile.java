@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.mover.git.pack.ByteCursor;
 import dev.mover.git.pack.ByteSource;
 import dev.mover.runtime.DurableFiles;
+import java.io.BufferedOutputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.Reader;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -32,10 +34,10 @@ final class PackedRefsFile {
 
   /** Creates the file without an fsync and returns its path. */
   Path createFile(RefTable refs) throws IOException {
-    try (Writer writer = Files.newBufferedWriter(path, ISO_8859_1)) {
-      writer.write(HEADER);
-      for (Ref ref : refs) {
-        writeRef(writer, ref.getName(), ref.getId());
+    try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(path))) {
+      output.write(HEADER.getBytes(ISO_8859_1));
+      for (RefRange range : refs.selectPrefix("")) {
+        range.writeTextLines(output);
       }
     }
     return path;

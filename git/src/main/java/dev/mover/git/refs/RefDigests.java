@@ -2,14 +2,18 @@ package dev.mover.git.refs;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.google.common.hash.Hashing;
 import dev.mover.protocol.Digest;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 
 /** The elements of a repository's {@link Digest}: one for each ref and one for HEAD. */
 public final class RefDigests {
+  private static final ThreadLocal<MessageDigest> SHA_256 =
+      ThreadLocal.withInitial(RefDigests::createSha256);
+
   private RefDigests() {}
 
   /** Hashes the name, NUL and the raw id. An absent ref contributes nothing. */
@@ -29,7 +33,15 @@ public final class RefDigests {
     return hashElement(("HEAD\0" + target).getBytes(ISO_8859_1));
   }
 
+  private static MessageDigest createSha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("the JDK does not provide SHA-256", e);
+    }
+  }
+
   private static Digest hashElement(byte[] element) {
-    return Digest.fromHash(Hashing.sha256().hashBytes(element).asBytes(), 0);
+    return Digest.fromHash(SHA_256.get().digest(element), 0);
   }
 }

@@ -12,8 +12,9 @@ final class RefInnerNode implements RefNode {
   private final RefLeaf firstLeaf;
   private final int refCount;
 
+  /** Takes ownership of {@code children}. */
   RefInnerNode(List<RefNode> children) {
-    this.children = List.copyOf(children);
+    this.children = children;
     this.firstLeaf = children.getFirst().getFirstLeaf();
     int totalCount = 0;
     for (RefNode child : children) {
@@ -47,8 +48,8 @@ final class RefInnerNode implements RefNode {
     }
     int middle = nodes.size() / 2;
     return List.of(
-        new RefInnerNode(nodes.subList(0, middle)),
-        new RefInnerNode(nodes.subList(middle, nodes.size())));
+        new RefInnerNode(new ArrayList<>(nodes.subList(0, middle))),
+        new RefInnerNode(new ArrayList<>(nodes.subList(middle, nodes.size()))));
   }
 
   @Override

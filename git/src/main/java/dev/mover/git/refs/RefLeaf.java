@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.mover.git.wire.PacketLines;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -46,9 +47,15 @@ final class RefLeaf implements RefNode {
     RefLeaf leaf = new RefLeaf(refs.size(), byteCount);
     for (int index = 0; index < refs.size(); index++) {
       Ref ref = refs.get(index);
-      byte[] line = PacketLines.encodeLine(ref.getId().name() + ' ' + ref.getName());
-      System.arraycopy(line, 0, leaf.lines, leaf.offsets[index], line.length);
-      leaf.offsets[index + 1] = leaf.offsets[index] + line.length;
+      int offset = leaf.offsets[index];
+      byte[] name = ref.getName().getBytes(ISO_8859_1);
+      int lineBytes = NAME_OFFSET + name.length + 1;
+      PacketLines.encodeLength(lineBytes, leaf.lines, offset);
+      ref.getId().copyTo(leaf.lines, offset + ID_OFFSET);
+      leaf.lines[offset + NAME_OFFSET - 1] = ' ';
+      System.arraycopy(name, 0, leaf.lines, offset + NAME_OFFSET, name.length);
+      leaf.lines[offset + lineBytes - 1] = '\n';
+      leaf.offsets[index + 1] = offset + lineBytes;
       leaf.tagTargets.setPlain(index, RefNames.isBranch(ref.getName()) ? ObjectId.zeroId() : null);
     }
     return leaf;
@@ -111,6 +118,11 @@ final class RefLeaf implements RefNode {
   ByteString getPacketLines(int startIndex, int endIndex) {
     return UnsafeByteOperations.unsafeWrap(
         lines, offsets[startIndex], offsets[endIndex] - offsets[startIndex]);
+  }
+
+  void writeTextLine(int index, OutputStream output) throws IOException {
+    output.write(
+        lines, offsets[index] + ID_OFFSET, offsets[index + 1] - offsets[index] - ID_OFFSET);
   }
 
   @Nullable ObjectId findTagTarget(int index, TagPeeler peeler) throws IOException {

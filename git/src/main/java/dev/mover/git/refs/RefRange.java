@@ -2,6 +2,7 @@ package dev.mover.git.refs;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.OutputStream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,13 @@ public final class RefRange {
   /** Returns one pkt-line "ID NAME" for each ref from {@code index} on. */
   public ByteString getPacketLines(int index) {
     return leaf.getPacketLines(startIndex + index, endIndex);
+  }
+
+  /** Writes the line "ID NAME" for each ref, as packed-refs has it. */
+  void writeTextLines(OutputStream output) throws IOException {
+    for (int index = startIndex; index < endIndex; index++) {
+      leaf.writeTextLine(index, output);
+    }
   }
 
   /** Returns the object behind an annotated tag, or null if the value is not one. Memoized. */

@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RefTable implements Iterable<Ref> {
   public static final RefTable EMPTY = new RefTable(RefLeaf.EMPTY);
+
+  /** Copying the path of one update costs about as much as rebuilding this many refs. */
+  private static final int REBUILT_REFS_PER_UPDATE = 4;
 
   /** Builds a table, in linear time from the refs that arrive in name order. */
   public static final class Builder {
@@ -76,6 +81,24 @@ public final class RefTable implements Iterable<Ref> {
     return fromNodes(root.withValue(name, id));
   }
 
+  /** Returns the table after {@code updates}. If they are many, it is rebuilt. */
+  public RefTable withUpdates(List<RefUpdate> updates) {
+    if (updates.size() < RefNode.MAX_ENTRY_COUNT + getRefCount() / REBUILT_REFS_PER_UPDATE) {
+      RefTable table = this;
+      for (RefUpdate update : updates) {
+        table = table.withValue(update.name(), update.newId());
+      }
+      return table;
+    }
+    SortedMap<String, ObjectId> values = new TreeMap<>();
+    forEach(ref -> values.put(ref.getName(), ref.getId()));
+    updates.forEach(update -> values.put(update.name(), update.newId()));
+    values.values().removeIf(ObjectId.zeroId()::equals);
+    Builder builder = new Builder();
+    values.forEach((name, id) -> builder.addRef(new Ref(name, id)));
+    return builder.build();
+  }
+
   /** Returns whether {@code name} is a directory of an existing ref, or the reverse. */
   public boolean hasPathConflict(String name) {
     for (int slash = name.indexOf('/'); slash >= 0; slash = name.indexOf('/', slash + 1)) {
@@ -113,7 +136,7 @@ public final class RefTable implements Iterable<Ref> {
     }
     return fromNodes(
         Lists.partition(nodes, RefNode.MAX_ENTRY_COUNT).stream()
-            .<RefNode>map(RefInnerNode::new)
+            .<RefNode>map(children -> new RefInnerNode(new ArrayList<>(children)))
             .toList());
   }
 }

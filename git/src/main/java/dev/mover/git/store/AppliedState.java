@@ -81,10 +81,9 @@ final class AppliedState {
     DecodedChange decoded = new DecodedChange(change, payloads);
     List<RefUpdate> updates = decoded.readRefUpdates();
     RefState previous = state.refState();
-    RefTable refs = previous.refs();
+    RefTable refs = previous.refs().withUpdates(updates);
     Digest digest = state.versionedDigest().digest();
     for (RefUpdate update : updates) {
-      refs = refs.withValue(update.name(), update.newId());
       digest =
           digest
               .minus(RefDigests.hashRef(update.name(), update.oldId()))

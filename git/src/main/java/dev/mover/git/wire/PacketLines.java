@@ -47,13 +47,16 @@ public final class PacketLines {
 
   /** Writes the binary string {@code line} and a line feed as one packet. */
   public static void writeLine(OutputStream output, String line) throws IOException {
-    output.write(encodeLine(line));
+    byte[] packet = ("0000" + line + '\n').getBytes(ISO_8859_1);
+    encodeLength(packet.length, packet, 0);
+    output.write(packet);
   }
 
-  /** Returns the binary string {@code line} and a line feed as one packet. */
-  public static byte[] encodeLine(String line) {
-    String prefix = HexFormat.of().toHexDigits((short) (LENGTH_BYTES + line.length() + 1));
-    return (prefix + line + '\n').getBytes(ISO_8859_1);
+  /** Stores the four hexadecimal digits that start a packet of {@code packetBytes}. */
+  public static void encodeLength(int packetBytes, byte[] target, int offset) {
+    for (int index = 0; index < LENGTH_BYTES; index++) {
+      target[offset + index] = (byte) HexFormat.of().toLowHexDigit(packetBytes >> (12 - 4 * index));
+    }
   }
 
   public static void writeFlush(OutputStream output) throws IOException {

@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +65,20 @@ final class RefTableTest {
       builder.addRef(recordRandomUpdate());
     }
     assertContent(builder.build(), expected);
+  }
+
+  @Test
+  void appliesSmallAndLargeBatchesOfUpdates() {
+    RefTable table = RefTable.EMPTY;
+    for (int updateCount : List.of(1000, 5, 2000)) {
+      table =
+          table.withUpdates(
+              Stream.generate(this::recordRandomUpdate)
+                  .limit(updateCount)
+                  .map(ref -> new RefUpdate(ref.getName(), ObjectId.zeroId(), ref.getId()))
+                  .toList());
+      assertContent(table, expected);
+    }
   }
 
   @Test

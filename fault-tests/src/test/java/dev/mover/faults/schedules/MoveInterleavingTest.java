@@ -7,6 +7,7 @@ import dev.mover.faults.fixture.GatewayClient;
 import dev.mover.faults.fixture.GitClient;
 import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.schedules.TestResource.Kind;
+import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.runtime.NodeRole;
 import dev.mover.runtime.Settings;
@@ -55,6 +56,26 @@ class MoveInterleavingTest extends ScheduleTestBase {
       assertThat(volume.assertContent()).doesNotContainKey(key);
     }
     cluster.assertConverges(volume, DESTINATION);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aWriteThatOvertakesActivateIsAppliedOnlyAfterIt(Kind kind) throws IOException {
+    TestResource resource = createResource(kind);
+    ScriptedMove move = new ScriptedMove(cluster, resource);
+    move.advanceTo(cluster.blockNamespace(DESTINATION, "storage.beforePropose.ACTIVATE", resource));
+    CopyRecord staged = cluster.readCopy(resource, DESTINATION, 2);
+    Breakpoint commit = cluster.blockNamespace(DESTINATION, "storage.afterCommit.WRITE", resource);
+
+    CompletableFuture<Void> write = Tasks.startTask(resource::writeNewKey);
+    commit.awaitReached();
+
+    assertThat(staged.getState()).isEqualTo(CopyState.STAGING);
+    assertThat(cluster.readCopy(resource, DESTINATION, 2)).isEqualTo(staged);
+    commit.releaseThreads();
+    move.finishMove();
+    write.join();
+    cluster.assertConverges(resource, DESTINATION);
   }
 
   @ParameterizedTest

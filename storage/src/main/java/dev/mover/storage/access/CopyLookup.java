@@ -17,7 +17,7 @@ import java.util.function.Predicate;
  */
 final class CopyLookup {
   /** After this time without an Activate, the gateway is told to send one. */
-  private static final Duration PROPOSAL_TIMEOUT = Duration.ofMillis(20);
+  private static final Duration PROPOSAL_TIMEOUT = Duration.ofMillis(200);
 
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(1);
 

@@ -42,7 +42,10 @@ public final class ChangeBuffer {
     if (entries.isEmpty() || entries.getFirst().getVersion() > version + 1) {
       return List.of();
     }
-    return entries.stream().filter(entry -> entry.getVersion() > version).toList();
+    return entries.reversed().stream()
+        .takeWhile(entry -> entry.getVersion() > version)
+        .toList()
+        .reversed();
   }
 
   /** Returns the lowest version from which the entries lead to {@code targetVersion}. */

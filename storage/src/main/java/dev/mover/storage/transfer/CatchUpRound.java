@@ -141,6 +141,8 @@ final class CatchUpRound implements Runnable {
 
   private GetChangesResponse fetchChanges(long baseVersion, boolean includeReceipts)
       throws IOException {
+    // An idle store is closed, and opening it takes time proportional to its size.
+    var _ = readReplicaState();
     Stopwatch sinceRequest = Stopwatch.createStarted();
     GetChangesResponse changes = move.fetchChanges(baseVersion, includeReceipts);
     if (changes.getGateClosed()) {
@@ -163,12 +165,19 @@ final class CatchUpRound implements Runnable {
       throw new IOException(committed.getRejection());
     }
     move.addTransferredBytes(range.getSerializedSize());
-    // A leader whose own replica is incomplete repairs it from a member that verified the copy.
-    if (replica.getFlushedVersion() >= 0 && replica.getFault().isEmpty()) {
-      try (ReplicaLease lease = replica.acquireLease()) {
-        VersionedDigest state = lease.getStore().getVersionedDigest();
-        checkDigest(range, state.version(), state.digest().toBytes());
-      }
+    VersionedDigest state = readReplicaState();
+    if (state != null) {
+      checkDigest(range, state.version(), state.digest().toBytes());
+    }
+  }
+
+  /** Returns null if the leader's replica is incomplete. A member that verified it repairs it. */
+  private @Nullable VersionedDigest readReplicaState() throws IOException {
+    if (replica.getFlushedVersion() < 0 || replica.getFault().isPresent()) {
+      return null;
+    }
+    try (ReplicaLease lease = replica.acquireLease()) {
+      return lease.getStore().getVersionedDigest();
     }
   }
 

@@ -26,6 +26,11 @@ public final class ChangeFeed {
   /** A response of this size is committed about as quickly as an empty one. */
   private static final int SMALL_REMAINDER_BYTES = 256 << 10;
 
+  private static final int SMALL_REMAINDER_CHANGE_COUNT = 64;
+
+  /** Nothing but this timeout opens the gate after a failed round, whereas Resume ends a Pause. */
+  private static final long MAX_GATE_TIMEOUT_MILLIS = 750;
+
   private static final int MAX_RANGE_BYTES = 4 << 20;
 
   private final NamespaceGroup group;
@@ -56,7 +61,8 @@ public final class ChangeFeed {
       throttle.setLimit(request.getCopy(), request.getWriterLimitBytesPerSecond());
     }
     GetChangesResponse changes = readChanges(request, replica);
-    Duration gateTimeout = Duration.ofMillis(request.getGateTimeoutMillis());
+    Duration gateTimeout =
+        Duration.ofMillis(Math.min(request.getGateTimeoutMillis(), MAX_GATE_TIMEOUT_MILLIS));
     if (gateTimeout.isZero()
         || record.getState() != CopyState.ACTIVE
         || !isSmallRemainder(changes)
@@ -79,7 +85,9 @@ public final class ChangeFeed {
   }
 
   static boolean isSmallRemainder(GetChangesResponse changes) {
-    return isComplete(changes) && changes.getSerializedSize() <= SMALL_REMAINDER_BYTES;
+    return isComplete(changes)
+        && changes.getSerializedSize() <= SMALL_REMAINDER_BYTES
+        && changes.getRange().getChangesCount() <= SMALL_REMAINDER_CHANGE_COUNT;
   }
 
   private GetChangesResponse readChanges(GetChangesRequest request, Replica replica)

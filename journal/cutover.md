@@ -1,0 +1,59 @@
+# The cutover as a held write sees it
+
+## Problem
+
+The target is a cutover delay of 15 ms at the median. Drains measured 18–46 ms at 500 pushes/s and 93–168 ms at 4,000.
+
+## Method
+
+A temporary patch recorded the time of every failpoint in every process, and enabled each change by one bit of the resource id.
+One drain therefore ran all variants under the same load. All figures are measured, on 8 reserved cores of a shared virtual
+machine whose disk was also shared.
+
+A log has one uncommitted entry at a time, so a command waits for that entry and then for its own. A probed move took this path:
+
+```
+before  Verify → Seal (rejected) │ Pause → Append → Seal → Activate → the held write │
+after                            │ Verify or Append → Seal → Activate + the held write │
+```
+
+The bars enclose what the writer waits for. There was no ReadIndex round, backoff or directory call in it, unless `Activate` took
+over 20 ms. The destination then refused the write after a ReadIndex round, and the gateway committed a second `Activate` before
+it replayed. That happened exactly when commits were slow.
+
+## Changes
+
+- **Write gate.** The source's leader stops proposing the copy's writes when it serves the last small remainder. The first `Seal`
+  then succeeds, which also saves a busy move three entries. `Pause` remains as the fallback.
+- **Pipelined write.** The destination validates a held write against the record that a proposed `Activate` will produce.
+- A request waits 200 ms instead of 20 for `Activate` to be proposed, and then up to 1 s for its commit. The 200 ms came after the
+  run below and were not measured alone.
+
+800 small repositories, `--concurrency 12`, 500 pushes/s, 4 probes, one run. A commit took 5–9 ms at the median.
+
+| Variant | Moves | With `Pause` | Delay p50 | p90 | First pause to `Seal`, p50 | `Activate` to the next acknowledgement, p50 |
+|---|---|---|---|---|---|---|
+| Neither | 71 | 70 | 31.3 ms | 62 ms | 19.6 ms | 7.6 ms |
+| Write gate | 73 | 0 | 29.8 ms | 70 ms | 11.5 ms | 10.1 ms |
+| Pipelined write | 64 | 60 | 28.6 ms | 82 ms | 18.3 ms | 3.8 ms |
+| Both | 76 | 0 | 23.7 ms | 64 ms | 10.5 ms | 4.4 ms |
+
+Each change halves its own phase. The p90 did not move.
+
+## What limits it
+
+The guards need the remainder committed before `Seal`, and `Seal` before `Activate`, so the floor is two commits more than an
+ordinary write. The two hops through the coordinator add 3.4 ms.
+
+With 256 concurrent moves and 800 pushes/s, the same cores were overloaded, and the median delay was 1.4 s without the changes and
+0.8 s with them (about 30 moves each, in separate runs). A commit took 68–86 ms at the destination and 20–24 ms at the source, and
+the held write spent most of its time queued behind the destination's other writes. No change of the sequence helps there.
+
+## Rejected
+
+| Idea | Why not |
+|---|---|
+| `Seal` beside the last `Append` | The source would be sealed for a destination that may lack the remainder |
+| The source's leader sends `Append` and `Activate` itself | Not built. It saves at most the 3.4 ms above, and moves the sequence out of the planner that the simulator runs |
+| An ungated `Verify`, then a gated `Append` of one or two writes | **A wrong guess:** that applying its 20 changes made `Verify` slow. It took 7–9 ms, and the short `Append` of a pause 7 ms |
+| A gate in every round | A destination that fails repeatedly would stop the writers each time. It closes once per move |

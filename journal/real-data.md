@@ -32,7 +32,7 @@ chunks while they are in memory would avoid that. Clones still walk from the ref
 ## Moves that never finished
 
 Writers were limited only when a whole pass had failed to halve the remainder. With that rule, two cases of
-`ConvergenceAcceptanceTest` were still copying after 300 s, with no writer limit:
+the convergence tests were still copying after 300 s, with no writer limit:
 
 | Case | State after 300 s | Cause | Now |
 |---|---|---|---|

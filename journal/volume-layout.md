@@ -88,7 +88,7 @@ probe a connection. Its specification orders nothing between connections, except
 
 Catch-up verifies an old copy before it restores over it, but skipped that for a volume with a `dirty` marker. The
 member redoes its own log first, yet its last entries are not known to be committed, so the files can be ahead of
-every version that it can name. Options, of which only the last was built:
+every version that it can name. Options, of which the last two were built:
 
 | Option | Why not |
 |---|---|
@@ -96,6 +96,7 @@ every version that it can name. Options, of which only the last was built:
 | Also compare with the peer's hashes | "New hash, old data" and "modified, never rewritten" look the same |
 | A synced bitmap of regions, as in RAID | An fsync on the apply path for each new region, and random writes soon mark all regions |
 | **An unsynced ring buffer of the exact runs** | One more buffered write for each change. Exact after a process crash. A power loss can drop an intent and keep its write, which errs toward DIVERGED |
+| **In addition, the runs of the log's entries above the known commit index** | No cost for a write: the log is the synced record that the ring buffer is not. A state transfer now waits for redo, which it could overtake. The ring buffer stays for a leader, which applies an entry that both followers have synced without waiting for its own sync |
 
 ## Batches in flight
 

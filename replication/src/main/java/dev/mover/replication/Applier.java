@@ -145,6 +145,17 @@ final class Applier<R> implements Closeable {
     completeWaiters();
   }
 
+  private void reportUncommittedCommands() throws IOException {
+    LogStore store = context.store();
+    for (StoredEntry entry : store.getEntries(appliedIndex, store.getLastIndex(), Long.MAX_VALUE)) {
+      if (!entry.isMembershipChange()) {
+        for (ByteString command : Batches.decodeCommands(entry.readBody())) {
+          stateMachine.recordUncommitted(command);
+        }
+      }
+    }
+  }
+
   private void completeWaiters() {
     waiters
         .headMap(appliedIndex, true)
@@ -155,10 +166,12 @@ final class Applier<R> implements Closeable {
             });
   }
 
+  /** Runs only after redo, which repairs what a crash left of the committed entries. */
   private void runRequestedTransfer() {
     Transfer transfer = requestedTransfer;
     if (transfer == null
-        || transfer.minimumIndex() <= Math.max(appliedIndex, context.store().getCommitIndex())) {
+        || appliedIndex < context.store().getCommitIndex()
+        || transfer.minimumIndex() <= appliedIndex) {
       return;
     }
     checkpointer.awaitCompletion();
@@ -169,6 +182,7 @@ final class Applier<R> implements Closeable {
         appliedIndex,
         transfer.minimumIndex());
     try {
+      reportUncommittedCommands();
       stateMachine.transferState(transfer.peer(), transfer.minimumIndex());
       long index = checkpointer.refreshDurableIndex();
       Preconditions.checkState(

@@ -43,6 +43,12 @@ public interface ReplicatedStateMachine<R> {
   }
 
   /**
+   * Called before each {@link #transferState} for every stored command above the known commit
+   * index. The stored commit index lags, so a previous process may have begun to apply the command.
+   */
+  default void recordUncommitted(ByteString command) throws IOException {}
+
+  /**
    * Replaces the state with that of the member at {@code peer}, so that the durable index is at
    * least {@code minimumIndex}. No apply or checkpoint runs meanwhile. After an {@link IOException}
    * the state is still valid at its previous applied index, and the log tries again.

@@ -202,6 +202,32 @@ final class OldCopyRecoveryTest extends RecoveryTestBase {
     assertThat(volume.hasForeignWrite(replica)).isTrue();
   }
 
+  /** A power loss can drop the unsynced write intents and keep the data of their writes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldVolumeWithLostWriteIntentsDivergesOnlyIfModified(boolean isModified) throws IOException {
+    String nodeId = source.awaitFollower();
+    TestResource volume = createResource(Kind.VOLUME, source, 2 * MEBIBYTE);
+    Path replica = locateReplica(volume, nodeId);
+    cluster.getFailpoints(nodeId).setAction("storage.flush", Action.BLOCK);
+    volume.writeData(2 * MEBIBYTE);
+    awaitFailpoint(nodeId, "storage.flush");
+    waitUntil("the data file is ahead of the state file", () -> volume.isReplicaComplete(replica));
+    cluster.killNode(nodeId);
+    cluster.getFailpoints(nodeId).clearAction("storage.flush");
+    Files.write(replica.resolve("dirty"), new byte[0], StandardOpenOption.TRUNCATE_EXISTING);
+    String movePath = moveUnderLoad(volume);
+    source.awaitTruncation(nodeId);
+    if (isModified) {
+      volume.addForeignWrite(replica);
+    }
+
+    source.startMembers();
+
+    assertThat(readLog(nodeId)).contains(STATE_TRANSFER_MESSAGE);
+    sweepOldCopy(movePath, isModified ? "DIVERGED" : "COMPLETED");
+  }
+
   /** After this call, a restart of {@code nodeId} redoes every later entry. */
   private void blockCheckpoints(String nodeId) throws IOException {
     cluster.getFailpoints(nodeId).setAction("storage.writeCheckpoint", Action.BLOCK);

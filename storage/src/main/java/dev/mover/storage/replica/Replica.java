@@ -208,6 +208,11 @@ public final class Replica {
     return classified;
   }
 
+  /** Names changes that a crash may have interrupted, for {@link #verifyFlushedVersion}. */
+  public void addUncommittedChanges(List<Change> changes) {
+    files.addUncommittedChanges(changes);
+  }
+
   /**
    * Verifies a lagging replica of an old copy at its own flushed version, and records a fault if
    * the files differ. What a crash left ahead of that version cannot be checked.

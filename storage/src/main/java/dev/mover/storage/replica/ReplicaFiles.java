@@ -1,5 +1,7 @@
 package dev.mover.storage.replica;
 
+import com.google.common.collect.ImmutableSet;
+import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.runtime.DurableFiles;
@@ -13,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongPredicate;
@@ -38,6 +41,9 @@ final class ReplicaFiles {
   private volatile long flushedVersion = -1;
   private volatile long flushedVersionBeforeRestore = -1;
   private volatile long closedSizeBytes = -1;
+
+  /** Held from the start of a state transfer until the next restore. */
+  private volatile ImmutableSet<Change> uncommittedChanges = ImmutableSet.of();
 
   ReplicaFiles(ReplicaContext context, Replica replica, FaultTracker faults) {
     this.context = context;
@@ -151,12 +157,18 @@ final class ReplicaFiles {
     openStore.close();
   }
 
+  /** Called by the apply thread. */
+  void addUncommittedChanges(List<Change> changes) {
+    uncommittedChanges =
+        ImmutableSet.<Change>builder().addAll(uncommittedChanges).addAll(changes).build();
+  }
+
   /** See {@link Replica#verifyFlushedVersion}. */
   void verifyFlushedVersion() throws IOException {
     closeStore();
     try (CopyStore stored = openDirectory().orElse(null)) {
       if (stored != null) {
-        stored.verifyBeforeRedo();
+        stored.verifyBeforeRedo(uncommittedChanges.asList());
       }
     } catch (CorruptCopyException e) {
       faults.recordDivergence(String.valueOf(e.getMessage()));
@@ -182,6 +194,7 @@ final class ReplicaFiles {
     flushedVersion = -1;
     boolean recheckExisting = fault != null && fault.isCorruption();
     setStore(restore.run(getFormat(), getPath(), recheckExisting), true);
+    uncommittedChanges = ImmutableSet.of();
     faults.clearFault();
   }
 

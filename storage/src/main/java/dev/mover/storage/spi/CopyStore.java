@@ -89,8 +89,10 @@ public interface CopyStore extends Closeable {
   /**
    * Verifies a store that was just opened, except for what changes above its version were writing
    * at a crash.
+   *
+   * @param uncommittedChanges changes in this member's log that redo has not applied
    */
-  default void verifyBeforeRedo() throws IOException {
+  default void verifyBeforeRedo(List<Change> uncommittedChanges) throws IOException {
     verify(false);
   }
 

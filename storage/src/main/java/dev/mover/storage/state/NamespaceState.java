@@ -184,6 +184,14 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   }
 
   @Override
+  public void recordUncommitted(ByteString bytes) throws IOException {
+    NamespaceCommand command = parseWithoutCopying(bytes);
+    replicas
+        .findReplica(command.getCopy())
+        .ifPresent(replica -> replica.addUncommittedChanges(Copies.getChanges(command)));
+  }
+
+  @Override
   public void transferState(NodeAddress peer, long minimumIndex) throws IOException {
     CheckpointHeader request = CheckpointHeader.newBuilder().setIndex(minimumIndex).build();
     NamespaceCheckpoint checkpoint;

@@ -4,6 +4,7 @@ import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 
 import com.google.common.base.Preconditions;
 import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
@@ -154,11 +155,9 @@ final class VolumeCopyStore implements CopyStore {
   }
 
   @Override
-  public void verifyBeforeRedo() throws IOException {
+  public void verifyBeforeRedo(List<Change> uncommittedChanges) throws IOException {
     RangeSet<Long> tornChunks =
-        needsRedo()
-            ? dirtyMarker.findChunksWrittenAfter(replica.getState().version())
-            : ImmutableRangeSet.of();
+        needsRedo() ? findTornChunks(uncommittedChanges) : ImmutableRangeSet.of();
     if (tornChunks.isEmpty()) {
       new ReplicaVerifier(replica, files).verifyContent();
     } else {
@@ -185,6 +184,21 @@ final class VolumeCopyStore implements CopyStore {
     files.close();
     dirtyMarker.close();
     deleteMarkerIfClean();
+  }
+
+  /** A power loss can drop a write intent and keep its write, but the log entry was synced. */
+  private RangeSet<Long> findTornChunks(List<Change> uncommittedChanges) throws IOException {
+    long version = replica.getState().version();
+    RangeSet<Long> chunks = dirtyMarker.findChunksWrittenAfter(version);
+    for (Change change : uncommittedChanges) {
+      if (change.getReceipt().getVersion() > version && !change.getBody().isEmpty()) {
+        for (ChunkRun run : parseChange(change.getBody()).getRunsList()) {
+          ChunkRange range = ChunkRange.ofRun(run);
+          chunks.add(Range.closedOpen(range.start(), range.end()));
+        }
+      }
+    }
+    return chunks;
   }
 
   private void deleteMarkerIfClean() {

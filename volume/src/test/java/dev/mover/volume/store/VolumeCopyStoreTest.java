@@ -247,26 +247,33 @@ class VolumeCopyStoreTest extends TemporaryDirectoryTest {
   }
 
   @Property
-  void verifyBeforeRedoTellsTornWritesFromModifications(@ForAll boolean fillsHole)
-      throws IOException {
+  void verifyBeforeRedoTellsTornWritesFromModifications(
+      @ForAll boolean fillsHole, @ForAll boolean losesIntents) throws IOException {
     Change firstUnflushed;
+    Change lastUnflushed;
     try (TestVolume volume = TestVolume.create(directory, SIZE_BYTES)) {
       volume.write(createWrite(0, 4 * CHUNK_BYTES, 1));
       volume.getStore().flush();
       firstUnflushed = volume.write(createWrite(CHUNK_BYTES, 10, 2));
-      volume.write(
-          createWrite(2 * CHUNK_BYTES, 10, 3), BlockWrite.ofZeros(3 * CHUNK_BYTES, GROUP_BYTES));
+      lastUnflushed =
+          volume.write(
+              createWrite(2 * CHUNK_BYTES, 10, 3),
+              BlockWrite.ofZeros(3 * CHUNK_BYTES, GROUP_BYTES));
     }
     overwriteBytes(directory.resolve("data"), 2 * CHUNK_BYTES, createBytes(2 * CHUNK_BYTES, 1));
+    if (losesIntents) {
+      Files.write(directory.resolve(DirtyMarker.FILE_NAME), new byte[0]);
+    }
+    List<Change> uncommittedChanges = losesIntents ? List.of(lastUnflushed) : List.of();
     try (TestVolume volume = TestVolume.open(directory, SIZE_BYTES)) {
       volume.applyChange(firstUnflushed);
       volume.getStore().flush();
     }
 
     try (TestVolume volume = TestVolume.open(directory, SIZE_BYTES)) {
-      volume.getStore().verifyBeforeRedo();
+      volume.getStore().verifyBeforeRedo(uncommittedChanges);
       injectDamage(fillsHole ? Damage.HOLE_FILLED : Damage.DATA_MODIFIED);
-      assertThatThrownBy(() -> volume.getStore().verifyBeforeRedo())
+      assertThatThrownBy(() -> volume.getStore().verifyBeforeRedo(uncommittedChanges))
           .isInstanceOf(CorruptCopyException.class);
     }
   }

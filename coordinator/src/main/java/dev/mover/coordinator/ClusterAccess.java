@@ -10,7 +10,11 @@ import java.util.function.Consumer;
 
 /** A coordinator's clients of the other nodes. */
 record ClusterAccess(
-    DirectoryClient directory, Topology topology, StorageClient storage, StepExecutor executor) {
+    DirectoryClient directory,
+    Topology topology,
+    StorageClient storage,
+    StepExecutor executor,
+    LatencyPacer pacer) {
   private static final int PAGE_SIZE = 5_000;
 
   void forEachResource(DirectoryQuery.Builder query, Consumer<ResourceRecord> consumer)

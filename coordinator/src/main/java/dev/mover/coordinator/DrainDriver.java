@@ -137,6 +137,10 @@ final class DrainDriver {
   }
 
   private void sendCommand(DirectoryCommand command) {
+    if (command.hasBeginMove()) {
+      cluster.pacer().awaitPermit(drain.getNamespace());
+      cluster.pacer().awaitPermit(command.getBeginMove().getDestination());
+    }
     Reply reply = cluster.executor().executeStep(new Step.UpdateDirectory(command));
     if (!(reply instanceof Reply.DirectoryReply(DirectoryResult result))
         || !result.getRejection().isEmpty()) {

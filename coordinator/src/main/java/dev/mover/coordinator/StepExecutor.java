@@ -9,6 +9,7 @@ import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.InspectRequest;
+import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.plan.Reply;
 import dev.mover.protocol.plan.Step;
@@ -29,11 +30,14 @@ final class StepExecutor {
 
   private final StorageClient storage;
   private final RequestBatcher<DirectoryCommand, DirectoryResult> directory;
+  private final LatencyPacer pacer;
   private final String nodeId;
 
-  StepExecutor(StorageClient storage, DirectoryClient directory, String nodeId) {
+  StepExecutor(
+      StorageClient storage, DirectoryClient directory, LatencyPacer pacer, String nodeId) {
     this.storage = storage;
     this.directory = new RequestBatcher<>(directory::executeAll, BATCH_INTERVAL, MAX_BATCH_SIZE);
+    this.pacer = pacer;
     this.nodeId = nodeId;
   }
 
@@ -110,8 +114,10 @@ final class StepExecutor {
                 .setCopy(copy)
                 .setDepth(InspectRequest.Depth.CONTENT)
                 .build();
-        yield new Reply.InspectReply(
-            storage.callBulkMethod(namespace, StorageMethods.INSPECT, request));
+        InspectResponse response =
+            storage.callBulkMethod(namespace, StorageMethods.INSPECT, request);
+        pacer.recordLatency(namespace, response.getWriteLatencyMillis());
+        yield new Reply.InspectReply(response);
       }
       case Step.UpdateDirectory(DirectoryCommand command) ->
           new Reply.DirectoryReply(
@@ -121,10 +127,13 @@ final class StepExecutor {
 
   private CommandResult sendCommand(String namespace, NamespaceCommand command) throws IOException {
     // Reclaim recomputes the digest of every replica from its files.
-    return command.hasReclaim()
-        ? storage.callBulkMethod(namespace, StorageMethods.EXECUTE, command)
-        : storage.callLeader(
-            namespace, StorageMethods.EXECUTE, command, StorageClient.FAILOVER_TIMEOUT);
+    CommandResult result =
+        command.hasReclaim()
+            ? storage.callBulkMethod(namespace, StorageMethods.EXECUTE, command)
+            : storage.callLeader(
+                namespace, StorageMethods.EXECUTE, command, StorageClient.FAILOVER_TIMEOUT);
+    pacer.recordLatency(namespace, result.getWriteLatencyMillis());
+    return result;
   }
 
   private Reply sendRound(String namespace, CatchUpRequest.Builder request, Duration timeout)

@@ -56,6 +56,12 @@ public final class Settings {
           "750ms",
           SettingParsers::parsePositiveDuration,
           "Time after which a move's first pause is given up and the move catches up again.");
+  public static final Setting<Duration> DRAIN_COMMIT_LATENCY_TARGET =
+      define(
+          "drain.commitLatencyTarget",
+          "30ms",
+          Durations::parse,
+          "Drains and sweeps slow down in a namespace whose clients' writes take longer to commit.");
   public static final Setting<Duration> DRAIN_STALL_TIMEOUT =
       define(
           "drain.stallTimeout",

@@ -35,7 +35,13 @@ final class CommandService {
     this.inspections = inspections;
   }
 
-  CommandResult executeCommand(NamespaceCommand request) throws IOException {
+  CommandResult handleCommand(NamespaceCommand request) throws IOException {
+    return executeCommand(request).toBuilder()
+        .setWriteLatencyMillis(group.getWriteLatencyMillis())
+        .build();
+  }
+
+  private CommandResult executeCommand(NamespaceCommand request) throws IOException {
     CopyId id = request.getCopy();
     checkValid(
         ReplicaLayout.parseName(Copies.formatId(id)).isPresent(),

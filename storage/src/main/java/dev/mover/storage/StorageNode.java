@@ -181,7 +181,7 @@ public final class StorageNode implements Closeable {
                 writes::handleWrite));
     server.registerMultiplexed(StorageMethods.READ, readBatcher::enqueueRead);
     server.register(
-        StorageMethods.EXECUTE, new CommandService(group, replicas, reports)::executeCommand);
+        StorageMethods.EXECUTE, new CommandService(group, replicas, reports)::handleCommand);
     server.register(StorageMethods.GET_COPIES, queries::getCopies);
     server.register(StorageMethods.LIST_COPIES, queries::listCopies);
     server.register(

@@ -28,6 +28,7 @@ public final class NamespaceGroup {
 
   private final String nodeId;
   private final RpcClient client;
+  private final RecentLatency writeLatency = new RecentLatency();
   private final CompletableFuture<ReplicatedLog<CommandResult>> log = new CompletableFuture<>();
 
   public NamespaceGroup(String nodeId, RpcClient client) {
@@ -95,9 +96,18 @@ public final class NamespaceGroup {
     ByteString bytes = command.setTimeMillis(System.currentTimeMillis()).build().toByteString();
     // A bulk copy or an inspection waits for every member to apply the entry before it.
     boolean isAwaited = command.hasStage() || command.hasRestage() || command.hasQuarantine();
+    long startNanos = System.nanoTime();
     CommandResult result = isAwaited ? getLog().propose(bytes) : getLog().proposeDeferrable(bytes);
+    if (command.hasWrite()) {
+      writeLatency.recordSample(startNanos, System.nanoTime());
+    }
     Failpoints.reach("storage.afterCommit." + operation, command.getCopy().getResourceId());
     return result;
+  }
+
+  /** Returns how long clients' recent writes took to commit, or 0 if there were none. */
+  public long getWriteLatencyMillis() {
+    return writeLatency.getAverageMillis(System.nanoTime());
   }
 
   /** Returns {@code member}'s report about one replica, without waiting for it to catch up. */

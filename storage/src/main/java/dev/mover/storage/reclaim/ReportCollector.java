@@ -67,7 +67,10 @@ public final class ReportCollector {
         responses.get(index).addReports(reports.get(index));
       }
     }
-    return responses.stream().map(InspectResponse.Builder::build).toList();
+    long latencyMillis = group.getWriteLatencyMillis();
+    return responses.stream()
+        .map(response -> response.setWriteLatencyMillis(latencyMillis).build())
+        .toList();
   }
 
   private List<ReplicaReport> requestReports(NodeAddress member, InspectReplicasRequest request) {

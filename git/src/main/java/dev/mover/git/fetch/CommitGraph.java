@@ -2,6 +2,7 @@ package dev.mover.git.fetch;
 
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
+import dev.mover.git.pack.ObjectIdTable;
 import dev.mover.git.pack.ObjectLocation;
 import dev.mover.git.pack.ObjectParser;
 import dev.mover.git.pack.ObjectReader;
@@ -44,7 +45,7 @@ final class CommitGraph {
   }
 
   private final ObjectReader reader;
-  private final ObjectIdOwnerMap<Node> nodes = new ObjectIdOwnerMap<>();
+  private final ObjectIdTable<Node> nodes = new ObjectIdTable<>();
 
   CommitGraph(ObjectReader reader) {
     this.reader = reader;

@@ -23,6 +23,8 @@ import org.eclipse.jgit.transport.SideBandOutputStream;
  * complete, so a fetch that races a force push succeeds.
  */
 final class FetchResponder {
+  private static final int PACKET_BYTES_PER_OBJECT = 2048;
+
   /** A shallow fetch has no parent edges, so the content of this many haves is excluded instead. */
   private static final int MAX_SHALLOW_BASE_COUNT = 16;
 
@@ -147,8 +149,12 @@ final class FetchResponder {
         String message = "Enumerating objects: " + writer.getObjectCount() + ", done.\n";
         output.writeBandMessage(PacketOutput.PROGRESS_BAND, message);
       }
+      // The stream allocates one whole packet, and most packs are a few KiB.
       int packetBytes =
-          largePackets ? SideBandOutputStream.MAX_BUF : SideBandOutputStream.SMALL_BUF;
+          (int)
+              Math.min(
+                  (writer.getObjectCount() + 1L) * PACKET_BYTES_PER_OBJECT,
+                  largePackets ? SideBandOutputStream.MAX_BUF : SideBandOutputStream.SMALL_BUF);
       OutputStream pack =
           sideband
               ? new SideBandOutputStream(PacketOutput.DATA_BAND, packetBytes, output.drainBuffer())

@@ -6,6 +6,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.mover.git.fetch.CommitGraph.Node;
+import dev.mover.git.pack.ObjectIdTable;
 import dev.mover.git.pack.ObjectLocation;
 import dev.mover.git.pack.ObjectParser;
 import dev.mover.git.pack.ObjectReader;
@@ -40,8 +41,8 @@ final class ObjectSelection {
 
   private final ObjectReader reader;
   private final ObjectFilter filter;
-  private final ObjectIdOwnerMap<Mark> clientObjects = new ObjectIdOwnerMap<>();
-  private final ObjectIdOwnerMap<Mark> filteredTrees = new ObjectIdOwnerMap<>();
+  private final ObjectIdTable<Mark> clientObjects = new ObjectIdTable<>();
+  private final ObjectIdTable<Mark> filteredTrees = new ObjectIdTable<>();
   private final PackWriter writer;
   private final TreeWalker clientWalker;
   private final TreeWalker selectionWalker;
@@ -158,8 +159,7 @@ final class ObjectSelection {
   }
 
   /** Returns false if {@code id} is already marked at {@code depth} or less. */
-  private boolean addMark(ObjectIdOwnerMap<Mark> marks, AnyObjectId id, int depth)
-      throws IOException {
+  private boolean addMark(ObjectIdTable<Mark> marks, AnyObjectId id, int depth) throws IOException {
     Mark mark = marks.get(id);
     if (mark == null) {
       reader.getMemory().reserveBytes(BYTES_PER_MARK);

@@ -1,5 +1,7 @@
 package dev.mover.git.pack;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -50,7 +52,7 @@ final class HashPipeline {
 
   /** Returns the bytes that precede an object's content in the hash that is its id. */
   static byte[] encodeHashPrefix(int type, long sizeBytes) {
-    return Constants.encodeASCII(Constants.typeString(type) + ' ' + sizeBytes + '\0');
+    return (Constants.typeString(type) + ' ' + sizeBytes + '\0').getBytes(US_ASCII);
   }
 
   /** Runs {@code callback} during this call or a later one on this pipeline. */

@@ -52,7 +52,8 @@ public final class PackReceiver implements Closeable {
       return new ReceivedPack.NoObjects();
     }
     int objectCount = parseObjectCount(header);
-    try (PackSpool spool = new PackSpool(this::allocateTemporaryPath)) {
+    try (PackSpool spool =
+        new PackSpool(this::allocateTemporaryPath, (long) header.length + input.available())) {
       spool.write(header);
       spool.appendStream(input);
       byte[] checksum = removeTrailer(spool);
@@ -160,7 +161,7 @@ public final class PackReceiver implements Closeable {
     List<ReceivedObjects.Entry> packed = objects.getPackedObjects();
     if (spool.isInMemory() && packed.size() <= MAX_INLINE_OBJECT_COUNT) {
       return new ReceivedPack.InMemory(
-          spool.copyMemoryContent(),
+          spool.getMemoryContent(),
           UnsafeByteOperations.unsafeWrap(PackEncoder.encodeCompactIndex(packed)));
     }
     Path indexFile = allocateTemporaryPath();

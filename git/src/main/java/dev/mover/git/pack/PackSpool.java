@@ -1,6 +1,7 @@
 package dev.mover.git.pack;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -15,13 +16,14 @@ final class PackSpool extends OutputStream {
   private static final int MAX_MEMORY_BYTES = 1 << 20;
 
   private final Supplier<Path> temporaryPaths;
-  private byte[] buffer = new byte[4096];
+  private byte[] buffer;
   private @Nullable Path path;
   private @Nullable RandomAccessFile file;
   private long sizeBytes;
 
-  PackSpool(Supplier<Path> temporaryPaths) {
+  PackSpool(Supplier<Path> temporaryPaths, long expectedBytes) {
     this.temporaryPaths = temporaryPaths;
+    this.buffer = new byte[(int) Math.min(expectedBytes, MAX_MEMORY_BYTES)];
   }
 
   long getSizeBytes() {
@@ -32,8 +34,10 @@ final class PackSpool extends OutputStream {
     return file == null;
   }
 
+  /** Appends {@code input} to content that is in memory. */
   void appendStream(InputStream input) throws IOException {
-    byte[] chunk = new byte[4096];
+    sizeBytes += input.readNBytes(buffer, (int) sizeBytes, buffer.length - (int) sizeBytes);
+    byte[] chunk = new byte[256];
     for (int length; (length = input.readNBytes(chunk, 0, chunk.length)) > 0; ) {
       write(chunk, 0, length);
       if (length == chunk.length && chunk.length < MAX_MEMORY_BYTES / 4) {
@@ -49,8 +53,9 @@ final class PackSpool extends OutputStream {
     return whole.asClientInput(sizeBytes);
   }
 
-  ByteString copyMemoryContent() {
-    return ByteString.copyFrom(buffer, 0, (int) sizeBytes);
+  /** Shares the buffer, so the spool must not be modified afterwards. */
+  ByteString getMemoryContent() {
+    return UnsafeByteOperations.unsafeWrap(buffer, 0, (int) sizeBytes);
   }
 
   /** Removes and returns the last {@code length} bytes; later writes must replace them. */

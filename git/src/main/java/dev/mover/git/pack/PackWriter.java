@@ -16,7 +16,6 @@ import java.util.function.Predicate;
 import org.eclipse.jgit.lib.AnyObjectId;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.lib.ObjectIdOwnerMap;
 import org.eclipse.jgit.transport.PackedObjectInfo;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +46,7 @@ public final class PackWriter {
   private final ObjectReader reader;
   private final boolean offsetDeltas;
   private final Predicate<ObjectId> receiverHas;
-  private final ObjectIdOwnerMap<Entry> entriesById = new ObjectIdOwnerMap<>();
+  private final ObjectIdTable<Entry> entriesById = new ObjectIdTable<>();
   private final List<Entry> entries = new ArrayList<>();
   private final ByteCursor dataCursor = new ByteCursor();
   private final ByteCursor indexCursor = new ByteCursor();

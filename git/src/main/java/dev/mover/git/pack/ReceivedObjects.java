@@ -11,7 +11,6 @@ import org.eclipse.jgit.errors.CorruptObjectException;
 import org.eclipse.jgit.lib.AnyObjectId;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.lib.ObjectIdOwnerMap;
 import org.eclipse.jgit.transport.PackedObjectInfo;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +35,7 @@ final class ReceivedObjects {
   }
 
   private final ObjectReader repository;
-  private final ObjectIdOwnerMap<Entry> entriesById = new ObjectIdOwnerMap<>();
+  private final ObjectIdTable<Entry> entriesById = new ObjectIdTable<>();
   private final List<Entry> entries = new ArrayList<>();
 
   ReceivedObjects(ObjectReader repository) {

@@ -2,6 +2,7 @@ package dev.mover.git.store;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.protobuf.CodedInputStream;
 import dev.mover.git.pack.Pack;
 import dev.mover.git.proto.Head;
 import dev.mover.git.proto.RepositoryChange;
@@ -27,7 +28,10 @@ final class DecodedChange {
   DecodedChange(Change change, PayloadFiles payloads) throws IOException {
     this.change = change;
     this.payloads = payloads;
-    this.body = RepositoryChange.parseFrom(change.getBody());
+    CodedInputStream input = change.getBody().newCodedInput();
+    // The record of a payload's pack is retained, so it must not share the body's memory.
+    input.enableAliasing(change.getPayloadsCount() == 0);
+    this.body = RepositoryChange.parseFrom(input);
     if (!change.getBody().isEmpty()) {
       RepositoryState.checkFormatVersion(body.getFormatVersion(), "a change");
     }

@@ -76,7 +76,7 @@ final class GitCopyStore implements BufferingCopyStore {
 
   @Override
   public PreparedWrite prepareWrite(InputStream body, PayloadFiles payloads) throws IOException {
-    InputStream input = new BufferedInputStream(body, 2048);
+    InputStream input = new BufferedInputStream(body, 512);
     WriteHeader header = GitRequests.parseHeader(input, WriteHeader.parser());
     return switch (header.getOperationCase()) {
       case PUSH -> {

@@ -3,6 +3,7 @@ package dev.mover.git.wire;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.SignedBytes;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * upload-pack read is the complete smart HTTP response body, including any "# service" line.
  */
 public final class GitRequests {
+  private static final int MAX_HEADER_BYTES = 1 << 20;
   private static final ByteString PUSH_HEADER =
       encodeDelimited(WriteHeader.newBuilder().setPush(true).build());
 
@@ -79,11 +81,17 @@ public final class GitRequests {
   /** Reads the header that starts a body. A failure of {@code input} is rethrown as it is. */
   public static <H> H parseHeader(InputStream input, Parser<H> parser) throws IOException {
     try {
-      H header = parser.parseDelimitedFrom(input);
-      if (header == null) {
+      int firstByte = input.read();
+      if (firstByte < 0) {
         throw new InvalidRequestException("request body is empty");
       }
-      return header;
+      // parseDelimitedFrom would allocate 4 KiB for a header of a few bytes.
+      int headerBytes = CodedInputStream.readRawVarint32(firstByte, input);
+      byte[] header = input.readNBytes(Math.clamp(headerBytes, 0, MAX_HEADER_BYTES));
+      if (header.length != headerBytes) {
+        throw new InvalidRequestException("request header is malformed");
+      }
+      return parser.parseFrom(header);
     } catch (InvalidProtocolBufferException e) {
       if (e.getCause() instanceof IOException inputFailure) {
         throw inputFailure;

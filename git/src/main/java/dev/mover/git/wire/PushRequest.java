@@ -1,5 +1,7 @@
 package dev.mover.git.wire;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.google.common.base.Splitter;
 import dev.mover.storage.spi.InvalidRequestException;
 import java.io.IOException;
@@ -106,7 +108,7 @@ public record PushRequest(List<Command> commands, Set<String> capabilities) {
     if (!ObjectId.isId(digits)) {
       throw new InvalidRequestException("malformed push command: object id is not hexadecimal");
     }
-    ObjectId id = ObjectId.fromString(digits);
+    ObjectId id = ObjectId.fromString(digits.getBytes(US_ASCII), 0);
     return id.equals(ObjectId.zeroId()) ? ObjectId.zeroId() : id;
   }
 }

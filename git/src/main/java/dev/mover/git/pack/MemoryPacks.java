@@ -1,60 +1,113 @@
 package dev.mover.git.pack;
 
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.eclipse.jgit.lib.AnyObjectId;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The packs of consecutive unflushed pushes, with one hash index over all of them, so that a lookup
- * does not slow down as they accumulate. Thread-safe.
+ * does not slow down as they accumulate. The index holds no references, which every young
+ * collection would have to scan. Thread-safe; readers take no lock.
  */
 public final class MemoryPacks {
-  private final List<Pack> packs = new ArrayList<>();
-  private final Map<AnyObjectId, ObjectLocation> locations = new ConcurrentHashMap<>();
-  private long sizeBytes;
+  /** Random, so that a client cannot choose ids that share a probe sequence. */
+  private static final int HASH_MULTIPLIER = ThreadLocalRandom.current().nextInt() | 1;
 
-  /** Adds a pack that was created after all previous ones, and returns a view that ends with it. */
+  private volatile Pack[] packs = new Pack[4];
+
+  /**
+   * Linear probing, at most half full. A slot is 0, or has an id's hash in its high half and 1 plus
+   * the index of the first pack with that id in its low half.
+   */
+  private volatile AtomicLongArray slots = new AtomicLongArray(16);
+
+  private int objectCount;
+  private View latestView = new View(0, 0);
+
+  /** Adds a pack, and returns a view that ends with it. */
   public synchronized View addPack(Pack pack) throws IOException {
+    int packIndex = latestView.packCount;
+    if (packIndex == packs.length) {
+      packs = Arrays.copyOf(packs, 2 * packIndex);
+    }
+    packs[packIndex] = pack;
     ByteCursor cursor = new ByteCursor();
     for (int position = 0; position < pack.getObjectCount(); position++) {
-      locations.putIfAbsent(pack.getId(position, cursor), new ObjectLocation(pack, position));
+      AnyObjectId id = pack.getId(position, cursor);
+      if (latestView.findObject(id, cursor) == null) {
+        if (++objectCount > slots.length() / 2) {
+          growSlots();
+        }
+        insertSlot(slots, ((long) computeHash(id) << 32) | (packIndex + 1));
+      }
     }
-    packs.add(pack);
-    sizeBytes += pack.getSizeBytes();
-    return new View(packs.size(), pack.getData().getId(), sizeBytes);
+    latestView = new View(packIndex + 1, latestView.sizeBytes + pack.getSizeBytes());
+    return latestView;
+  }
+
+  private void growSlots() {
+    AtomicLongArray grown = new AtomicLongArray(2 * slots.length());
+    for (int index = 0; index < slots.length(); index++) {
+      if (slots.get(index) != 0) {
+        insertSlot(grown, slots.get(index));
+      }
+    }
+    slots = grown;
+  }
+
+  private static void insertSlot(AtomicLongArray table, long slot) {
+    int index = computeFirstIndex(table, (int) (slot >> 32));
+    while (table.get(index) != 0) {
+      index = (index + 1) & (table.length() - 1);
+    }
+    table.setRelease(index, slot);
+  }
+
+  private static int computeHash(AnyObjectId id) {
+    return id.hashCode() * HASH_MULTIPLIER;
+  }
+
+  private static int computeFirstIndex(AtomicLongArray table, int hash) {
+    return hash >>> Integer.numberOfLeadingZeros(table.length() - 1);
   }
 
   /** An immutable prefix of the packs. */
   public final class View {
     private final int packCount;
-    private final long lastSourceId;
-    private final long prefixBytes;
+    private final long sizeBytes;
 
-    private View(int packCount, long lastSourceId, long prefixBytes) {
+    private View(int packCount, long sizeBytes) {
       this.packCount = packCount;
-      this.lastSourceId = lastSourceId;
-      this.prefixBytes = prefixBytes;
+      this.sizeBytes = sizeBytes;
     }
 
     public List<Pack> getPacks() {
-      synchronized (MemoryPacks.this) {
-        return List.copyOf(packs.subList(0, packCount));
-      }
+      return List.of(Arrays.copyOf(packs, packCount));
     }
 
     public long getSizeBytes() {
-      return prefixBytes;
+      return sizeBytes;
     }
 
-    @Nullable ObjectLocation findObject(AnyObjectId id) {
-      ObjectLocation location = locations.get(id);
-      return location != null && location.pack().getData().getId() <= lastSourceId
-          ? location
-          : null;
+    @Nullable ObjectLocation findObject(AnyObjectId id, ByteCursor cursor) throws IOException {
+      AtomicLongArray table = slots;
+      int hash = computeHash(id);
+      int index = computeFirstIndex(table, hash);
+      for (long slot; (slot = table.get(index)) != 0; index = (index + 1) & (table.length() - 1)) {
+        int packIndex = (int) slot - 1;
+        if ((int) (slot >> 32) == hash && packIndex < packCount) {
+          Pack pack = packs[packIndex];
+          int position = pack.findPosition(id, cursor);
+          if (position >= 0) {
+            return new ObjectLocation(pack, position);
+          }
+        }
+      }
+      return null;
     }
   }
 }

@@ -55,7 +55,7 @@ public final class ObjectReader implements AutoCloseable {
       }
     }
     for (MemoryPacks.View view : memoryPacks) {
-      ObjectLocation location = view.findObject(id);
+      ObjectLocation location = view.findObject(id, indexCursor);
       if (location != null) {
         return location;
       }

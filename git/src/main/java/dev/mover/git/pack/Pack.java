@@ -25,12 +25,14 @@ public final class Pack implements PackData {
 
   private static final int MIN_MISSES_FOR_FILTER = 256;
 
+  private static final SoftReference<ReverseIndex> NO_REVERSE_INDEX = new SoftReference<>(null);
+
   private final ByteSource data;
   private final ByteSource index;
   private final int objectCount;
   private final long idTableStart;
   private final long offsetTableStart;
-  private volatile SoftReference<ReverseIndex> reverseIndex = new SoftReference<>(null);
+  private volatile SoftReference<ReverseIndex> reverseIndex = NO_REVERSE_INDEX;
 
   private final AtomicInteger missCount = new AtomicInteger();
   private volatile @Nullable ObjectIdFilter filter;

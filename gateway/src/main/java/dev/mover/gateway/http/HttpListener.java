@@ -19,7 +19,6 @@ import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
-import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.server.handler.ErrorHandler;
 import org.eclipse.jetty.server.handler.GracefulHandler;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
@@ -53,9 +52,9 @@ public final class HttpListener implements Closeable {
   public static HttpListener start(
       HostAndPort address, @Nullable SSLContext tlsContext, List<HttpService> services)
       throws IOException {
-    // Fewer selectors handle more requests per wake-up. With TLS they also run the handshakes.
-    int processorCount = Runtime.getRuntime().availableProcessors();
-    int selectorCount = tlsContext == null ? Math.ceilDiv(processorCount, 16) : processorCount;
+    // Fewer selectors handle more requests per wake-up. With TLS they also decrypt.
+    int selectorCount =
+        Math.ceilDiv(Runtime.getRuntime().availableProcessors(), tlsContext == null ? 16 : 12);
     QueuedThreadPool threads = new HttpThreadPool(selectorCount);
 
     Server server = new Server(threads);
@@ -118,7 +117,7 @@ public final class HttpListener implements Closeable {
     // There are no virtual hosts, and a load balancer's probe may send any Host header.
     configuration.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
     return new ConnectionFactory[] {
-      new SslConnectionFactory(contextFactory, http.getProtocol()), http
+      new TlsConnectionFactory(contextFactory, http.getProtocol()), http
     };
   }
 

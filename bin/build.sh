@@ -5,14 +5,31 @@
 # changes a jar that a running node has open. Maven works on a copy of the sources in target/staging,
 # so it does not interfere with a concurrent bin/test or an IDE.
 
-# Prints the NUL-separated paths of the build's inputs, relative to the working directory.
-list_sources() {
-  find pom.xml .mvn ./*/pom.xml ./*/src/main bench/workloads bench/peers bin -type f -print0 | sort -z
+# Runs find with the action "$@" on the build's inputs, relative to the working directory.
+find_sources() {
+  find pom.xml .mvn ./*/pom.xml ./*/src/main bench/workloads bench/peers bin -type f "$@"
 }
 
+# Prints the NUL-separated paths of the build's inputs.
+list_sources() {
+  find_sources -print0 | sort -z
+}
+
+# Prints a hash of the inputs' content. As in git's index, it is reused while their metadata is unchanged.
 compute_fingerprint() (
-  cd "$PROJECT_DIRECTORY" &&
-    list_sources | xargs -0 sha1sum "$JAVA_HOME/release" | sha1sum | cut -c 1-16
+  cd "$PROJECT_DIRECTORY" || exit 1
+  local key cached_key="" fingerprint="" cache_file=target/fingerprint
+  key="$({ echo "$(<"$JAVA_HOME/release")" && find_sources -printf '%p %i %s %C@\0'; } | sha1sum)"
+  key="${key%% *}"
+  [[ -r "$cache_file" ]] && { read -r fingerprint cached_key <"$cache_file" || true; }
+  if [[ "$key" != "$cached_key" ]]; then
+    local recent_file
+    # A file that changed within the resolution of its timestamp could change again undetected.
+    recent_file="$(find_sources -cmin -0.05 -print -quit)"
+    fingerprint="$(list_sources | xargs -0 sha1sum "$JAVA_HOME/release" | sha1sum | cut -c 1-16)"
+    [[ -n "$recent_file" ]] || echo "$fingerprint $key" 2>/dev/null >"$cache_file" || true
+  fi
+  echo "$fingerprint"
 )
 
 stage_sources() {

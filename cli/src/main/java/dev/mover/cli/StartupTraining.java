@@ -46,6 +46,7 @@ public final class StartupTraining {
               "volume create training/disk --size 1MiB --namespace ns-2",
               "volume attach training/disk",
               "repo set-head training/web develop",
+              "repo list",
               "repo show training/web",
               "repo show training/web --json",
               "move start training/disk --to ns-1 --wait",
@@ -77,6 +78,7 @@ public final class StartupTraining {
         LocalCluster.create(Path.of(arguments[0]), new ClusterSpec(2, 2, 1, 3, Settings.DEFAULTS));
     for (LocalNode node : cluster.getNodes()) {
       RunningNode.start(node.getConfig());
+      node.recordProcess(ProcessHandle.current());
     }
     Path repository = cluster.getDirectory().resolve("repository");
     try (Git git = Git.init().setDirectory(repository.toFile()).call()) {

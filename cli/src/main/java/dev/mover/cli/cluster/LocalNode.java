@@ -83,6 +83,14 @@ public final class LocalNode {
     }
   }
 
+  /** Stores the identity of {@code process}, which runs this node, unless it has exited. */
+  public void recordProcess(ProcessHandle process) throws IOException {
+    Optional<ProcessIdentity> identity = ProcessIdentity.find(process.pid());
+    if (identity.isPresent()) {
+      JsonFiles.write(getProcessFile(), identity.get());
+    }
+  }
+
   /** Starts a detached process unless one is running, and returns whether it did. */
   boolean launchIfStopped(LaunchOptions options) throws IOException {
     return FileMutex.runLocked(
@@ -120,10 +128,7 @@ public final class LocalNode {
             .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
             .start();
     try {
-      Optional<ProcessIdentity> identity = ProcessIdentity.find(process.pid());
-      if (identity.isPresent()) {
-        JsonFiles.write(getProcessFile(), identity.get());
-      }
+      recordProcess(process.toHandle());
     } catch (IOException e) {
       // No later command could stop a process that is not recorded.
       process.destroyForcibly();

@@ -1,6 +1,7 @@
 package dev.mover.bench.load;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.mover.runtime.WorkerThreads;
 import java.time.Duration;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -21,6 +22,12 @@ public final class OpenLoop implements AutoCloseable {
    * delay counts toward the measured latency.
    */
   private static final long TICK_NANOS = Duration.ofMillis(1).toNanos();
+
+  /**
+   * A response wakes one platform thread, but a poller and a carrier for a virtual thread, so only
+   * a backlog beyond this count uses virtual threads.
+   */
+  private static final int MAX_PLATFORM_OPERATIONS = 128;
 
   private static final long MAX_PARK_NANOS = Duration.ofMillis(50).toNanos();
 
@@ -82,13 +89,18 @@ public final class OpenLoop implements AutoCloseable {
       window.recordOffer(arrival.kinds());
       return;
     }
-    Thread.startVirtualThread(
+    Runnable task =
         () -> {
           try {
             window.measureOperation(intendedStartNanos, arrival.kinds(), arrival.operation());
           } finally {
             permits.release();
           }
-        });
+        };
+    if (MAX_OUTSTANDING_OPERATIONS - permits.availablePermits() <= MAX_PLATFORM_OPERATIONS) {
+      WorkerThreads.startTask(task);
+    } else {
+      Thread.startVirtualThread(task);
+    }
   }
 }

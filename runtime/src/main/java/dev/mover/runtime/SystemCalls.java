@@ -29,6 +29,7 @@ public final class SystemCalls {
   public static final int POSIX_FADV_WILLNEED = 3;
   public static final int MADV_DONTNEED = 4;
   public static final int MADV_HUGEPAGE = 14;
+  public static final int MADV_POPULATE_WRITE = 23;
   public static final int ENOENT = 2;
   public static final int ENXIO = 6;
 

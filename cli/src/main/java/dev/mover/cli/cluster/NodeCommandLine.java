@@ -41,10 +41,12 @@ final class NodeCommandLine {
 
   /**
    * For the roles on the request path. The first access to a page costs a virtual machine more than
-   * a request does, and a young generation that G1 resizes touches new pages whenever load rises.
+   * a request does, and the young generation moves to new pages whenever G1 resizes it or the heap.
+   * Unused parts of the initial heap are not resident. Most objects that survive one collection are
+   * unflushed pushes, so they are promoted at once instead of being copied again.
    */
   private static final List<String> SERVING_HEAP_OPTIONS =
-      List.of("-Xms256m", "-Xmn128m", "-XX:+UseTransparentHugePages");
+      List.of("-Xms1g", "-Xmn64m", "-XX:MaxTenuringThreshold=0", "-XX:+UseTransparentHugePages");
 
   private NodeCommandLine() {}
 

@@ -3,6 +3,7 @@ package dev.mover.cli.node;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.cli.JGitEnvironment;
 import dev.mover.runtime.Fatal;
+import dev.mover.runtime.HeapPrefaulter;
 import dev.mover.runtime.NodeConfig;
 import dev.mover.runtime.Settings;
 import java.io.IOException;
@@ -43,6 +44,7 @@ public final class NodeProcess {
         (thread, failure) -> LOG.error("Uncaught exception in {}", thread, failure));
     JGitEnvironment.isolateConfiguration();
     RunningNode node = RunningNode.start(config);
+    HeapPrefaulter.start();
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(() -> closeAndExit(node, getShutdownTimeout(config)), "shutdown"));

@@ -22,15 +22,15 @@ import java.util.TreeSet;
  * stored hash and chunk that it uses, so damage to the leader's files does not reach the log.
  */
 final class ChangePlanner {
+  /** Stands for the page of a group that is entirely zeroed, so a long trim holds no pages. */
+  private static final byte[] ZEROED_PAGE = new byte[0];
+
   private final VolumeFiles files;
 
   /** The pages of hashes as the batches so far leave them. */
   private final NavigableMap<Integer, byte[]> hashPages = new TreeMap<>();
 
   private final List<ChunkRun> plannedRuns = new ArrayList<>();
-
-  /** Shared by the groups that are entirely zeroed, and never modified. */
-  private final byte[] emptyPage = new byte[ChunkHashes.PAGE_BYTES];
 
   private Digest digest;
   private long allocatedChunkCount;
@@ -82,7 +82,7 @@ final class ChangePlanner {
       }
       replaceHashes(part, newHashes);
       if (zeroing && part.getCount() == GROUP_CHUNKS) {
-        hashPages.put(group, emptyPage);
+        hashPages.put(group, ZEROED_PAGE);
       } else {
         groupsWithNewSum.add(group);
       }
@@ -91,7 +91,7 @@ final class ChangePlanner {
   }
 
   private void replaceHashes(ChunkRange part, byte[] newHashes) throws IOException {
-    byte[] page = getHashPage(part.getFirstGroup()).clone();
+    byte[] page = getHashPage(part.getFirstGroup());
     int offset = ChunkHashes.getPageOffset(part.start());
     byte[] oldHashes = Arrays.copyOfRange(page, offset, offset + newHashes.length);
     digest = digest.minus(Digest.fromHashes(oldHashes)).plus(Digest.fromHashes(newHashes));
@@ -103,7 +103,10 @@ final class ChangePlanner {
 
   private byte[] getHashPage(int group) throws IOException {
     byte[] page = hashPages.get(group);
-    return page != null ? page : files.readHashPage(group);
+    if (page == null) {
+      return files.readHashPage(group);
+    }
+    return page.length == 0 ? new byte[ChunkHashes.PAGE_BYTES] : page;
   }
 
   private int findNextGroup(int group) throws IOException {

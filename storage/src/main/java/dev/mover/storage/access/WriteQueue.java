@@ -20,20 +20,22 @@ import java.util.concurrent.ConcurrentHashMap;
  * the next. The thread that finds the queue idle commits the first batch itself.
  */
 final class WriteQueue {
-  private static final int MAX_BATCH_BYTES = 6 << 20;
   private static final int MAX_BATCH_WRITES = 512;
 
   private final NamespaceGroup group;
   private final NamespaceState state;
   private final Replica replica;
+  private final BatchSizeLimit sizeLimit;
   private final Set<PendingWrite> registeredWrites = ConcurrentHashMap.newKeySet();
   private final Deque<WriteBatch.Submission> submissions = new ArrayDeque<>();
   private boolean isCommitting;
 
-  WriteQueue(NamespaceGroup group, NamespaceState state, Replica replica) {
+  WriteQueue(
+      NamespaceGroup group, NamespaceState state, Replica replica, BatchSizeLimit sizeLimit) {
     this.group = group;
     this.state = state;
     this.replica = replica;
+    this.sizeLimit = sizeLimit;
   }
 
   /** Returns the writes that have arrived for the copy and have no response yet. */
@@ -93,14 +95,18 @@ final class WriteQueue {
 
   private synchronized List<WriteBatch.Submission> takeBatch() {
     List<WriteBatch.Submission> batch = new ArrayList<>();
+    long nowNanos = System.nanoTime();
+    int maxBytes = sizeLimit.getMaxBytes(replica.getId(), nowNanos);
     long byteCount = 0;
     while (!submissions.isEmpty() && batch.size() < MAX_BATCH_WRITES) {
-      byteCount += submissions.getFirst().write().getMaxBodyBytes();
-      if (byteCount > MAX_BATCH_BYTES && !batch.isEmpty()) {
+      int writeBytes = submissions.getFirst().write().getMaxBodyBytes();
+      if (byteCount + writeBytes > maxBytes && !batch.isEmpty()) {
         break;
       }
+      byteCount += writeBytes;
       batch.add(submissions.removeFirst());
     }
+    sizeLimit.recordBatch(replica.getId(), byteCount, nowNanos);
     return batch;
   }
 }

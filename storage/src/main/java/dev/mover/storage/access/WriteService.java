@@ -50,6 +50,7 @@ public final class WriteService {
   private final WriterThrottle throttle;
   private final DiskSpace diskSpace;
   private final Map<CopyId, WriteQueue> queues = new ConcurrentHashMap<>();
+  private final BatchSizeLimit batchSizeLimit = new BatchSizeLimit();
   private final AtomicLong preparedBytes = new AtomicLong();
   private final long maxPreparedBytes = Runtime.getRuntime().maxMemory() / 8;
 
@@ -139,7 +140,9 @@ public final class WriteService {
             replica.getId(),
             (id, existing) -> {
               WriteQueue result =
-                  existing != null ? existing : new WriteQueue(group, state, replica);
+                  existing != null
+                      ? existing
+                      : new WriteQueue(group, state, replica, batchSizeLimit);
               result.getRegisteredWrites().add(write);
               return result;
             });

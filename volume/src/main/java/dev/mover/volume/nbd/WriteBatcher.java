@@ -24,7 +24,7 @@ import java.util.function.BooleanSupplier;
  * the writes with which the client replaces the acknowledged ones.
  */
 final class WriteBatcher {
-  static final int MAX_BATCHES_IN_FLIGHT = 4;
+  static final int MAX_BATCHES_IN_FLIGHT = 8;
 
   /**
    * After a batch this slow, only one is kept in flight. Storage throttles a writer that outruns a
@@ -35,9 +35,12 @@ final class WriteBatcher {
   /** A write that has been queued this long overrides the throttle, which bounds its latency. */
   private static final Duration MAX_QUEUE_DELAY = Duration.ofSeconds(5);
 
-  private static final int MAX_OVERDUE_BATCHES_IN_FLIGHT = 16;
+  private static final int MAX_OVERDUE_BATCHES_IN_FLIGHT = 64;
 
-  /** A batch of this size is sent at once, so that its transfer overlaps the previous commit. */
+  /**
+   * A batch of this size is sent at once, so that its transfer overlaps the previous commit. It
+   * takes no further write, because storage cannot split a batch between log entries.
+   */
   private static final int BULK_BATCH_BYTES = 1 << 20;
 
   private static final long MAX_IN_FLIGHT_WAIT_NANOS = Duration.ofMillis(10).toNanos();
@@ -179,7 +182,9 @@ final class WriteBatcher {
         return batch;
       }
       BlockWrite.BatchSize size = new BlockWrite.BatchSize();
-      while (!queue.isEmpty() && size.tryAdd(queue.element().write)) {
+      while (!queue.isEmpty()
+          && size.getMaxChangeBytes() < BULK_BATCH_BYTES
+          && size.tryAdd(queue.element().write)) {
         batch.add(queue.remove());
         queuedBytes -= batch.getLast().write.data().size();
       }

@@ -32,7 +32,6 @@ public record ShardDrainLoad(
     List<String> sourceNamespaces,
     Console console) {
   private static final Logger LOG = LoggerFactory.getLogger(ShardDrainLoad.class);
-  private static final int MAX_STOCK_GIT_CLONE_COUNT = 200;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   /**
@@ -86,7 +85,7 @@ public record ShardDrainLoad(
     Set<TrackedResource> clonedSample =
         sourceResources.stream()
             .filter(Population::hasPushAttempts)
-            .limit(MAX_STOCK_GIT_CLONE_COUNT)
+            .limit(Population.CLONE_SAMPLE_COUNT)
             .collect(Collectors.toSet());
     return new Result(
         reference.createResult(),

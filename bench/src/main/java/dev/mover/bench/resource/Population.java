@@ -1,6 +1,8 @@
 package dev.mover.bench.resource;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
 import dev.mover.bench.harness.BenchCluster;
@@ -35,6 +37,8 @@ import org.slf4j.LoggerFactory;
 /** All resources of a run, and the clients that reach them. */
 public final class Population implements Closeable {
   public static final String SOURCE_NAMESPACE = "ns-1";
+  public static final int CLONE_SAMPLE_COUNT = 200;
+  private static final long MAX_IN_MEMORY_BYTES = 4 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(Population.class);
   private static final int MAX_SHOW_ATTEMPTS = 3;
@@ -159,9 +163,20 @@ public final class Population implements Closeable {
     }
   }
 
-  /** Reads every resource back. No write may be in progress. */
+  /**
+   * Reads every resource back, with stock git for the large repositories and a sample of the
+   * others. No write may be in progress.
+   */
   public Correctness readBackAll(Console console) throws IOException {
-    return readBack(_ -> true, _ -> false, console);
+    Set<TrackedResource> sample =
+        ImmutableSet.copyOf(Iterables.limit(resources, CLONE_SAMPLE_COUNT));
+    return readBack(
+        resource ->
+            sample.contains(resource)
+                || (resource instanceof TrackedRepository repository
+                    && repository.getSizeBytes() > MAX_IN_MEMORY_BYTES),
+        _ -> true,
+        console);
   }
 
   /**

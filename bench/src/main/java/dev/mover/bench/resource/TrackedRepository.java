@@ -20,6 +20,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,7 @@ public final class TrackedRepository implements TrackedResource {
   private final long initialBytes;
   private final RepositoryHistory history;
   private final GitAccess access;
+  private final LongAdder pushedBytes = new LongAdder();
   private final Semaphore pushPermits = new Semaphore(MAX_CONCURRENT_PUSHES, true);
   private final Deque<TrackedBranch> idleBranches = new ConcurrentLinkedDeque<>();
   private final List<TrackedBranch> branches = new ArrayList<>();
@@ -88,6 +90,11 @@ public final class TrackedRepository implements TrackedResource {
   @Override
   public long getInitialBytes() {
     return initialBytes;
+  }
+
+  /** Returns the approximate size, generated pushes included. */
+  long getSizeBytes() {
+    return initialBytes + pushedBytes.sum();
   }
 
   @Override
@@ -222,6 +229,7 @@ public final class TrackedRepository implements TrackedResource {
     ObjectId parent = tip.equals(ObjectId.zeroId()) ? history.getCommits().getLast() : tip;
     CommitPack commit =
         CommitPack.create(parent, history.getRootTree(), content, "Update " + branch.getRefName());
+    pushedBytes.add(PACK_OVERHEAD_BYTES + (long) content.length);
     branch.recordAttempt(commit.commitId());
     access
         .retryPolicy()

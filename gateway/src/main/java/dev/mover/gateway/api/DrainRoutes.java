@@ -27,7 +27,10 @@ import org.slf4j.LoggerFactory;
 final class DrainRoutes {
   private static final Logger LOGGER = LoggerFactory.getLogger(DrainRoutes.class);
   private static final Duration PLAN_TIMEOUT = Duration.ofMinutes(5);
-  private static final int MAX_CONCURRENCY = 10_000;
+
+  /** A move occupies several threads of its destination's leader. */
+  private static final int MAX_CONCURRENCY = 1_024;
+
   private static final int MAX_DESTINATION_COUNT = 1000;
   private static final int MAX_NAME_COUNT = 100_000;
   private static final int INLINE_FAILURE_COUNT = 100;

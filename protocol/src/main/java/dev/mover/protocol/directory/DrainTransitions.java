@@ -26,7 +26,6 @@ import java.util.Locale;
  */
 final class DrainTransitions {
 
-  private static final int MAX_CONCURRENCY = 10_000;
   private static final int MAX_LISTED_RESOURCE_COUNT = 100_000;
 
   private final DirectoryTables tables;
@@ -218,9 +217,8 @@ final class DrainTransitions {
 
   private static void requireValidLimits(DrainRecord.Builder drain) throws GuardException {
     require(
-        drain.getConcurrency() >= 1 && drain.getConcurrency() <= MAX_CONCURRENCY,
-        "concurrency must be between 1 and %d, but is %d",
-        MAX_CONCURRENCY,
+        drain.getConcurrency() >= 1,
+        "concurrency must be positive, but is %s",
         drain.getConcurrency());
     require(
         drain.getMaxBytesPerSecond() >= 0,

@@ -73,6 +73,6 @@ pushes/s, had 648 of 3,130 copies left after 70 s without the first five changes
 | `mixed`, which no tuning had used, against the baseline: medians of 62.6 and 51.2 s, a loss | The moves ended 15 s sooner, but the sweep took 32–42 s more. Truncation in 16 MiB steps used a file's logical size, so each sparse 32 GiB volume took 2,048 steps | At most 32 steps. Three new pairs gave medians of 34.7 and 60.7 s |
 | 35,000 repositories drained 90 s after their import, beside 187 JVMs | Each retired copy that had never been flushed got a thread, which then waited for the spaced `syncfs` rounds. The host ran out of threads and two members halted | A pool of 128 threads |
 
-Still open: nothing slows a drain when client latency rises, so it takes whatever disk time and CPU there is. A sweep waits for
-its unlinks before the next may start, and a large copy's verification delays a whole sweep. Cutovers of repositories with
-100,000 refs have taken 1.7 s and, under overload, 12.8 s; they have not been profiled.
+At this point nothing slowed a drain when client latency rose ([drain-pacing.md](drain-pacing.md)), and cutovers of repositories with
+100,000 refs had taken 1.7 s and, under overload, 12.8 s ([cutover.md](cutover.md)). A sweep still waits for its
+unlinks before the next may start, and a large copy's verification delays a whole sweep.

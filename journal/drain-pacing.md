@@ -1,0 +1,58 @@
+# What limits a drain at peak, and pacing it by client latency
+
+[drain-batching.md](drain-batching.md) ends with a standard drain of 48–83 s at 4,000 pushes/s that raised the push p50 from 8 to
+80 ms and was not reliably valid. Figures here are measured in single runs on one 32-core virtual machine, with seed 1 and
+without a read-back. Builds ran beside them at idle priority, in memory.
+
+## Where the disk's time goes
+
+The virtio device has one queue, and its rates suggest that it serves one request at a time. `perf record` traced `block_rq_complete`
+through a drain of 50 s. A least-squares fit over 200 ms bins, which assumes that the device was never idle, gives each kind of request a cost:
+
+| Request | Count | Fitted cost | Device time |
+|---|---|---|---|
+| Discards | 121,000; 11.5 GiB | 107 µs each; 0.18 ms per MiB | 15.1 s |
+| Data written: 12 GiB of copies; the rest is logs, their preallocation and flushed pushes | 18.1 GiB | 0.61 ms per MiB | 11.3 s |
+| Cache flushes | 23,000 | 316 µs | 7.3 s |
+| Reads, nearly all by the sweep's verification of the new copies | 12.3 GiB | 14 µs each; 0.40 ms per MiB | 6.1 s |
+| Metadata writes | 279,000 | 19 µs | 5.4 s |
+
+The fit cannot show that the device is saturated, but the costs agree with those measured alone (15,000 discards/s, 1,430 MiB/s of reads).
+What a drain cannot avoid here is about 26 s: 12 GiB written (7.5 s) and read back (5 s), and 94,000 discards with 12 GiB (12 s), plus their
+metadata. That is before any push, and half of rsync's time would be 19 s. A small move costs 30 discards and about 60 metadata
+writes, or 4.3 ms, so 300 a second would need 130% of this device.
+
+An earlier run on the same code took 76 s. In its middle the device completed a third fewer requests per second while the hypervisor
+withheld 3–6% of the CPU time.
+
+Ways to need fewer discards, none of them built. Each would save a tenth of the discards, or 2–3% of the standard drain:
+
+| Option | Why not |
+|---|---|
+| `config` or `HEAD` as a hard link to one file per node | An in-place edit of one replica would alter all |
+| `HEAD` as a symbolic link, which needs no block | A dangling link, once the branch is packed, which copying tools may drop |
+| The state record in an extended attribute | It does not fit in a 256-byte inode, and an attribute block is discarded too |
+
+## Why pushes were slow
+
+Without a journal, a sync of the log is three device round trips: the data, the inode with its new modification time, and the flush.
+Each waited 3–13 ms behind the transfers of 9 nodes and the unlinks of 36 threads. A push waits for the commit in progress and then for its own.
+The peaks of 1 s were different: they lay in the first 17 s, when all small moves and the first large sweep ran at once and 2–4 cores were idle.
+
+| Build | Drain time | Push p50 / p99 / max, ms | Cutover p50 / max, ms |
+|---|---|---|---|
+| Before, with the trace running; and without | 50.4; 75.8 s | 84 / 661 / 1,386; 69 / 727 / 1,796 | 163 / 548; 135 / 945 |
+| A. No transfer or unlink starts while a sync of the node's log is older than 2 ms | 48.7 s | 53 / 515 / 1,196 | 78 / 361 |
+| A and B. Coordinators space moves, inspections and quarantines by half of a namespace's commit latency above 30 ms | 51.9 s | 41 / 261 / 576 | 69 / 255 |
+
+The run with A also has the [shorter cutover](cutover.md), and the run with B the gateway's request queue.
+[docs/performance.md](../docs/performance.md#drain-time-against-push-latency) varies only the two settings.
+
+A costs no drain time, because a serial device does the same work with a short queue as with a long one. B is a proportional
+controller without state: it does nothing where no client writes, and it never goes below 10 resources a second.
+
+| Rejected | Why |
+|---|---|
+| The coordinator times its own commands | A distant or idle namespace would look slow |
+| Waiting at the leader | 256 waiting commands would exceed their timeouts, and each would hold a thread |
+| Additive increase and multiplicative decrease of the concurrency | Where commits are slow for another reason, it falls to its minimum and stays there |

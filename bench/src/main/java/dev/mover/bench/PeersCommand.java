@@ -41,7 +41,7 @@ final class PeersCommand extends TemporaryClusterCommand {
       names = "--workload",
       paramLabel = "NAME|FILE",
       description =
-          "standard (default), small-repositories, large-repositories, mixed, smoke, or a file.")
+          "standard (default), small-repositories, large-repositories, mixed, holdout, smoke, or a file.")
   String workloadName = "standard";
 
   @Option(

@@ -9,11 +9,13 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.faults.history.Operation;
 import dev.mover.faults.history.Operation.BlockWrite;
 import dev.mover.faults.history.Outcome;
+import dev.mover.runtime.ParallelTasks;
 import dev.mover.volume.nbd.NbdClient;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -27,6 +29,11 @@ import org.jspecify.annotations.Nullable;
 final class VolumeClient implements ResourceClient {
   private static final int HOT_BLOCK_COUNT = 16;
   private static final int LARGE_WRITE_BLOCKS = 1100;
+  private static final int MAX_CONCURRENT_WRITE_COUNT = 8;
+  private static final int MAX_SMALL_WRITE_BLOCKS = 4;
+
+  /** The gateway sends a write of this size while earlier batches are in flight. */
+  private static final int BULK_WRITE_BLOCKS = 256;
 
   private final ClientContext context;
   private final Resource resource;
@@ -36,7 +43,7 @@ final class VolumeClient implements ResourceClient {
   private String exportName = "";
   private long attachment;
   private long sequence;
-  private int lastAcknowledgedBlock;
+  private volatile int lastAcknowledgedBlock;
   private boolean hasLargeWrites = true;
 
   VolumeClient(ClientContext context, Resource resource) {
@@ -67,13 +74,21 @@ final class VolumeClient implements ResourceClient {
       writeAfterReattach(connection);
       return;
     }
+    if (random.nextInt(10) == 0) {
+      writeBlocks(connection, drawConcurrentWrites(), Outcome.UNKNOWN);
+      return;
+    }
     int blockCount =
-        hasLargeWrites && random.nextInt(300) == 0 ? LARGE_WRITE_BLOCKS : 1 + random.nextInt(4);
+        hasLargeWrites && random.nextInt(300) == 0
+            ? LARGE_WRITE_BLOCKS
+            : 1 + random.nextInt(MAX_SMALL_WRITE_BLOCKS);
     int firstBlock =
         random.nextInt(random.nextBoolean() ? HOT_BLOCK_COUNT : BLOCK_COUNT - blockCount);
     writeBlocks(
         connection,
-        new BlockWrite(attachment, ++sequence, firstBlock, blockCount, random.nextInt(10) == 0),
+        List.of(
+            new BlockWrite(
+                attachment, ++sequence, firstBlock, blockCount, random.nextInt(10) == 0)),
         Outcome.UNKNOWN);
   }
 
@@ -88,7 +103,9 @@ final class VolumeClient implements ResourceClient {
     readBlocks(0, BLOCK_COUNT);
     attachVolume();
     writeBlocks(
-        connectWriter(), new BlockWrite(attachment, ++sequence, 0, 1, false), Outcome.UNKNOWN);
+        connectWriter(),
+        List.of(new BlockWrite(attachment, ++sequence, 0, 1, false)),
+        Outcome.UNKNOWN);
     return Hashing.sha256().hashBytes(readBlocks(0, BLOCK_COUNT)).toString();
   }
 
@@ -113,14 +130,42 @@ final class VolumeClient implements ResourceClient {
       attachVolume();
       writeBlocks(
           connection,
-          new BlockWrite(staleAttachment, ++sequence, 0, HOT_BLOCK_COUNT, false),
+          List.of(new BlockWrite(staleAttachment, ++sequence, 0, HOT_BLOCK_COUNT, false)),
           Outcome.REFUSED);
     } finally {
       close();
     }
   }
 
-  private void writeBlocks(NbdClient connection, BlockWrite write, Outcome failureOutcome)
+  /** The ranges are disjoint, so sequence numbers still order the writes of each block. */
+  private List<BlockWrite> drawConcurrentWrites() {
+    Random random = context.random();
+    boolean isBulk = hasLargeWrites && random.nextInt(30) == 0;
+    int writeCount = random.nextInt(2, MAX_CONCURRENT_WRITE_COUNT + 1);
+    int firstBlock = random.nextInt(HOT_BLOCK_COUNT);
+    List<BlockWrite> writes = new ArrayList<>();
+    while (writes.size() < writeCount) {
+      int blockCount = isBulk ? BULK_WRITE_BLOCKS : 1 + random.nextInt(MAX_SMALL_WRITE_BLOCKS);
+      writes.add(
+          new BlockWrite(attachment, ++sequence, firstBlock, blockCount, random.nextInt(10) == 0));
+      firstBlock += blockCount;
+    }
+    return writes;
+  }
+
+  /** Sends {@code writes} concurrently, and disconnects once all have ended if any has failed. */
+  private void writeBlocks(NbdClient connection, List<BlockWrite> writes, Outcome failureOutcome)
+      throws IOException {
+    try {
+      ParallelTasks.runAll(
+          writes, writes.size(), write -> sendWrite(connection, write, failureOutcome));
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+  }
+
+  private void sendWrite(NbdClient connection, BlockWrite write, Outcome failureOutcome)
       throws IOException {
     long offset = (long) write.firstBlock() * BLOCK_BYTES;
     long startMicros = context.history().getTimeMicros();
@@ -133,7 +178,6 @@ final class VolumeClient implements ResourceClient {
       }
     } catch (IOException e) {
       recordCall(startMicros, write, failureOutcome, e.toString());
-      close();
       throw e;
     }
     recordCall(startMicros, write, Outcome.OK, "");

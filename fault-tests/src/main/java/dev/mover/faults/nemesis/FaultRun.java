@@ -111,7 +111,11 @@ final class FaultRun {
     return outputDirectory.resolve("cluster");
   }
 
-  /** An odd seed truncates the logs early, so that a restarted member needs a state transfer. */
+  /**
+   * An odd seed truncates the logs early, so that a restarted member needs a state transfer. Seeds
+   * that are 0 or 1 modulo 4 do not pace drains, which would keep their concurrency low on a
+   * saturated host.
+   */
   private Settings createSettings() {
     Settings settings =
         Settings.parse(
@@ -124,6 +128,9 @@ final class FaultRun {
                 "0s",
                 "scrub.interval",
                 "30s"));
+    if (Math.floorMod(seed, 4) < 2) {
+      settings = settings.with("drain.commitLatencyTarget", "1h");
+    }
     return seed % 2 == 0
         ? settings
         : settings

@@ -1,0 +1,15 @@
+#!/usr/bin/env bash
+# Starts the nodes of one host in the background, without systemd. CONFIG_DIRECTORY is the host's
+# directory in the output of cluster configure. Needs mover in PATH.
+set -euo pipefail
+
+log_directory="${2:?usage: start-nodes.sh CONFIG_DIRECTORY LOG_DIRECTORY}"
+
+# The environment of deploy/mover@.service.
+export MOVER_STARTUP_CACHE=off MALLOC_ARENA_MAX=4
+export MOVER_JAVA_OPTIONS="-Xmx4g -XX:MaxGCPauseMillis=20 -XX:+UseTransparentHugePages ${MOVER_JAVA_OPTIONS:-}"
+ulimit -n "$(ulimit -Hn)"
+
+for config_file in "$1"/*.json; do
+  nohup mover node run --config "$config_file" >>"$log_directory/$(basename "$config_file" .json).log" 2>&1 &
+done

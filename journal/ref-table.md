@@ -40,7 +40,8 @@ opening come from reusing a `MessageDigest` and from parsing and encoding ids wi
 In a drain on 8 cores at 100 pushes/s (one run each, side by side, the tree and peeling only), the slowest of the first five reads
 after each of four cutovers fell from 127–575 ms to 12–26 ms. The cutover delay did not change (51–161 and 50–202 ms).
 **The guess that the treap caused the long collections was mostly wrong:** the longest fell only from 314 to 233 ms. Twelve
-restores were sharing the eight cores with the collectors.
+restores were sharing the eight cores with the collectors. With every change, pacing included, the same drain at 300 pushes/s still
+overloaded them: only 80% of the pushes took under 2 s, and two such cutovers had delays of 49 and 577 ms.
 
 ## Still proportional to the refs
 

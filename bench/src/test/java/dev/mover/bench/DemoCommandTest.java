@@ -4,10 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.mover.cli.MoverCommand;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,19 +14,9 @@ class DemoCommandTest {
 
   @Test
   void demoMovesEveryResourceAndLeavesNoProcessOrFile() throws IOException {
-    StringWriter output = new StringWriter();
-    StringWriter errors = new StringWriter();
-    int exitStatus =
-        MoverCommand.execute(
-            new PrintWriter(output),
-            new PrintWriter(errors),
-            "demo",
-            "--json",
-            "--directory",
-            directory.toString());
+    String output = TestCommands.runMover("demo", "--json", "--directory", directory.toString());
 
-    assertThat(exitStatus).as(errors.toString()).isZero();
-    JsonNode result = new ObjectMapper().readTree(output.toString());
+    JsonNode result = new ObjectMapper().readTree(output);
     assertThat(result.requiredAt("/timing/moveCount").asInt()).isEqualTo(32);
     assertThat(result.requiredAt("/correctness/readBack/checkedWriteCount").asLong()).isPositive();
     assertThat(result.requiredAt("/correctness/readBack/lostWriteCount").asLong()).isZero();

@@ -2,9 +2,6 @@ package dev.mover.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mover.cli.MoverCommand;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,14 +11,10 @@ class DrainCommandTest {
 
   @Test
   void theLast1500CharactersOfAFaultRunHoldEveryHeadlineValue() {
-    StringWriter output = new StringWriter();
-    StringWriter errors = new StringWriter();
     Path plotFile = directory.resolve("latency.svg");
 
-    int exitStatus =
-        MoverCommand.execute(
-            new PrintWriter(output),
-            new PrintWriter(errors),
+    String output =
+        TestCommands.runMover(
             "bench",
             "drain",
             "--workload=smoke",
@@ -31,8 +24,7 @@ class DrainCommandTest {
             "--plot=" + plotFile,
             "--directory=" + directory);
 
-    assertThat(exitStatus).as(errors.toString()).isZero();
-    assertThat(output.toString().substring(output.toString().length() - 1500))
+    assertThat(output.substring(output.length() - 1500))
         .contains(
             "Push, no drain",
             "p99.9",

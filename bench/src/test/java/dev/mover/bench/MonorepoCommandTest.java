@@ -4,10 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.mover.cli.MoverCommand;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,13 +14,8 @@ class MonorepoCommandTest {
 
   @Test
   void movesBothRepositoriesAndReadsBackEveryRefAndPush() throws IOException {
-    StringWriter output = new StringWriter();
-    StringWriter errors = new StringWriter();
-
-    int exitStatus =
-        MoverCommand.execute(
-            new PrintWriter(output),
-            new PrintWriter(errors),
+    String output =
+        TestCommands.runMover(
             "bench",
             "monorepo",
             "--json",
@@ -35,8 +27,7 @@ class MonorepoCommandTest {
             "--reference-time=100ms",
             "--directory=" + directory);
 
-    assertThat(exitStatus).as(errors.toString()).isZero();
-    JsonNode result = new ObjectMapper().readTree(output.toString());
+    JsonNode result = new ObjectMapper().readTree(output);
     assertThat(result.requiredAt("/repositories/1/moves/0/transferredBytes").asLong())
         .isGreaterThan(25_000_000);
     assertThat(result.requiredAt("/repositories/1/readBack/checkedWriteCount").asLong())

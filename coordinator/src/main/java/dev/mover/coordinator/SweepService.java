@@ -24,8 +24,8 @@ final class SweepService {
   private final ClusterAccess cluster;
   private final SweepPolicy policy;
   private final Duration interval;
-  private final CoalescingTask<RunSweepResponse> sweeps;
-  private final CoalescingTask<RunSweepResponse> dryRuns;
+  private final CoalescingCall<RunSweepResponse> sweeps;
+  private final CoalescingCall<RunSweepResponse> dryRuns;
   private final Stopwatch sinceScheduledSweep = Stopwatch.createStarted();
 
   SweepService(String nodeId, ClusterAccess cluster, SweepPolicy policy, Duration interval) {
@@ -33,9 +33,9 @@ final class SweepService {
     this.cluster = cluster;
     this.policy = policy;
     this.interval = interval;
-    this.sweeps = new CoalescingTask<>(this::sweepAndRecord);
+    this.sweeps = new CoalescingCall<>(this::sweepAndRecord);
     this.dryRuns =
-        new CoalescingTask<>(() -> new Sweep(cluster, policy, /* dryRun= */ true).sweepCluster());
+        new CoalescingCall<>(() -> new Sweep(cluster, policy, /* dryRun= */ true).sweepCluster());
   }
 
   RunSweepResponse runSweep(RunSweepRequest request) throws IOException {

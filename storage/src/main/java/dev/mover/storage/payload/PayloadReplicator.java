@@ -148,7 +148,7 @@ public final class PayloadReplicator {
             .open(address, PeerMethods.FETCH_PAYLOAD, payload, NamespaceGroup.CALL_TIMEOUT)) {
       Failpoints.reach("storage.fetchPayload");
       call.awaitResponse();
-      diskSpace.checkRoomForReplication(payload.getSizeBytes());
+      diskSpace.checkSpaceForReplication(payload.getSizeBytes());
       store.receivePayload(payload, call.getResponseBody());
       return true;
     } catch (IOException e) {

@@ -93,7 +93,7 @@ public final class DiskSpace {
   }
 
   /** Measures now, for a decision that is not retried. */
-  public boolean hasRoomFor(long byteCount) {
+  public boolean hasSpaceFor(long byteCount) {
     refresh();
     return byteCount < getFreeBytes();
   }
@@ -124,7 +124,7 @@ public final class DiskSpace {
   /**
    * Throws if storing {@code byteCount} bytes from another member would make the space critical.
    */
-  public void checkRoomForReplication(long byteCount) throws IOException {
+  public void checkSpaceForReplication(long byteCount) throws IOException {
     expectBytes(byteCount);
     if (isCritical() || usableBytes - byteCount < criticalBytes) {
       throw new IOException(

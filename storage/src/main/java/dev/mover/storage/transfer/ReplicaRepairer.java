@@ -101,7 +101,7 @@ public final class ReplicaRepairer {
    * either is repaired later.
    */
   public void catchUpReplicas(List<CopyRecord> records, NodeAddress peer) throws IOException {
-    diskSpace.checkRoomForReplication(0);
+    diskSpace.checkSpaceForReplication(0);
     ParallelTasks.runAll(
         records.stream().filter(record -> record.getState() != CopyState.DELETED).toList(),
         CONCURRENCY,
@@ -118,7 +118,7 @@ public final class ReplicaRepairer {
                   record.getId(),
                   record.getVersion(),
                   version -> version >= record.getVersion(),
-                  diskSpace::checkRoomForReplication);
+                  diskSpace::checkSpaceForReplication);
             } catch (IOException e) {
               if (!(e instanceof RemoteSnapshot.NoReplicaException
                   || RemoteSnapshot.isCorruption(e))) {
@@ -236,7 +236,7 @@ public final class ReplicaRepairer {
 
     @Override
     public void recordReceivedBytes(int byteCount) throws IOException {
-      diskSpace.checkRoomForReplication(byteCount);
+      diskSpace.checkSpaceForReplication(byteCount);
       if (System.nanoTime() - deadlineNanos > 0
           && Copies.isCurrent(replica.getRecord())
           && group.getStatus().leader()

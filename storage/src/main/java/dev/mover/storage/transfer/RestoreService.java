@@ -86,7 +86,7 @@ public final class RestoreService {
       CopyRecord record = replica.getRecord();
       if (record.getState() != CopyState.STAGING) {
         recordFailure("the copy is " + record.getState(), false);
-      } else if (!diskSpace.hasRoomFor(request.getSizeBytes())
+      } else if (!diskSpace.hasSpaceFor(request.getSizeBytes())
           && Files.notExists(replica.getPath())) {
         recordFailure(
             "node %s has %d bytes of free disk space, but the copy needs %d"
@@ -178,7 +178,7 @@ public final class RestoreService {
               + source.getNamespace()
               + ": "
               + failures.stream().map(IOException::getMessage).distinct().toList(),
-          isSourceLost || diskSpace.getFreeBytes() == 0 || !diskSpace.hasRoomFor(0));
+          isSourceLost || diskSpace.getFreeBytes() == 0 || !diskSpace.hasSpaceFor(0));
     }
 
     /** Records success if the replica is complete, durable and recent enough. */

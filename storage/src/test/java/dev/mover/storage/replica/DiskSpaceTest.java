@@ -32,7 +32,7 @@ final class DiskSpaceTest {
             GIB);
 
     assertThat(space.acceptsContent()).isEqualTo(acceptsContent);
-    assertThat(space.hasRoomFor(1)).isEqualTo(acceptsContent);
+    assertThat(space.hasSpaceFor(1)).isEqualTo(acceptsContent);
     assertThat(space.isCritical()).isEqualTo(isCritical);
     assertThat(space.isWritable()).isEqualTo(isWritable);
   }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Runs a task for one caller at a time. Every caller receives the result of a run that started
  * after its call, and callers that arrive during one run share the next.
  */
-final class CoalescingTask<T> {
+final class CoalescingCall<T> {
   @FunctionalInterface
   interface Task<T> {
     T run() throws IOException;
@@ -19,7 +19,7 @@ final class CoalescingTask<T> {
   private long resultRunNumber;
   private @Nullable T result;
 
-  CoalescingTask(Task<T> task) {
+  CoalescingCall(Task<T> task) {
     this.task = task;
   }
 

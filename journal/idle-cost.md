@@ -41,3 +41,17 @@ shared host. The figures exclude the JIT compilers, which still used 0.4%.
 | Five times the interval after 30 s without a log entry, a cutover or a repair | 1.55% / 1.29% | 113 / 84 | Kept |
 
 Extrapolated, 180 nodes use 2.3 cores, or 3.0 while they compile.
+
+## One idle interval
+
+Virtual threads still caused 44 of 78 wakeups per second. The log's compaction and membership tasks had no backoff, and two 200 ms
+tasks ran every second. All now run every 5 s while idle; the Raft tick and the status report end the backoff. Heartbeats, reports and
+timeouts are unchanged. The method is as above, 45 s after the start, and the variant also had unrelated commits.
+
+| Pair | Share of a core, unchanged / variant | Wakeups per second |
+|---|---|---|
+| 1 | 1.03% / 0.87% | 78.4 / 62.9 |
+| 2 | 1.23% / 1.02% | 79.2 / 63.6 |
+| 3 | 1.08% / 0.90% | 70.9 / 58.8 |
+
+Extrapolated by that ratio, the 3.4 cores of 60 namespaces become 2.9.

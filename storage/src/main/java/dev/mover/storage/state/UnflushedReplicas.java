@@ -31,7 +31,10 @@ import org.slf4j.LoggerFactory;
  */
 final class UnflushedReplicas {
   private static final Logger LOG = LoggerFactory.getLogger(UnflushedReplicas.class);
-  private static final int FLUSH_CONCURRENCY = 256;
+
+  /** One sync wakes all these threads, and too many for the cores would delay Raft's keepalives. */
+  private static final int FLUSH_CONCURRENCY =
+      Math.min(256, 32 * Runtime.getRuntime().availableProcessors());
 
   /**
    * A checkpoint spreads its flushes over up to this time, so that requests do not queue behind

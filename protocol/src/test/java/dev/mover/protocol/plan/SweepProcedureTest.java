@@ -149,6 +149,17 @@ final class SweepProcedureTest {
   }
 
   @Test
+  void doesNotRecordADeletionInADryRun() {
+    cluster.writeFirstCopy(true);
+    expireRetention();
+    SweepProcedure dryRun = new SweepProcedure(cluster.getResource(), Map.of(), POLICY, true);
+    assertThat(cluster.runSweep(dryRun)).containsExactly("READ");
+    assertThat(dryRun.getKeptCopies())
+        .extracting(SweptCopy::getState)
+        .containsExactly(CopyState.ACTIVE);
+  }
+
+  @Test
   void fencesAnExpiredReservationBeforeAbortingIt() {
     cluster = new ScriptedCluster();
     assertThat(cluster.runSweep(createSweep())).containsExactly("READ");

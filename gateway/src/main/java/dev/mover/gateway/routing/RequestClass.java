@@ -5,7 +5,7 @@ public enum RequestClass {
   PUSH(256, 64),
   /** The first request of a push. It must not queue behind fetches and ref listings. */
   PUSH_ADVERTISEMENT(256, 64),
-  READ(64, 32),
+  READ(256, 64),
   /** A streamed attempt occupies a connection and a thread of the storage node. */
   STREAMED_PUSH(64, 32),
   STREAMED_READ(64, 32),

@@ -97,17 +97,21 @@ public final class MemoryPacks {
       AtomicLongArray table = slots;
       int hash = computeHash(id);
       int index = computeFirstIndex(table, hash);
+      ObjectLocation location = null;
+      int packLimit = packCount;
+      // The slot of another id with the same hash may name a later pack that also has this one.
       for (long slot; (slot = table.get(index)) != 0; index = (index + 1) & (table.length() - 1)) {
         int packIndex = (int) slot - 1;
-        if ((int) (slot >> 32) == hash && packIndex < packCount) {
+        if ((int) (slot >> 32) == hash && packIndex < packLimit) {
           Pack pack = packs[packIndex];
           int position = pack.findPosition(id, cursor);
           if (position >= 0) {
-            return new ObjectLocation(pack, position);
+            location = new ObjectLocation(pack, position);
+            packLimit = packIndex;
           }
         }
       }
-      return null;
+      return location;
     }
   }
 }

@@ -131,14 +131,26 @@ No mismatch with MicroRaft was found beyond those in [the Raft library](raft-lib
 |---|---|
 | Can the safety argument be read in `protocol/` alone? | The guards could, but nothing combined them. The package comment now derives each promise and lists the duties of the other modules |
 | Are fencing, moving and reclaiming written once? | Yes. The shared code tests the resource kind only to detach a volume that is closed, and to validate a new resource's spec |
-| Does each file have one job? | `Replica` did not, and is now split. The module graph has no cycle |
+| Does each file have one job? | `Replica`, `NbdClient` and `TextReport` did not, and are now split. The module graph has no cycle |
 | Is anything hand-written that a library does? | Mainly the pack code and the RPC layer; see [the repository layout](repository-layout.md) and [the request path](request-path.md) |
 
-Three unused methods were deleted. These remain:
+A later pass used scripts to list repeated code, unused declarations, settings and protobuf fields, the words in identifiers,
+and names in comments and docs that no code defines. A model read their findings and the first sentence of each
+server class's comment, not every file.
+
+| Finding | Change |
+|---|---|
+| System calls were linked in two classes, a replica was inspected by two RPC methods, a chunk's checksum loop was written three times, and the commands of an internal push twice | Each is written once |
+| Nine benchmark commands printed and checked their results separately | `BenchmarkCommand` |
+| Three methods and three protobuf fields were unused. Two of the fields made every status call to a leader wait for its Raft thread | Deleted |
+
+These remain:
 
 - The gateway's replay rules (`RoutedRequest`) and the destination's catch-up loop (`CatchUpRound`) are outside
   `protocol/`, so the simulator runs its own versions of them.
-- Retry backoff is written three times (`GroupClient`, `HoldTimer`, `MoveDriver`), native calls are linked in two
-  places (`NativeCalls`, `SystemCalls`), and pkt-lines have two writers (`PacketLines`, `PacketOutput`).
-- `NbdClient` holds both the handshake and the transmission phase.
-- No Java code reads `NodeHeartbeat.nbd_address`.
+- `MoveDriver` and the benchmark's `RetryPolicy` have their own backoff, with other limits than `Backoff`.
+- `PacketOutput` buffers pkt-lines for fetches, and shares only the length encoding with `PacketLines`.
+- `Replica` has about 400 lines, and holds both the record and the permits for its files.
+- The load generator encodes packs and pushes itself, which keeps it independent of the code that it checks.
+- The fault tests have two `Polling` classes and two `TestResource` fixtures.
+- `CopyRecord.verified_members` is stored but never read.

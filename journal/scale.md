@@ -39,6 +39,12 @@ The first run's read-back did not finish, and counted 217 writes as lost whose v
 retry, and its 3,072 readers all used the first gateway, which admits 1,024 API requests. That is a sufficient cause, but perhaps not the
 only one: with 192 readers per gateway, the second run still saw some connections reset.
 
+Those resets did not reproduce on one host: with TLS and one gateway, five read-backs of 4,500 resources, over half of them volumes, at a
+concurrency of 192 and 768 had no error. The listen backlog (1,024) and the connection limit (16,384) are far above 192. Stopping the
+client for 12 s during a read-back gave 34 failed attempts (broken pipe, end of stream, terminated TLS handshake), as the 10 s
+handshake timeout predicts; that timeout logged nothing. Each reader fetches 1 MiB at a time, so packet loss in the tunnel may have delayed handshakes that
+long. This is a guess. The timeout is unchanged, and every refusal is now logged and counted.
+
 | Reading a repository back | Result |
 |---|---|
 | A ref listing | Checks no object |

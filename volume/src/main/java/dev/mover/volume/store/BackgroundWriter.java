@@ -28,7 +28,8 @@ final class BackgroundWriter {
   /** Makes the budget also bound the number of tasks. */
   private static final int MIN_TASK_BYTES = 256 << 10;
 
-  private static final int WRITEBACK_BYTES = 1 << 20;
+  /** Each scattered page is a request to the device, behind which the log's next sync waits. */
+  private static final int WRITEBACK_BYTES = 64 << 10;
 
   /** Writes the data of one run. */
   @FunctionalInterface

@@ -104,3 +104,28 @@ working off its backlog in code that it never ran as a follower. Warming that co
 
 A push waits for any 4 MiB entry before it, and the volume's bytes trigger checkpoints that flush every changed repository (26% of
 the storage CPU time in a run at 300 pushes/s). A separate log for volumes would remove both; it is not built.
+
+Smaller entries remove part of the wait. Single runs on 8 busy cores at 500 pushes/s, with 1 MiB writes at depth 16. The disk was
+shared, and the last run was disturbed throughout.
+
+| Entries while pushes run | Volume, MiB/s | Push p50 without, with the volume | Push p99 without, with |
+|---|---|---|---|
+| Up to 6 MiB | 151 | 6.6, 27.5 ms | 16, 264 ms |
+| **1 MiB** | 168 | 7.8, 8.4 ms | 36, 30 ms |
+| 1 MiB, and then an idle log for as long as the entry took | 104 | 5.7, 6.3 ms | 137, 57 ms |
+| 256 KiB, which also ends the atomicity of longer writes | 28 | 16.3, 20.1 ms | 43, 317 ms |
+
+Three alternating runs on a quiet 32-core machine, `bench shard push` at 1,000 pushes/s beside fio, 6 s per step. "After" also had the
+[lower JIT thresholds](volume-speed.md#the-timeline-of-a-small-write), which are not the default; the rows without the other load include their effect.
+
+| | Before (`2786901`) | After (`3c3c63e`) |
+|---|---|---|
+| Push p50 beside the volume, ms | 16.9, 14.5, 17.2 | 8.9, 8.7, 9.8 |
+| Push p99 beside the volume, ms | 70.8, 34.5, 41.0 | 44.3, 20.6, 26.7 |
+| Volume beside the pushes, MiB/s | 192, 230, 220 | 149, 158, 143 |
+| Push p50 alone, ms | 4.3, 3.6, 3.9 | 3.9, 3.3, 3.9 |
+| Push p99 alone, ms | 10.8, 9.4, 11.8 | 9.0, 7.7, 9.5 |
+| Volume alone, MiB/s | 97, 242, 230 | 275, 288, 281 |
+
+The volume pays about 30% of its rate, and only while other resources are written. A single request of 4 MiB is still one entry, and
+the checkpoints are unchanged.

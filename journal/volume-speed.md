@@ -7,7 +7,7 @@ On a quiet machine, 4 KiB writes at depth 32 reached 3,907/s against a target of
 
 Unless stated, the figures below come from fio against one namespace and one gateway, on a 32-core VM whose cores and disk
 ran other builds and benchmarks (load average 40 to 130). A run lasted 2 to 6 s. A temporary switch changed one thing in
-the running cluster, so compare figures only within a row or a table. [volumes.md](../docs/volumes.md#measurements) has the result.
+the running cluster, so compare figures only within a row or a table. [performance.md](../docs/performance.md#volumes) has the result.
 
 ## Small writes
 
@@ -26,13 +26,60 @@ costs an open-loop writer up to half a commit, and only if it has several writes
 | Writeback of small writes (one run each) | Writes/s | p99 |
 |---|---|---|
 | Only at a checkpoint, up to 192 MiB dirty | 5,184 | 22.4 ms |
-| **`sync_file_range` after each MiB** | 5,025 | 13.7 ms |
+| `sync_file_range` after each MiB (chosen at first) | 5,025 | 13.7 ms |
 | After each 128 KiB | 5,379 | 12.4 ms |
 
 After a sequential read with readahead, the leader spent 248 and 256 µs on a write, and 176 and 164 µs without readahead,
 while the followers' cost stayed the same. Readahead creates large folios, which is the presumed cause; these were two clusters, and the first also had larger G1 regions. Without readahead a cold
 buffered sequential read fell from 965 to 241 MiB/s, so long reads are now direct: 1,008 and 1,056 MiB/s. The price is that they
 never hit the page cache (1,081 and 1,172 MiB/s), and that they do not warm it for small reads.
+
+## The timeline of a small write
+
+The rate stayed at 5,407/s at depth 32 and 279/s at depth 1. The target needs a round trip of 3.2 ms for 32 writes. One such round trip, from
+`perf record -e raw_syscalls:*` on 8 cores:
+
+| Stage | ms |
+|---|---|
+| Gateway reads 32 requests and sends the batch | 0.7 |
+| Leader parses and hashes it | 0.5 |
+| Leader reads 32 pages of hashes and their sums | 0.5 |
+| Leader serializes, proposes and sends the entry | 1.0 |
+| Follower parses it | 0.3 |
+| Follower writes and syncs it | 0.5 |
+| Acknowledgement, commit, apply and response | 1.1 |
+| Gateway replies, and fio submits again | 0.8 |
+
+**The guesses about waits were wrong.** No stage waits for the 5 ms deferral, for the previous apply or for a read of a chunk, and a thread
+wake-up takes 20 to 100 µs. Most of the time is Java code with a flat profile. That code runs once per commit, about 200 times a second, so it
+stays in the JIT compiler's profiling tier for the whole benchmark. Depth 1 alone took 3.3 ms, so more entries in flight would not reach the target either.
+
+| JVM options (one run each on 8 busy cores) | Depth 1, p50 | Leader CPU per write | Depth 32, writes/s in a second job |
+|---|---|---|---|
+| Default | 3.29 ms | 2.5 ms | 6,040 |
+| `-XX:-AOTReplayTraining` | 2.90 ms | 2.4 ms | 6,607 |
+| Lower thresholds | 1.93 ms | 1.5 ms | 7,719 |
+| Both (two runs) | 1.45, 2.28 ms | 1.2, 1.6 ms | 8,392, 6,754 |
+| No replay, C2 only after 300 calls, default inlining | 1.65 ms | 1.3 ms | 7,929 |
+
+The lower thresholds are `-XX:Tier4InvocationThreshold=500 -XX:Tier4MinInvocationThreshold=100 -XX:Tier4CompileThreshold=2000
+-XX:Tier3InvokeNotifyFreqLog=7`. On a quiet 32-core machine they gained less. Three alternating runs, jobs of 3 to 4 s in this order, in writes/s:
+
+| Job | `2786901` | `3c3c63e` with the lower thresholds |
+|---|---|---|
+| Depth 32 | 4,521, 7,571, 5,060 | 6,291, 7,557, 7,304 |
+| Depth 1 | 434, 545, 383 | 544, 617, 704 |
+| Depth 32 again | 5,826, 6,615, 6,975 | 6,752, 7,173, 7,272 |
+| **Writeback after each 64 KiB** | | 7,968, 8,287, 8,823 |
+| Writeback after each MiB again | | 7,420, 8,151, 8,171 |
+| No writeback, which only defers the work | | 8,189, 8,360, 10,023 |
+
+The thresholds are not the default: the ranges overlap, and their cost in a drain, where every node compiles at once, was not measured.
+`MOVER_NODE_JAVA_OPTIONS` sets them. Writeback after 64 KiB gains 2 to 8% over the job that followed it, and lowers p99 from 8.7–9.8 to 7.5–8.7 ms.
+`3c3c63e` also saves one copy of each page of hashes, which was not measured alone.
+
+**The target is missed.** In the trace one `sync_file_range` of about 256 pages took 4.8 ms. At that rate (extrapolated), 10,000 writes/s on three replicas
+occupy a shared disk for 56% of the time, and their three logs for another 43%.
 
 ## Small reads
 

@@ -2,7 +2,6 @@ package dev.mover.git.store;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import dev.mover.git.pack.Pack;
 import dev.mover.git.proto.Head;
@@ -54,10 +53,6 @@ final class DecodedChange {
     return body.hasHead()
         ? state.withHead(head.getTarget().toString(ISO_8859_1), head.getExplicit())
         : state;
-  }
-
-  ByteString getInlinePackBytes() {
-    return body.getPack();
   }
 
   @Nullable Pack getInlinePack() {

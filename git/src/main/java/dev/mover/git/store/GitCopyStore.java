@@ -62,9 +62,7 @@ final class GitCopyStore implements BufferingCopyStore {
 
   @Override
   public void apply(Change change, PayloadFiles payloads) throws IOException {
-    RepositoryState previous = applied.getState();
     applied.applyChange(change, payloads);
-    LeaderWarmUp.offerChange(change, payloads, previous, applied.getState());
   }
 
   @Override
@@ -82,7 +80,6 @@ final class GitCopyStore implements BufferingCopyStore {
     WriteHeader header = GitRequests.parseHeader(input, WriteHeader.parser());
     return switch (header.getOperationCase()) {
       case PUSH -> {
-        LeaderWarmUp.recordValidatedPush();
         try (AppliedState.View view = openView()) {
           yield PreparedPush.receive(input, view.reader(), payloads);
         }

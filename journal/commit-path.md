@@ -89,8 +89,7 @@ pass reflects only its latency.
 | SIGSTOP, after | 4,000 pushes/s with reads, 30 cores | 2.90 s; invalid, because 469 of 47,981 pushes failed, probably at the generator's limit of 10,000 outstanding operations |
 
 The gateway's 2 s timeout ends just before the election does, so its rotation or a stale hint led it back to the frozen leader.
-Followers now withhold the hint, and the rotation skips that member for 1 s. The rest of each stall is presumably the new leader
-working off its backlog in code that it never ran as a follower. Warming that code is untried.
+Followers now withhold the hint, and the rotation skips that member for 1 s. [overload.md](overload.md) examines the rest of each stall.
 
 ## A busy volume
 

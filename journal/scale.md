@@ -17,7 +17,7 @@ Between them were two rehearsals on 18 machines. Each was made once, so a cause 
 |---|---|---|
 | At 1,000 pushes and 5,000 reads per second, one namespace collapsed within a minute and had not recovered six minutes later (`33efc88`) | Each waiting call took a connection and a thread: 6,700 threads, and the limit of 16,384 connections. Raft's keepalives starved, and the apply thread waited for a reader's monitor. Each new leader failed in the same way | Small calls are multiplexed, streamed ones are bounded, and readers do not take that monitor. With multiplexing, the same load ran beside a drain with a p99 of 464 ms |
 | At 34,000 pushes/s, four machines logged 22,000 abandoned TLS handshakes (`ba8c0ef`) | The same (inferred) | The same |
-| After two failovers, a leader near saturation stayed overloaded | Its read queue was full, and 20 gateways resent each held request at least every 100 ms. Refusing took 15% of its CPU time, reading frames 12%, garbage collection 23% | Not measured again at this size |
+| After two failovers, a leader near saturation stayed overloaded | Its read queue was full, and 20 gateways resent each held request at least every 100 ms. Refusing took 15% of its CPU time, reading frames 12%, garbage collection 23% | [Queues and windows in the gateways](overload.md). Not measured again at this size |
 | The source was empty 174 s after the last switch | Two sweeps of 96 and 104 s with the source in I/O wait: 200 copies/s, against 570 on the journaled disk without `discard` | Open. It delays free space, not writers |
 | 60 namespaces sustain 700 pushes/s each; 6 and 20 sustain 1,000 | Uniform load meets the slowest of more machines. The large run also came first, 40 s after the import (both inferred) | Open. The generator needs latencies by namespace to tell these apart |
 | The directory's leader used 4 cores for two minutes after the last switch | Twelve probes list the COPYING moves continuously, and each listing skips that index's 36,500 RocksDB tombstones (inferred) | Open |

@@ -1,0 +1,68 @@
+# Recovery from an outage, and leader failure
+
+## Problem
+
+On [many machines](scale.md), a leader at 65% of its CPU stayed saturated for over a minute after the last fault. Each held request
+retried every 100 ms, so 20 gateways turned a backlog of N requests into 10 N attempts per second. Reading the code showed three more causes:
+
+- A push's advertisement shared every limit with fetches, which outnumbered it six to one.
+- Two unavailable namespaces filled a gateway's whole limit for advertisements.
+- An attempt could start 100 ms before its deadline. The leader did the work, and the timeout made the gateway try another member.
+
+## Options
+
+| Option | Decision |
+|---|---|
+| A longer backoff per request | Not tried: attempts still grow with the backlog, and every election takes longer for clients |
+| One queue with strict priority for pushes | Not tried: an overload of pushes would stop all reads |
+| [A queue and an adaptive window](../docs/request-path.md#held-requests) per namespace and kind of request | Chosen |
+| The same with 64 reads in flight instead of 256 | Rejected: ref listings that waited from the start of an outage took 11.7 s at the median, against 7.5 s without a window |
+| Dropping the requests of disconnected clients | Not built: it needs a read from the socket, which would consume pipelined requests |
+
+## An outage of 8 s
+
+Single runs on 8 cores of a shared host, with the data in memory and an uncommitted driver around the benchmark's load generator.
+One namespace had 2 of the cores, of which it used 1.5–1.8, and received 630 pushes, 2,800 ref listings and 700 fetches per second through two gateways.
+Its three nodes were stopped for 8 s; then the leader was killed and the others continued. Like git, clients did not retry a 503.
+
+**Two gateways did not reproduce the overload**: the old code recovered about as fast as the new. These runs therefore cut the leader's
+read queues to a tenth, which gives the ratio of held requests to queue slots that 20 gateways have. Even then the old code recovered,
+but more slowly. The new build also had other changes, the warm-up below among them.
+
+| | Timer per request | Queue and window |
+|---|---|---|
+| Cores per gateway in the first 8 s after the outage (0.6 before it) | 1.5–1.6 | 0.8 |
+| Push p50 / p99, started 0–4 s after the outage | 2,053 / 6,253 ms | 1,111 / 4,939 ms |
+| 4–8 s after | 1,513 / 4,281 ms | 97 / 891 ms |
+| 8–12 s after | 333 / 997 ms | 11 / 211 ms |
+| Pushes refused, of about 7,500 in the 12 s from the start of the outage | 46% | 8% |
+| Ref listings refused in those 12 s | 44% | 53% |
+
+Reads pay for the pushes' priority. With the default queues, and clients that retried each 503 after 10 ms with a doubling delay, the version with
+64 reads in flight was worse than the old code: pushes recovered after 20 s against 12 s, and those of the other namespace were as slow.
+The gateways or the generator were probably busy with refusals. That case was not repeated with 256, and the run on many machines was not repeated.
+
+## Leader failure
+
+The same driver without the 2-core limit and without a drain: 1,000 pushes/s on the namespace, one ref listing per push.
+A push includes its advertisement. Single runs unless two values are given.
+
+| Build | SIGKILL: first acknowledgment; slowest push | SIGSTOP: first acknowledgment; slowest push |
+|---|---|---|
+| Timer per request | 0.14 s; 0.25 s | 2.51 s; 3.46 s |
+| Window of 64 reads | 0.16, 0.17 s; 0.47, 0.43 s | 2.55 s; 3.72 s |
+| Window of 256 reads | | 2.35 s; 4.27 s |
+| The same with warm-up | | 2.37 s; 3.60 s |
+
+The windows do not shorten a short outage, and may lengthen its slowest push: repositories take turns, so the busiest one finishes last.
+After SIGSTOP the election ends at 2.2 s, and the rest is the backlog.
+
+**Mistake:** the first SIGKILL run had a profiler attached, and its slowest push took 2.0 s. That looked like a reproduction. In its profile
+the new leader spent 27% of its CPU time validating packs and 22% compiling.
+
+**Warm-up** (commit `4078e8c`, reverted): each follower validated, advertised and fetched its first 12,000 pushes again, from memory. The
+gain above is within the range of the builds without it, and followers used 0.44–0.48 cores meanwhile instead of 0.27–0.28.
+
+`bench drain --fault` with 1,000 repositories at 800 pushes/s, with the warm-up, saturated 8 cores before the drain began. It had no client error or lost
+write, and stalls of 1.8 s after SIGKILL (7.3 s while the killed node restarted) and 3.3 s after SIGSTOP. Since SIGKILL costs under 0.5 s
+without a drain, the 1.2–1.9 s at peak probably comes from the drain's work beside the backlog. That is not confirmed, and the target remains missed.

@@ -70,7 +70,7 @@ class RaftLogTest {
 
   @Test
   void commandSizeLimitIsExact() throws IOException {
-    try (TestGroup group = TestGroup.start(directory)) {
+    try (TestGroup group = TestGroup.start(directory, 3, Map.of("log.leaderTimeout", "2m"))) {
       ReplicatedLog<Integer> log = group.waitForLeader().getLog();
       assertThatThrownBy(() -> log.propose(encodeCommand("a", ProposalQueue.MAX_COMMAND_BYTES)))
           .isInstanceOfSatisfying(

@@ -46,7 +46,7 @@ final class NodeCommandLine {
    * unflushed pushes, so they are promoted at once instead of being copied again.
    */
   private static final List<String> SERVING_HEAP_OPTIONS =
-      List.of("-Xms1g", "-Xmn64m", "-XX:MaxTenuringThreshold=0", "-XX:+UseTransparentHugePages");
+      List.of("-Xmn64m", "-XX:MaxTenuringThreshold=0", "-XX:+UseTransparentHugePages");
 
   private NodeCommandLine() {}
 
@@ -63,9 +63,14 @@ final class NodeCommandLine {
                 .omitEmptyStrings()
                 .splitToList(System.getenv().getOrDefault(OPTIONS_VARIABLE, "")));
     userOptions.addAll(options.jvmOptions());
-    boolean servesRequests = role == NodeRole.STORAGE || role == NodeRole.GATEWAY;
+
     boolean hasHeapOption = userOptions.stream().anyMatch(option -> option.startsWith("-Xm"));
-    command.addAll(servesRequests && !hasHeapOption ? SERVING_HEAP_OPTIONS : List.of("-Xms64m"));
+    if (!hasHeapOption && (role == NodeRole.STORAGE || role == NodeRole.GATEWAY)) {
+      command.addAll(SERVING_HEAP_OPTIONS);
+      command.add(role == NodeRole.STORAGE ? "-Xms1g" : "-Xms256m");
+    } else {
+      command.add("-Xms64m");
+    }
     command.add("-Xmx" + getMaxHeapSize(role));
     command.add("-Djava.io.tmpdir=" + temporaryDirectory);
     command.add(

@@ -30,5 +30,7 @@ public final class Main {
     System.getProperties().putIfAbsent("jdk.pollerMode", "1");
     // Registering converters that no option uses delays every command.
     System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
+    // The search for Groovy's classes opens every jar.
+    System.setProperty("picocli.disable.closures", "true");
   }
 }

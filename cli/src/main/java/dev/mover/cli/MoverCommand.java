@@ -1,9 +1,7 @@
 package dev.mover.cli;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.util.concurrent.Futures;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.cli.output.ErrorMessages;
 import java.io.PrintWriter;
 import java.util.Arrays;
@@ -37,8 +35,8 @@ public final class MoverCommand {
   /** Runs one command line and returns its exit status: 0, 1 (failed) or 2 (usage error). */
   public static int execute(
       PrintWriter standardOutput, PrintWriter standardError, String... arguments) {
-    // Jackson loads locale data and the service loader opens every jar; both overlap with picocli.
-    Thread jsonInitializer = Thread.ofPlatform().name("json-initializer").start(ObjectMapper::new);
+    StartupPreloader preloader = new StartupPreloader(List.of(arguments));
+    // The service loader opens every jar, which overlaps with picocli's start.
     FutureTask<Map<String, Class<?>>> commands =
         new FutureTask<>(() -> selectCommands(List.of(arguments)));
     Thread.ofPlatform().name("command-loader").start(commands);
@@ -50,7 +48,7 @@ public final class MoverCommand {
                 + Objects.requireNonNullElse(
                     MoverCommand.class.getPackage().getImplementationVersion(), "(unpackaged)"));
     Objects.requireNonNull(Futures.getUnchecked(commands)).forEach(commandLine::addSubcommand);
-    Uninterruptibles.joinUninterruptibly(jsonInitializer);
+    preloader.awaitCompletion();
     try {
       return commandLine
           .setOut(standardOutput)

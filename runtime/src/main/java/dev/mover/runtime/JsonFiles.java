@@ -21,6 +21,11 @@ public final class JsonFiles {
 
   private JsonFiles() {}
 
+  /** Builds and caches the deserializer of {@code type}. */
+  public static void preloadReader(Class<?> type) {
+    var _ = MAPPER.readerFor(type);
+  }
+
   /** Reads {@code file}; the message of a syntax error names the file and the line. */
   public static <T> T read(Path file, Class<T> type) throws IOException {
     try {

@@ -88,6 +88,11 @@ public record NodeConfig(
     return NodeConfigFile.read(file);
   }
 
+  /** Does the one-time work of {@link #load}. */
+  public static void preloadReader() {
+    JsonFiles.preloadReader(NodeConfigFile.class);
+  }
+
   /** Writes this configuration in the format that {@link #load} reads. */
   public void save(Path file) throws IOException {
     NodeConfigFile.write(this, file);

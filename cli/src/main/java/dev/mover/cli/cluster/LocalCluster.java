@@ -2,9 +2,11 @@ package dev.mover.cli.cluster;
 
 import dev.mover.cli.api.ApiClient;
 import dev.mover.gateway.auth.Tokens;
+import dev.mover.protocol.GroupStatus;
 import dev.mover.rpc.ClusterSecret;
 import dev.mover.rpc.RpcClient;
 import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.JsonFiles;
 import dev.mover.runtime.NodeConfig;
 import dev.mover.runtime.NodeRole;
 import dev.mover.runtime.Settings;
@@ -23,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /**
  * A cluster whose nodes are detached processes on this host, listening on loopback. All its state
@@ -92,6 +95,20 @@ public final class LocalCluster {
     }
     ClusterFiles files = new ClusterFiles(directory.toRealPath());
     return new LocalCluster(files, files.readManifest());
+  }
+
+  /** Does the one-time work of reading a cluster's files, without any I/O. */
+  public static void preloadJsonReaders() {
+    JsonFiles.preloadReader(ClusterFiles.Manifest.class);
+    JsonFiles.preloadReader(ProcessIdentity.class);
+    NodeConfig.preloadReader();
+  }
+
+  /** Initializes the cryptography, logging and protobuf classes that {@link #getStatus} uses. */
+  public static void preloadProbeClasses() {
+    var _ = LoggerFactory.getILoggerFactory();
+    var _ =
+        ClusterSecret.generate().sign("preload", GroupStatus.getDefaultInstance().toByteArray());
   }
 
   /** Reads the changes that other processes have made to the set of nodes. */

@@ -32,7 +32,81 @@ Single runs on busy hosts. "Side by side" means one namespace and one gateway pe
 **Mistake:** the first ZGC run also pre-touched the generator's growing heap. The generator paused for up to 3.9 s, probably to touch
 each expansion, and the run had to be repeated.
 
+## What a pause consists of
+
+The phase logs (`-Xlog:gc+phases=debug`) of one namespace at 2,000 pushes/s, on 8 cores of a busy host, showed three kinds:
+
+| Pause | Evidence | Cause |
+|---|---|---|
+| 100–180 ms | Object copy, with 0.03 s of user and 0.1–0.2 s of system time | First access to the regions that objects are promoted to: about 4 ms per MiB |
+| 15–40 ms | The CPU time of a short pause, with one phase much longer | Presumably a collector thread that waits for a core |
+| 7–9 ms (leader), 16–20 ms (follower) | On the leader, 2–3 ms each of card scanning and object copy, and under 1 ms for 500 thread stacks | Unflushed packs, receipts and log handles. A follower allocates less, so more of its young generation survives |
+
+Single consecutive runs in that setting; each row includes those above it.
+
+| Change | Total pause: leader; followers, ms | Push p99, ms |
+|---|---|---|
+| None | 1,248; 896, 1,161 | 91 |
+| Less allocation, `-Xms1g`, `HeapPrefaulter` (not run separately) | 683; 406, 526 | 62 |
+| Promotion at the first collection | 659; 323, 412 | 91 |
+| Young generation of 64 MiB, with 128-byte cards (which were not kept) | 778; 497, 590, in twice as many pauses | 34 |
+
+- **Allocation.** JGit's `ObjectIdOwnerMap` takes 12 KB when empty, `parseDelimitedFrom` 4 KB, and a side-band stream 64 KB. The spool
+  copied a pack three times, and so did each replica. Computed from the number of collections, a leader now allocates 28% less.
+- **`-Xms1g`.** G1 puts the young generation at the top of the committed heap, so each expansion moved it to new pages. The price is that
+  up to 45% of that heap fills with garbage before the first marking cycle. An idle storage node has an RSS of 200 MiB.
+- **`HeapPrefaulter`** populates up to 96 MiB above the old generation in the background. System time in pauses fell to 0–0.01 s,
+  except in the first collection under load, which still takes 30–100 ms.
+- **Not built:** packs outside the heap, which need reference counts and risk a use after free; and shared humongous chunks, of which one
+  slow clone could retain hundreds.
+
+`MemoryPacks` then got an index without references, so a pack of three objects retains 6 Java objects instead of 16. It was not
+measured alone. **Mistake:** its first version returned the first slot whose pack had the object. After a hash collision that could be a
+later pack than the first, on which `PackWriter` relies. Its test failed for some random multipliers, and the lookup now takes the lowest.
+
+## Result
+
+`bin/mover bench push --push-rate 8000`, three alternating pairs on a dedicated 32-vCPU machine. The first run of `47d4409` was the
+machine's first use of its memory; `2786901` had no such run. The load generator changed too.
+
+| | `47d4409` | `2786901` |
+|---|---|---|
+| Push p50, ms | 10.1, 8.5, 8.1 | 6.6, 7.1, 7.7 |
+| Push p99, ms | 55.0, 32.0, 32.9 | 24.9, 32.0, 30.9 |
+| Push p99.9, ms | 88, 64, 58 | 63, 129, 49 |
+| Median pause of each leader; follower, ms | 8–14; 12–62 | 5–7; 5–9 |
+| Longest young pause, ms | 140, 30, 29 | 23, 22, 25 |
+| Server CPU per push, ms | 2.02, 1.89, 1.89 | 1.78, 1.85, 1.91 |
+| Load generator, cores | 4.1, 4.1, 4.1 | 3.4, 3.4, 3.5 |
+
+**Wrong guess:** that ordinary pauses set the p99. Once the host has backed the memory, halving them changes it by 1–2 ms, and the old
+build meets the target too. The earlier 70 ms was probably page faults or a contended host.
+
+A comparison of drains with TLS gave no result: its 70 s timeout ended every run during the read-back, and the host withheld 185–850 s of
+vCPU time per run. From the drain request to the read-back, the old build took 14, 22 and 19 s, and the new one 23 s, 13 s and, in the
+most contended run, until the timeout. **The effect of these flags on a drain is therefore unmeasured.**
+
+## Compiler flags and threads
+
+One namespace at 1,000 pushes/s with their reads, on 8 cores, in seconds 18–28. Single runs, in cores.
+
+| Variant | Raft receive and flush threads | Gateway | Generator |
+|---|---|---|---|
+| Defaults | 0.76 | 0.72 | 0.78 |
+| No replay of the start-up cache's profiles | 0.63 | 0.75 | 0.90 |
+| And fourth-tier thresholds at 30% | Not comparable: a checkpoint ran | 0.69 | 0.79 |
+| And twice the inlining limits | 0.58 | 0.73 | 0.84 |
+| Nodes with the first tier only; generator on virtual threads | 0.83 | 0.99 | 1.04 |
+
+The storage nodes' total differed by 7% between the first and fourth rows, which single runs cannot resolve. The generator now uses platform
+threads up to 128 outstanding operations per loop, which halves its context switches. Two carriers with `jdk.pollerMode=2` cost the
+same, but limit its rate.
+
+With TLS a gateway had one selector per core, so none had enough requests to batch. Handshakes now run on a pool. In one side-by-side
+pair, both backlogged, the selectors went from 0.88 cores and 4,000 switches/s to 0.62 and 1,600 with that pool, but the gateway's total
+only from 1.54 to 1.47 cores.
+
 ## What remains
 
-At 8,000 pushes/s a leader is paused for 5–10% of the time, in pauses of 15–25 ms on a busy host. Storage allocates about 100 KB per
-push over its three replicas, spread over a dozen copies and buffers, none above 7%.
+The servers' CPU time per push is unchanged. About a third of the storage nodes' time is per commit, a tenth per read index round, and a
+tenth pack validation; no other part exceeds 8%. A minimum interval between commits remains untried.

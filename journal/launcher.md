@@ -10,7 +10,8 @@ more reliable than wall time.
 
 A JVM reads its jars lazily, so overwriting one breaks a running node at an arbitrary later time. Each build therefore
 gets an immutable directory named by a hash of the sources' content. Modification times would be cheaper, but a
-checkout or a copy changes them, and a commit id needs `.git` and misses uncommitted edits. Hashing takes 37 ms.
+checkout or a copy changes them, and a commit id needs `.git` and misses uncommitted edits. Hashing takes 37 ms, so the hash is reused
+while every path, inode, size and change time is the same, which takes 11 ms to check.
 
 ## Start-up
 
@@ -62,7 +63,17 @@ Through the launcher, the two choices took `repo show` from 419–459 ms to 315�
 replay for it took an import of one commit from 1,102 to 858 ms. Loading the command providers on another thread gave
 323–329 ms against 310–364 ms, which is within the noise.
 
-What remains is spread out: 150 ms until `main`, then annotation proxies, picocli's model and locale data. Untried: a
+A fourth series timed two commands from an unpacked archive against a running cluster, on 8 cores of the loaded host (medians of 11
+alternating runs). Each row includes those above it.
+
+| Change | `cluster status`, ms | `repo list`, ms |
+|---|---|---|
+| None | 536 | 300 |
+| The training run records its nodes as running; it had never probed one | 417 | |
+| Deserializers, annotation proxies and cryptography are initialized in parallel with picocli | 354 | 282 |
+| No search for Groovy closures, which showed no gain in the second series | | 263 |
+
+What remains is spread out: 90 ms until `main`, then picocli's model and 115 generated method handle classes in `cluster status`. Untried: a
 native image.
 
 ## Process identity and ports

@@ -12,7 +12,15 @@ IDLE_SECONDS=30
 
 mkdir "$work_directory"
 export MOVER_CLUSTER="$work_directory/cluster"
-trap 'jobs -p | xargs -r kill; mover cluster down; rm -rf "$work_directory"' EXIT
+
+# Deletes the replicas in parallel, because each unlink may wait for a discard.
+remove_cluster() {
+  jobs -p | xargs -r kill
+  mover cluster down
+  find "$MOVER_CLUSTER" -mindepth 5 -maxdepth 5 -print0 | xargs -0 -r -P 48 -n 100 rm -rf
+  rm -rf "$work_directory"
+}
+trap remove_cluster EXIT
 
 run_timed() {
   local label="$1" start_seconds=$SECONDS

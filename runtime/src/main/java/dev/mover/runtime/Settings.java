@@ -59,7 +59,7 @@ public final class Settings {
   public static final Setting<Duration> DRAIN_COMMIT_LATENCY_TARGET =
       define(
           "drain.commitLatencyTarget",
-          "30ms",
+          "50ms",
           Durations::parse,
           "Drains and sweeps slow down in a namespace whose clients' writes take longer to commit.");
   public static final Setting<Duration> DRAIN_STALL_TIMEOUT =
@@ -86,7 +86,7 @@ public final class Settings {
   public static final Setting<Duration> STORAGE_LOG_SYNC_TARGET =
       define(
           "storage.logSyncTarget",
-          "2ms",
+          "10ms",
           Durations::parse,
           "Copying, verification and deletion wait while a sync of the log has taken longer than this.");
   public static final Setting<Duration> STORAGE_SHUTDOWN_TIMEOUT =

@@ -17,11 +17,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** File operations whose effect survives a power loss once they return. */
 public final class DurableFiles {
   private static final int SYNC_CONCURRENCY = 16;
+  private static final Semaphore SYNC_THREAD_PERMITS = new Semaphore(SYNC_CONCURRENCY);
 
   private static final Map<Object, FileSystemSync> GROUP_SYNCS_BY_DEVICE =
       new ConcurrentHashMap<>();
@@ -52,7 +54,7 @@ public final class DurableFiles {
    */
   public static void sync(Collection<Path> paths) throws IOException {
     if (!paths.isEmpty() && !syncFileSystem(paths)) {
-      ParallelTasks.runAll(paths, SYNC_CONCURRENCY, DurableFiles::syncFile);
+      syncEachPath(paths);
     }
   }
 
@@ -177,6 +179,17 @@ public final class DurableFiles {
   private static boolean syncFileSystem(Collection<Path> paths) throws IOException {
     FileSystemSync groupSync = GROUP_SYNCS_BY_DEVICE.get(getDevice(paths.iterator().next()));
     return groupSync != null && groupSync.recordDemand(paths.size()) && groupSync.awaitSync();
+  }
+
+  /** Uses only the calling thread while concurrent callers hold the process's additional ones. */
+  private static void syncEachPath(Collection<Path> paths) throws IOException {
+    int requestedCount = Math.min(paths.size(), SYNC_CONCURRENCY) - 1;
+    int threadCount = SYNC_THREAD_PERMITS.tryAcquire(requestedCount) ? requestedCount : 0;
+    try {
+      ParallelTasks.runAll(paths, threadCount + 1, DurableFiles::syncFile);
+    } finally {
+      SYNC_THREAD_PERMITS.release(threadCount);
+    }
   }
 
   private static Object getDevice(Path path) throws IOException {

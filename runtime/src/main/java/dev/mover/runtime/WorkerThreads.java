@@ -13,6 +13,10 @@ import java.util.concurrent.TimeUnit;
  */
 public final class WorkerThreads {
   private static final long IDLE_TIMEOUT_SECONDS = 10;
+
+  /** A bounded executor starts a thread for each task even if others are idle. */
+  private static final long BOUNDED_IDLE_TIMEOUT_SECONDS = 1;
+
   private static final Executor POOL =
       new ThreadPoolExecutor(
           0,
@@ -37,7 +41,7 @@ public final class WorkerThreads {
         new ThreadPoolExecutor(
             threadCount,
             threadCount,
-            IDLE_TIMEOUT_SECONDS,
+            BOUNDED_IDLE_TIMEOUT_SECONDS,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().name(name + "-", 1).daemon().factory());

@@ -33,8 +33,13 @@ final class UnflushedReplicas {
   private static final Logger LOG = LoggerFactory.getLogger(UnflushedReplicas.class);
 
   /** One sync wakes all these threads, and too many for the cores would delay Raft's keepalives. */
-  private static final int FLUSH_CONCURRENCY =
+  private static final int MAX_FLUSH_CONCURRENCY =
       Math.min(256, 32 * Runtime.getRuntime().availableProcessors());
+
+  /** A small checkpoint uses few threads, because the nodes of one host share its thread limit. */
+  private static final int REPLICAS_PER_FLUSH_THREAD = 16;
+
+  private static final int MIN_FLUSH_CONCURRENCY = 16;
 
   /**
    * A checkpoint spreads its flushes over up to this time, so that requests do not queue behind
@@ -77,7 +82,7 @@ final class UnflushedReplicas {
     try {
       ParallelTasks.runAll(
           versions.entrySet(),
-          FLUSH_CONCURRENCY,
+          computeFlushConcurrency(versions.size()),
           entry -> {
             if (flushReplica(entry.getKey(), entry.getValue(), pace)) {
               requiredVersions.remove(entry.getKey(), entry.getValue());
@@ -89,6 +94,11 @@ final class UnflushedReplicas {
       runningFlush.complete(null);
     }
     return isComplete.get();
+  }
+
+  private static int computeFlushConcurrency(int replicaCount) {
+    return Math.clamp(
+        replicaCount / REPLICAS_PER_FLUSH_THREAD, MIN_FLUSH_CONCURRENCY, MAX_FLUSH_CONCURRENCY);
   }
 
   private boolean flushReplica(Replica replica, long version, RateLimiter pace) {

@@ -64,6 +64,53 @@ At `2294d2f`, 12 runs on one host (3,204 faults) and two runs with power loss (3
 
 The control for the shared `syncfs` was `strace -e inject=syncfs:retval=0` on the storage nodes, which needs no special build.
 
+## The check at 03ed75a
+
+21 runs, each on its own virtual machine with 8 cores, had no violation in a client history. One had
+[a false report](#an-fsck-that-overlapped-a-merge). They halted a node at 149 of 154 failpoints.
+
+| Options | Faults | Acknowledged writes | Completed moves |
+|---|---|---|---|
+| `--seed 1 --duration 5m`, and seed 7 | 465 | 61,478 | 589 |
+| `--seed 121 --runs 2 --duration 5m --think-time 10ms --faults CLOCK_RATE,CLOCK_STEP,SUSPEND,PARTITION_FROM_GROUP` | 411 | 163,918 | 803 |
+| `--seed 123 --runs 4 --duration 5m --think-time 10ms` | 931 | 285,874 | 1,346 |
+| `--seed 127 --runs 3 --duration 5m --cold-resources 900` | 662 | 156,250 | 11,137 |
+| `--seed 131 --runs 2 --duration 11m --faults FAILPOINT_HALT` | 1,052 | 152,996 | 1,533 |
+| `--seed 133 --runs 2 --duration 9m --think-time 20ms --cold-resources 900 --faults FAILPOINT_HALT` | 808 | 164,113 | 9,285 |
+| `--seed 135 --runs 3 --duration 5m --think-time 20ms --cold-resources 900 --faults LOSE_DISK_WHILE_PEER_LAGS,WIPE_DISK,SUSPEND` | 633 | 169,553 | 5,533 |
+| `--seed 138 --runs 3 --duration 5m --think-time 10ms --cold-resources 900` | 648 | 254,769 | 6,605 |
+| Total | 5,610 | 1,408,951 | 36,831 |
+
+With power loss:
+
+| Hosts | Checkpoints | Power losses: all hosts, one host | Partitions | Acknowledged writes | Completed moves | Violations |
+|---|---|---|---|---|---|---|
+| 3 of 8 cores, each with a member of every group | Every 2 s | 9, 2 | 4 | 89,923 | 9,278 | 0 |
+| The same, for 8 minutes | Default | 11, 2 | 3 | 61,293 | 2,420 | 0 |
+| 12 of 2 or 3 cores, each with one member | Default | 9, 7 | 4 | 125,463 | 7,117 | 0 |
+
+After each run, the hosts held identical refs and volume data, and every replica of a repository passed `git fsck`.
+In 25 of the 29 power losses of all hosts, `strace` shows a shared `syncfs` within a second of the loss.
+As a control, `strace` made `syncfs` return without effect: after one power loss, all nine storage nodes
+reported unreadable replicas, and the run reported 98 violations.
+
+## The check at b2e95a5
+
+The changes since `03ed75a` included the write gate, writes that share the commit of `Activate`, the gateway's queues and the pacing
+of drains. A model that had written none of them read the server changes from `fc1a8b5` on and found no safety defect. It found
+three gaps in the tests:
+
+| Gap | Change |
+|---|---|
+| With one write in flight per volume, no fault met the gateway's batching | One write in ten is now 2 to 8 concurrent writes. Their ranges are disjoint, so the checker needed no change |
+| Pacing can keep a drain on a saturated host below its concurrency | Half of the seeds turn it off. The guess was not confirmed: with 900 cold resources, the two paced seeds completed 2,119 and 1,584 moves, and the four others 1,980 to 2,756 |
+| After the retention moved to two clocks, the dry-run test no longer reached `SetClosed` | A new case in `SweepProcedureTest` |
+
+Five runs of 2 to 3 minutes on intermediate commits (seeds 201, 203, 205, 206 and 208; 653 faults) had no violation.
+
+The random run now reaches fewer failpoints, 140 instead of 149. It had fewer than half as many faults, and the write gate made
+`Pause` a fallback: no run halted a coordinator at `AppendRemainder` or a gateway at its own `Activate`.
+
 ## Defects
 
 **A repair moved replicas backwards.** The sequence is inferred from the logs and the disks. A destination was verified

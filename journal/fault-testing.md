@@ -110,6 +110,10 @@ Five runs of 2 to 3 minutes on intermediate commits (seeds 201, 203, 205, 206 an
 
 The random run now reaches fewer failpoints, 140 instead of 149. It had fewer than half as many faults, and the write gate made
 `Pause` a fallback: no run halted a coordinator at `AppendRemainder` or a gateway at its own `Activate`.
+`StatelessNodeCrashTest` crashes at both.
+
+`9102a9b` then changed the threads of a checkpoint and two pacing defaults. The check was repeated on it at a smaller size:
+three random runs and one with power loss.
 
 ## Defects
 

@@ -52,6 +52,28 @@ Triples are the second, sixth and last tenth of the run.
 At 300 pushes/s the drain time doubled and the latency rose in the last third, while the CPU per push stayed at 19 to 21 ms. The cause was
 not profiled. One guess is the data: the pushes added over 10 GiB, which every cycle of drains copies, and the page cache was full by then.
 
+## With pacing
+
+Two runs at 150 pushes/s with the default options, one after the other on one virtual machine (8 cores, 32 GiB). Neither had a client
+error or a failed operation. Triples are as above. The machine differs from that of `2294d2f`, so the levels are not comparable.
+
+| | `b2e95a5`, 30 minutes | `9102a9b`, 20 minutes |
+|---|---|---|
+| `storage.logSyncTarget`, `drain.commitLatencyTarget` | 2 ms, 30 ms | 10 ms, 50 ms |
+| Drains; moves | 120; 174,018 | 77; 111,160 |
+| Writes lost | 0 of 311,931 | 0 of 220,241 |
+| Push p50, ms | 27, 28, 33 | 26, 35, 45 |
+| Push p99, ms | 435, 463, 658 | 369, 717, 858 |
+| Median drain time in each fifth of the drains, s | 8.5, 8.3, 8.5, 9.0, 10.1 | 7.6, 7.7, 8.8, 12.9, 11.9 |
+| Peak RSS of a storage node, MiB | 1,431, 1,460, 1,483 | 1,405, 1,441, 1,461 |
+| Peak RSS of a directory node, MiB | 335, 390, 437 | 267, 308, 334 |
+| Peak log of a storage node, MiB | 69, 64, 68 | 102, 62, 56 |
+| Peak unflushed replicas | 768, 807, 881 | 653, 799, 903 |
+| Peak file descriptors | 1,240, 1,509, 1,737 | 1,304, 1,486, 1,594 |
+
+The second run slowed earlier and more, at nearly constant CPU time per push (33 to 37 ms). One run of each cannot tell the commit from
+the machine: dozens of other virtual machines, which may have shared its host, ran during its second half. 300 pushes/s was not repeated.
+
 ## What is kept for each past move
 
 **Tombstones.** 200,000 synthetic tombstones of repositories, loaded into `NamespaceStateMachine`, took 618 bytes of heap and 116

@@ -7,9 +7,9 @@ FULL_SCALE_WORKLOAD="$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/../workload
 
 case "${1:-}" in
   faults)
-    # Four shards offer ns-1 the same traffic as twelve do at full scale.
+    # Six shards offer ns-1 the same traffic as twelve do at full scale.
     jq '.namespaceCount = 6 | .repositories[1].count = 5000 | .volumes[1].count = 200
-        | .traffic += {pushRate: 1100, sourceFraction: (10 / 11), gitClientCount: 3, writtenVolumeCount: 6, probeCount: 3}' \
+        | .traffic += {pushRate: 1100, sourceFraction: (10 / 11), gitClientCount: 2, writtenVolumeCount: 4, probeCount: 2}' \
       "$FULL_SCALE_WORKLOAD"
     ;;
   capacity)

@@ -1,7 +1,7 @@
 # What appeared only on many machines
 
 [docs/scale.md](../docs/scale.md) has the second full-size run. The first, at `ba8c0ef` on 95 machines, is in that page's history.
-Between them were two rehearsals on 18 machines. Each was made once, so a cause is marked as inferred unless it was observed.
+Between them were two rehearsals on 18 machines, and after them [smaller repeats](#repeats-at-9102a9b). Each was made once, so a cause is marked as inferred unless it was observed.
 
 | | First run | Second run |
 |---|---|---|
@@ -17,9 +17,9 @@ Between them were two rehearsals on 18 machines. Each was made once, so a cause 
 |---|---|---|
 | At 1,000 pushes and 5,000 reads per second, one namespace collapsed within a minute and had not recovered six minutes later (`33efc88`) | Each waiting call took a connection and a thread: 6,700 threads, and the limit of 16,384 connections. Raft's keepalives starved, and the apply thread waited for a reader's monitor. Each new leader failed in the same way | Small calls are multiplexed, streamed ones are bounded, and readers do not take that monitor. With multiplexing, the same load ran beside a drain with a p99 of 464 ms |
 | At 34,000 pushes/s, four machines logged 22,000 abandoned TLS handshakes (`ba8c0ef`) | The same (inferred) | The same |
-| After two failovers, a leader near saturation stayed overloaded | Its read queue was full, and 20 gateways resent each held request at least every 100 ms. Refusing took 15% of its CPU time, reading frames 12%, garbage collection 23% | [Queues and windows in the gateways](overload.md). Not measured again at this size |
+| After two failovers, a leader near saturation stayed overloaded | Its read queue was full, and 20 gateways resent each held request at least every 100 ms. Refusing took 15% of its CPU time, reading frames 12%, garbage collection 23% | [Queues and windows in the gateways](overload.md); [repeated](#the-drain-with-faults) with five gateways |
 | The source was empty 174 s after the last switch | Two sweeps of 96 and 104 s with the source in I/O wait: 200 copies/s, against 570 on the journaled disk without `discard` | Open. It delays free space, not writers |
-| 60 namespaces sustain 700 pushes/s each; 6 and 20 sustain 1,000 | Uniform load meets the slowest of more machines. The large run also came first, 40 s after the import (both inferred) | Open. The generator needs latencies by namespace to tell these apart |
+| 60 namespaces sustain 700 pushes/s each; 6 and 20 sustain 1,000 | Uniform load meets the slowest of more machines. The large run also came first, 40 s after the import (both inferred) | Open. Uneven leaders contribute; see [below](#push-capacity) |
 | The directory's leader used 4 cores for two minutes after the last switch | Twelve probes list the COPYING moves continuously, and each listing skips that index's 36,500 RocksDB tombstones (inferred) | Open |
 | Bulk creation runs at 15,400–17,100/s | The directory's apply thread used 74–99% of a core in the first run | Kept: two minutes, once |
 | A small file system reached 517,067 of 524,288 inodes with half of its bytes free | Placement and `storage.reservedSpace` counted only bytes | A rule in the sizing table |
@@ -27,6 +27,45 @@ Between them were two rehearsals on 18 machines. Each was made once, so a cause 
 | The first command hung for three minutes on 2 of 96 machines | The start-up cache's training cluster lost a port to an outgoing connection, and its threads kept the JVM alive | Ports lie outside the kernel's ephemeral range |
 
 **Wrong guess:** that the directory would limit three drains. In both runs, each was about as fast as a single one.
+
+## Repeats at `9102a9b`
+
+### The drain with faults
+
+Gateways now queue held requests per namespace, and drains are paced. The source's load and the faults were alike, but the rest of the
+cluster was smaller. Fewer gateways resend less, so the comparison does not isolate either change.
+
+| | `2a00410` | `9102a9b` |
+|---|---|---|
+| Gateways; destinations; all pushes/s | 20; 21; 4,000 | 5; 5; 1,100 |
+| Moves; last switch; source empty | 36,801; 220 s; 265 s | 36,500; 143 s; 200 s |
+| Pushes offered; failed; over 2 s | 1,018,322; 37,121; 132,519 | 214,580; 232; 28,796 |
+| Push p50 / p99 / maximum | 34 ms / 41 s / 138 s | 88 ms / 47 s / 96 s |
+| Cutover delay p50 / p99 / maximum | 182 ms / 3.6 s / 35 s | 101 ms / 15 s / 70 s |
+| Failed client attempts | 3,405,325 | 59,437 |
+| Writes lost or unread | 0 of 2,462,867 | 0 of 526,537 |
+| The source's leader after the last fault | Saturated | 2.3 of 8 cores |
+
+| Observation | Cause | Decision |
+|---|---|---|
+| A restarted gateway was saturated for 90 s, with 15,000 sockets, and logged no warning | Each waiting request opens a connection, whose TLS handshake delays the others (inferred). Handshakes queue for one thread per core, so they can use every core | Open. The deployment guide recommends slow start in the load balancer, which is not measured |
+| Cold load generators saturated four cores each for about a minute, with up to 14,000 sockets. Two on one machine ran out of file descriptors, and that attempt was abandoned before its drain | The same on the client (inferred) | One generator per machine, and the drain starts after two minutes. `shard drain` should raise its rate gradually |
+| Three failovers left five leaders on two of five machines | Leadership never returns | Open |
+
+### Push capacity
+
+At `2a00410`, 6 and 20 namespaces on 8-core machines sustained at least 6,000 and 20,000 pushes/s, without latencies or a read-back.
+The repeat on one-core machines shows a limit that grows with the machine count: the more machines, the likelier one with three leaders.
+The older run has the same pattern, by leaders recorded ten minutes later: at 42,000/s, machines with 0, 1 and 2 leaders used 3.3, 4.2 and
+5.1 cores, including steal time. A preferred leader per namespace is the next thing to try.
+
+Two trials with 6 namespaces at `6a91182` each missed the deadline in the step that met the three-minute checkpoint, at 400 and 480 pushes/s: members
+sent no keepalive for 2 s, and the p99 was 9 and 5 s. The CPU was saturated without I/O wait, so 256 flush threads on one core are the inferred
+cause. Eight carrier threads did not help, which was a wrong guess. The limit is now 32 flush threads per core, and **its effect is not measured**: the
+repeats postpone checkpoints, because otherwise every size might fail at the same time and so appear linear.
+
+The run at 60 was dropped, because the abandoned drain and idle machines had used its budget. The run at 20 skipped the two lowest steps,
+so it had 36 s less warm-up than the run at 6.
 
 ## The load generator
 

@@ -66,3 +66,15 @@ gain above is within the range of the builds without it, and followers used 0.44
 `bench drain --fault` with 1,000 repositories at 800 pushes/s, with the warm-up, saturated 8 cores before the drain began. It had no client error or lost
 write, and stalls of 1.8 s after SIGKILL (7.3 s while the killed node restarted) and 3.3 s after SIGSTOP. Since SIGKILL costs under 0.5 s
 without a drain, the 1.2–1.9 s at peak probably comes from the drain's work beside the backlog. That is not confirmed, and the target remains missed.
+
+## At peak, with a paced drain
+
+`bench drain --seed 5 --fault source-leader-kill --fault-delay 15s` at 4,000 pushes/s on 30 cores. No run had a client error or lost a write.
+
+| Commit | Push p99 before the drain | Stall after SIGKILL; after the restart | Result |
+|---|---|---|---|
+| `04ffb93`, beside other jobs | 154 ms | 2.3; 14.9 s | Invalid: 79,473 operations failed, presumably at the generator's limit of outstanding ones. The overload lasted for most of the drain |
+| `b2e95a5` | 39 ms | 0.78; 0.46 s | Valid |
+| `9102a9b` | 52 ms | 0.62; 0.62 s | Valid |
+
+The target is therefore met only while the host has CPU time to spare.

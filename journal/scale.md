@@ -99,3 +99,13 @@ second, a command timeout killed the capacity runs at 6 and 20 namespaces before
 Moves and audit events grew without a bound. A retention time would put a clock into the state machine and still not bound the size,
 so the limit is a count. One queue for all events would let a few hundred drains displace every operator action, so deletions of old
 copies have their own. What fences a delayed command is never pruned.
+
+## 180 storage nodes on one host
+
+| Run | Result | Change |
+|---|---|---|
+| `6a2d335`; idle at 2.81 cores | Four minutes into the drain, and again after seven, the host reached its limit of 32,768 threads, and 116 nodes halted. All 177 destinations checkpointed in the same minute, each with 256 flush threads that mostly waited for their pace, and with more for their fsyncs | One flush thread per 16 replicas, at least 16; 16 fsync threads per process; idle threads of bounded pools end after 1 s |
+| `9102a9b`; idle at 3.02 cores | Threads peaked at 27,500, no node halted, and all moves ended. A sweep reclaimed only 26 copies/s. After 15 minutes the heaps had displaced the page cache, and the kernel used 77% of the CPU time | None. The launcher's heap limit assumes a dozen storage nodes, and should depend on their number |
+
+In the first run, an RPC server's accepting thread ended when it could not start a thread. Its process kept running and accepted
+no connection. That is not fixed.

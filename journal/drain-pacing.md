@@ -56,3 +56,13 @@ controller without state: it does nothing where no client writes, and it never g
 | The coordinator times its own commands | A distant or idle namespace would look slow |
 | Waiting at the leader | 256 waiting commands would exceed their timeouts, and each would hold a thread |
 | Additive increase and multiplicative decrease of the concurrency | Where commits are slow for another reason, it falls to its minimum and stays there |
+
+## The price, and the defaults
+
+**"A costs no drain time" did not hold for A and B together on a dedicated machine.** Three alternating pairs gave a median of 59.6 s with
+targets of 2 and 30 ms, against 51.0 s without pacing. The defaults of 10 and 50 ms were chosen between the two, and measured afterwards: 54.3
+against 48.3 s. They cost 12% of the main number. All six paced runs were valid, and four of the six others; one invalid run had a contended host.
+The heap flags changed at the same time, and were not separated.
+
+Pacing did not make `holdout` valid at 4,000 pushes/s: 108.7 s, with 99.591% of the pushes within 2 s. That run followed an exhaustion of the host's
+memory and was not repeated. A first run of `large-repositories` took 52.3 s, beside the deletion of another cluster.

@@ -95,3 +95,9 @@ a minute. The host was starved of CPU, and the run had 13 client errors, one fai
 
 The growth is therefore outside the live heap. It was not attributed further. The history of moves is in RocksDB, whose block cache
 fills gradually up to 256 MiB, beside write buffers of 32 MiB.
+
+## Without growth of the data
+
+`bench soak --workload soak --duration 150s --push-rate 10` at `9102a9b`, in memory on 32 cores, made 54,254 moves. Apart from the first, the early drains took
+3.8–6.1 s and the last five 2.8–3.6 s, so the history of that many moves did not slow them. At 150 pushes/s, 30 minutes add about 1.9 GB per
+replica (computed) to a population of about 0.3 GB, which is the likelier cause. Not excluded: a namespace's listing still iterates over its tombstones.

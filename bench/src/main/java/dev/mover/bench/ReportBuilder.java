@@ -90,6 +90,7 @@ final class ReportBuilder {
 
   void addSoakInterval(double endSeconds, SoakBenchmark.Interval interval) {
     LatencyRecorder.Summary pushes = interval.window().getSummary(OperationKind.PUSH);
+    SoakBenchmark.Totals drains = interval.drains();
     StringBuilder peaks = new StringBuilder();
     interval
         .peaks()
@@ -98,13 +99,15 @@ final class ReportBuilder {
                 peaks.append(
                     " %5s".formatted(gauge.name().endsWith("_BYTES") ? value >> 20 : value)));
     addLine(
-        "%5.0f %6.1f %6.0f %6.0f %6.0f %3.0f%s",
+        "%5.0f %6.1f %6.0f %6.0f %6.0f %3.0f %5.0f %5d%s",
         endSeconds,
         pushes.p50Millis(),
         pushes.p99Millis(),
         pushes.p999Millis(),
         pushes.maxMillis(),
         interval.window().serverCpuMillisPerPush(),
+        drains.drainCount() == 0 ? 0 : drains.moveCount() / drains.elapsedSeconds(),
+        (drains.movedBytes() >> 10) / Math.max(1, drains.moveCount()),
         peaks);
   }
 

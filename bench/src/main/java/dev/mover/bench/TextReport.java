@@ -38,10 +38,10 @@ final class TextReport {
   static String formatSoak(SoakBenchmark.Result result) {
     ReportBuilder report = new ReportBuilder();
     report.addLine(
-        "%5s %-31s %-23s %-17s %s",
-        "", "PUSH LATENCY, MS", "PEAK RSS, MIB", "PEAK LOG, MIB", "PEAK COUNT");
+        "%5s %-31s %-11s %-23s %-17s %s",
+        "", "PUSH LATENCY, MS", "DRAINS", "PEAK RSS, MIB", "PEAK LOG, MIB", "PEAK COUNT");
     report.addLine(
-        "END S    P50    P99  P99.9    MAX CPU  STOR  GATE   DIR COORD  STOR   DIR PAYLD UNFLU TRASH   FDS");
+        "END S    P50    P99  P99.9    MAX CPU MOV/S   KIB  STOR  GATE   DIR COORD  STOR   DIR PAYLD UNFLU TRASH   FDS");
     double endSeconds = 0;
     for (SoakBenchmark.Interval interval : result.intervals()) {
       endSeconds += interval.window().elapsedSeconds();

@@ -15,12 +15,12 @@ import dev.mover.runtime.PeriodicTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Drains and reopens the namespaces in turn under traffic, to expose anything that accumulates. */
 public final class SoakBenchmark {
@@ -33,12 +33,24 @@ public final class SoakBenchmark {
   public record Options(double pushRate, Duration duration, Duration drainTimeout) {}
 
   /**
-   * The operations that started in one interval, and the highest value of each gauge on any node.
+   * The operations that started in one interval, the drains that ended in it, and the highest value
+   * of each gauge on any node.
    */
-  public record Interval(WindowResult window, Map<NodeSampler.NodeGauge, Long> peaks) {}
+  public record Interval(
+      WindowResult window, Totals drains, Map<NodeSampler.NodeGauge, Long> peaks) {}
 
-  /** The totals include the drain that was running at the end of the last interval. */
+  /** An interval whose last operations may still be running. */
+  private record PendingInterval(
+      Timeline.Phase phase, Totals drains, Map<NodeSampler.NodeGauge, Long> peaks) {
+    Interval createResult() {
+      return new Interval(phase.createResult(), drains, peaks);
+    }
+  }
+
+  /** Sums over completed drains. */
   public record Totals(int drainCount, long moveCount, long movedBytes, double elapsedSeconds) {
+    static final Totals ZERO = new Totals(0, 0, 0, 0);
+
     Totals addDrain(DrainResult.Timing drain) {
       return new Totals(
           drainCount + 1,
@@ -48,7 +60,7 @@ public final class SoakBenchmark {
     }
   }
 
-  /** Everything that one run measured. */
+  /** {@code totals} includes the drain that was running at the end of the last interval. */
   public record Result(
       double pushRate, List<Interval> intervals, Totals totals, Correctness correctness) {
     public long countFailedOperations() {
@@ -63,6 +75,7 @@ public final class SoakBenchmark {
   private final BenchCluster cluster;
   private final Console console;
   private final LatencySeries series;
+  private final AtomicReference<Totals> intervalDrains = new AtomicReference<>(Totals.ZERO);
   private volatile boolean stopped;
 
   public SoakBenchmark(Workload workload, Options options, BenchCluster cluster, Console console) {
@@ -83,7 +96,7 @@ public final class SoakBenchmark {
     try (Population population = new Population(workload, cluster)) {
       population.importAll(console);
       Timeline timeline = new Timeline(cluster::getCpuTimeByRole, series);
-      Map<Timeline.Phase, Map<NodeSampler.NodeGauge, Long>> peaksByPhase;
+      List<PendingInterval> pendingIntervals;
       FutureTask<Totals> drains = new FutureTask<>(this::drainInTurn);
       Totals totals;
       try (LoadGenerator load =
@@ -94,12 +107,11 @@ public final class SoakBenchmark {
         timeline.endPhase();
         series.startRecording();
         Thread.startVirtualThread(drains);
-        peaksByPhase = measureIntervals(timeline, drains);
+        pendingIntervals = measureIntervals(timeline, drains);
         totals = Tasks.awaitResult(drains, "a drain failed");
       }
-      List<Interval> intervals = new ArrayList<>();
-      peaksByPhase.forEach(
-          (phase, peaks) -> intervals.add(new Interval(phase.createResult(), peaks)));
+      List<Interval> intervals =
+          pendingIntervals.stream().map(PendingInterval::createResult).toList();
       Correctness correctness = population.readBackAll(console);
       cluster.checkNodesAlive();
       return new Result(options.pushRate(), intervals, totals, correctness);
@@ -107,9 +119,9 @@ public final class SoakBenchmark {
   }
 
   /** Returns early if {@code drains} fails. */
-  private Map<Timeline.Phase, Map<NodeSampler.NodeGauge, Long>> measureIntervals(
-      Timeline timeline, Future<Totals> drains) throws IOException {
-    Map<Timeline.Phase, Map<NodeSampler.NodeGauge, Long>> peaksByPhase = new LinkedHashMap<>();
+  private List<PendingInterval> measureIntervals(Timeline timeline, Future<Totals> drains)
+      throws IOException {
+    List<PendingInterval> intervals = new ArrayList<>();
     NodeSampler sampler = new NodeSampler(cluster.getApi());
     Stopwatch stopwatch = Stopwatch.createStarted();
     try (PeriodicTask _ =
@@ -117,23 +129,26 @@ public final class SoakBenchmark {
       for (int index = 1; index <= INTERVAL_COUNT && !drains.isDone(); index++) {
         Duration end = options.duration().multipliedBy(index).dividedBy(INTERVAL_COUNT);
         Uninterruptibles.sleepUninterruptibly(end.minus(stopwatch.elapsed()));
-        peaksByPhase.put(timeline.endPhase(), sampler.takePeaks());
+        intervals.add(
+            new PendingInterval(
+                timeline.endPhase(), intervalDrains.getAndSet(Totals.ZERO), sampler.takePeaks()));
       }
     } finally {
       stopped = true;
     }
-    return peaksByPhase;
+    return intervals;
   }
 
   private Totals drainInTurn() throws IOException {
     List<String> namespaces = cluster.getNamespaces();
-    Totals totals = new Totals(0, 0, 0, 0);
+    Totals totals = Totals.ZERO;
     do {
       String namespace = namespaces.get(totals.drainCount() % namespaces.size());
-      totals =
-          totals.addDrain(
-              new DrainDriver(cluster, namespace, series::addEvent, console, options.drainTimeout())
-                  .drainAndSweep(OptionalInt.empty()));
+      DrainResult.Timing drain =
+          new DrainDriver(cluster, namespace, series::addEvent, console, options.drainTimeout())
+              .drainAndSweep(OptionalInt.empty());
+      totals = totals.addDrain(drain);
+      intervalDrains.updateAndGet(current -> current.addDrain(drain));
       cluster.getApi().post("/namespaces/" + namespace + "/open");
     } while (!stopped);
     return totals;

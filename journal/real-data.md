@@ -71,3 +71,17 @@ drain that started right after a sweep failed on a free-space report from before
 
 The fuzzers mutate valid inputs without coverage feedback. They found one defect, since fixed: a volume state file with
 a valid checksum and an unknown digest encoding threw an unchecked exception.
+
+## Single trials without a script
+
+Runs A and B are the first monorepo runs: 18.5 GB with three replicas on seven VMs, and 24.1 GB with one replica on a shared host.
+In run A's first large move, the transfer took about 87 s and verification about 58 s.
+
+Run B's repository then moved back without a bandwidth limit, while two stock git clients pushed 5 MB commits. The
+destination received SIGKILL after about 10 GB and fetched 15.3 GB after its restart. The move took 106 s, all 52 pushes
+succeeded (the slowest in 6.6 s), and `git fsck --connectivity-only` passed on the replica.
+
+After about 37,000 pushes, run B's repository had 77 packs of at least 256 MiB, which are never merged, and 4 smaller ones.
+
+One `git push` of 5.0 GB, including a blob of 2.5 GB, took 74 s on a busy 8-core VM with one replica. Its move took 4.3 s.
+Neither the gateway nor a storage node exceeded 156 MiB of resident memory through the push, the move and a clone.

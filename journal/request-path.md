@@ -72,3 +72,8 @@ The five-gateway run, 1,200 pushes/s at a load average near 175, failed during i
 acknowledged within 2 s. The collapse was later reproduced without a drain, and had three causes: a connection and a
 thread per waiting call, spool files, and page faults. [multiplexing.md](multiplexing.md) covers the first two, which
 also took small requests off virtual threads, and [jvm-flags.md](jvm-flags.md) the third.
+
+## The cost of metrics
+
+Recording one histogram value took 0.16 to 0.18 µs of CPU in a single-threaded loop on a shared machine. A push with its
+advertisement records three.

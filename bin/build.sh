@@ -62,6 +62,7 @@ compile_jars() {
   IFS=: read -r -a jars <<<"$(<"$staging_directory/bench/target/classpath")"
   mkdir -p "$output_directory/lib" "$output_directory/native"
   cp "${jars[@]}" "$staging_directory"/bench/target/mover-bench-*.jar "$output_directory/lib"
+  cp "$staging_directory/cli/src/main/resources/dev/mover/cli/cluster/compiler.options" "$output_directory/lib"
   "$JAVA_HOME/bin/java" -cp "$(<"$staging_directory/bench/target/classpath")" dev.mover.cli.JarPreparer \
     "$output_directory"/lib/{org.eclipse.jgit,bc*-jdk18on,picocli}-*.jar
   # RocksDB would otherwise extract a private copy of its native library for every process.

@@ -5,9 +5,7 @@ set -euo pipefail
 
 log_directory="${2:?usage: start-nodes.sh CONFIG_DIRECTORY LOG_DIRECTORY}"
 
-# The environment of deploy/mover@.service.
-export MOVER_STARTUP_CACHE=off MALLOC_ARENA_MAX=4
-export MOVER_JAVA_OPTIONS="-Xmx4g -XX:MaxGCPauseMillis=20 -XX:+UseTransparentHugePages ${MOVER_JAVA_OPTIONS:-}"
+export MOVER_STARTUP_CACHE=off
 ulimit -n "$(ulimit -Hn)"
 
 for config_file in "$1"/*.json; do

@@ -11,16 +11,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that {@code bench drain} and {@code bench soak} share. */
 abstract class DrainWorkloadCommand extends TemporaryClusterCommand {
-  @Option(
-      names = "--workload",
-      paramLabel = "NAME|FILE",
-      description =
-          "standard (default), small-repositories, large-repositories, mixed, holdout, smoke, or a file.")
-  String workloadName = "standard";
+  @Mixin DrainWorkloadOption workloadOption = new DrainWorkloadOption();
 
   @Option(
       names = "--push-rate",
@@ -58,7 +54,7 @@ abstract class DrainWorkloadCommand extends TemporaryClusterCommand {
 
   @Override
   String getWorkloadName() {
-    return workloadName;
+    return workloadOption.name;
   }
 
   double getPushRate(Workload workload) {

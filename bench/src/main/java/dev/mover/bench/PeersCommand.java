@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "peers", description = "Measure other tools on the data that mover is measured on.")
@@ -37,12 +38,7 @@ final class PeersCommand extends TemporaryClusterCommand {
     }
   }
 
-  @Option(
-      names = "--workload",
-      paramLabel = "NAME|FILE",
-      description =
-          "standard (default), small-repositories, large-repositories, mixed, holdout, smoke, or a file.")
-  String workloadName = "standard";
+  @Mixin DrainWorkloadOption workloadOption = new DrainWorkloadOption();
 
   @Option(
       names = "--peer",
@@ -61,7 +57,7 @@ final class PeersCommand extends TemporaryClusterCommand {
 
   @Override
   String getWorkloadName() {
-    return workloadName;
+    return workloadOption.name;
   }
 
   @Override

@@ -6,6 +6,7 @@ import static dev.mover.directory.TestCommands.moveResource;
 import static dev.mover.directory.TestCommands.registerNamespace;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Preconditions;
 import com.google.common.base.Stopwatch;
 import com.google.common.hash.Hashing;
 import dev.mover.protocol.DirectoryCommand;
@@ -49,6 +50,10 @@ final class DirectoryBenchmark {
   private final Map<String, Process> processes = new TreeMap<>();
 
   private DirectoryBenchmark(Path root, int resourceCount) {
+    Preconditions.checkArgument(
+        resourceCount >= REPEAT_COUNT * MOVE_COUNT,
+        "resourceCount must be at least %s",
+        REPEAT_COUNT * MOVE_COUNT);
     this.root = root;
     this.resourceCount = resourceCount;
   }

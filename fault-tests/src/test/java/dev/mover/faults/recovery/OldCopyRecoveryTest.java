@@ -90,15 +90,7 @@ final class OldCopyRecoveryTest extends RecoveryTestBase {
     String nodeId = source.awaitFollower();
     TestResource resource = createResource(kind, source, 2 * MEBIBYTE);
     Path replica = locateReplica(resource, nodeId);
-    cluster.getFailpoints(nodeId).setAction("storage.flush", Action.BLOCK);
-    resource.writeData(2 * MEBIBYTE);
-    awaitFailpoint(nodeId, "storage.flush");
-    if (kind == Kind.VOLUME) {
-      waitUntil(
-          "the data file is ahead of the state file", () -> resource.isReplicaComplete(replica));
-    }
-    cluster.killNode(nodeId);
-    cluster.getFailpoints(nodeId).clearAction("storage.flush");
+    killWithUnflushedWrites(nodeId, kind, resource, replica);
     String movePath = moveUnderLoad(resource);
     source.awaitTruncation(nodeId);
 
@@ -185,12 +177,7 @@ final class OldCopyRecoveryTest extends RecoveryTestBase {
     String nodeId = source.awaitFollower();
     TestResource volume = createResource(Kind.VOLUME, source, 2 * MEBIBYTE);
     Path replica = locateReplica(volume, nodeId);
-    cluster.getFailpoints(nodeId).setAction("storage.flush", Action.BLOCK);
-    volume.writeData(2 * MEBIBYTE);
-    awaitFailpoint(nodeId, "storage.flush");
-    waitUntil("the data file is ahead of the state file", () -> volume.isReplicaComplete(replica));
-    cluster.killNode(nodeId);
-    cluster.getFailpoints(nodeId).clearAction("storage.flush");
+    killWithUnflushedWrites(nodeId, Kind.VOLUME, volume, replica);
     String movePath = moveUnderLoad(volume);
     source.awaitTruncation(nodeId);
     volume.addForeignWrite(replica);
@@ -209,12 +196,7 @@ final class OldCopyRecoveryTest extends RecoveryTestBase {
     String nodeId = source.awaitFollower();
     TestResource volume = createResource(Kind.VOLUME, source, 2 * MEBIBYTE);
     Path replica = locateReplica(volume, nodeId);
-    cluster.getFailpoints(nodeId).setAction("storage.flush", Action.BLOCK);
-    volume.writeData(2 * MEBIBYTE);
-    awaitFailpoint(nodeId, "storage.flush");
-    waitUntil("the data file is ahead of the state file", () -> volume.isReplicaComplete(replica));
-    cluster.killNode(nodeId);
-    cluster.getFailpoints(nodeId).clearAction("storage.flush");
+    killWithUnflushedWrites(nodeId, Kind.VOLUME, volume, replica);
     Files.write(replica.resolve("dirty"), new byte[0], StandardOpenOption.TRUNCATE_EXISTING);
     String movePath = moveUnderLoad(volume);
     source.awaitTruncation(nodeId);
@@ -233,6 +215,19 @@ final class OldCopyRecoveryTest extends RecoveryTestBase {
     cluster.getFailpoints(nodeId).setAction("storage.writeCheckpoint", Action.BLOCK);
     var _ = createResource(Kind.VOLUME, source, 4096);
     awaitFailpoint(nodeId, "storage.writeCheckpoint");
+  }
+
+  private void killWithUnflushedWrites(
+      String nodeId, Kind kind, TestResource resource, Path replica) throws IOException {
+    cluster.getFailpoints(nodeId).setAction("storage.flush", Action.BLOCK);
+    resource.writeData(2 * MEBIBYTE);
+    awaitFailpoint(nodeId, "storage.flush");
+    if (kind == Kind.VOLUME) {
+      waitUntil(
+          "the data file is ahead of the state file", () -> resource.isReplicaComplete(replica));
+    }
+    cluster.killNode(nodeId);
+    cluster.getFailpoints(nodeId).clearAction("storage.flush");
   }
 
   private String moveUnderLoad(TestResource resource) throws IOException {

@@ -25,7 +25,6 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.slf4j.LoggerFactory;
 
 /**
  * A cluster whose nodes are detached processes on this host, listening on loopback. All its state
@@ -104,9 +103,9 @@ public final class LocalCluster {
     NodeConfig.preloadReader();
   }
 
-  /** Initializes the cryptography, logging and protobuf classes that {@link #getStatus} uses. */
+  /** Initializes the settings, cryptography and protobuf classes that {@link #getStatus} uses. */
   public static void preloadProbeClasses() {
-    var _ = LoggerFactory.getILoggerFactory();
+    var _ = Settings.getDefinitions();
     var _ =
         ClusterSecret.generate().sign("preload", GroupStatus.getDefaultInstance().toByteArray());
   }
@@ -208,10 +207,8 @@ public final class LocalCluster {
 
   /** Starts one node if it is stopped and returns when it listens. */
   public void startNode(String id) throws IOException {
-    NodeSupervisor.startNodes(
+    startNodes(
         List.of(getNode(id)),
-        createProbe(),
-        launchOptions,
         statuses ->
             statuses.getFirst().state().isListening()
                 ? Optional.empty()
@@ -311,11 +308,13 @@ public final class LocalCluster {
   }
 
   private void startUntilReady(List<LocalNode> nodes) throws IOException {
-    NodeSupervisor.startNodes(
-        nodes,
-        createProbe(),
-        launchOptions,
-        new ClusterReadiness(getGatewayUrls(), getAdminToken(), getTrust()));
+    startNodes(nodes, new ClusterReadiness(getGatewayUrls(), getAdminToken(), getTrust()));
+  }
+
+  private void startNodes(List<LocalNode> nodes, NodeSupervisor.StartCondition condition)
+      throws IOException {
+    HeapSizing heapSizing = HeapSizing.forThisHost(getNodes(NodeRole.STORAGE).size());
+    NodeSupervisor.startNodes(nodes, createProbe(), heapSizing, launchOptions, condition);
   }
 
   private NodeProbe createProbe() throws IOException {

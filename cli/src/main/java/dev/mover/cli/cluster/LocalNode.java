@@ -92,14 +92,14 @@ public final class LocalNode {
   }
 
   /** Starts a detached process unless one is running, and returns whether it did. */
-  boolean launchIfStopped(LaunchOptions options) throws IOException {
+  boolean launchIfStopped(HeapSizing heapSizing, LaunchOptions options) throws IOException {
     return FileMutex.runLocked(
         directory.resolve("launch.lock"),
         () -> {
           if (findProcess().isPresent()) {
             return false;
           }
-          launchProcess(options);
+          launchProcess(heapSizing, options);
           return true;
         });
   }
@@ -115,13 +115,13 @@ public final class LocalNode {
     }
   }
 
-  private void launchProcess(LaunchOptions options) throws IOException {
+  private void launchProcess(HeapSizing heapSizing, LaunchOptions options) throws IOException {
     Path temporaryDirectory = directory.resolve("tmp");
     DurableFiles.deleteRecursively(temporaryDirectory);
     Files.createDirectory(temporaryDirectory);
     Process process =
         NodeCommandLine.createProcessBuilder(
-                config.role(), getConfigFile(), temporaryDirectory, options)
+                config.role(), getConfigFile(), temporaryDirectory, heapSizing, options)
             .directory(directory.toFile())
             .redirectInput(new File("/dev/null"))
             .redirectErrorStream(true)

@@ -1,10 +1,11 @@
 package dev.mover.cli.cluster;
 
 import com.google.common.base.Splitter;
-import com.sun.management.OperatingSystemMXBean;
+import com.google.common.io.Resources;
 import dev.mover.runtime.NodeRole;
 import java.io.File;
-import java.lang.management.ManagementFactory;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +19,6 @@ import java.util.stream.Collectors;
 final class NodeCommandLine {
   private static final String MAIN_CLASS = "dev.mover.cli.Main";
   private static final String OPTIONS_VARIABLE = "MOVER_NODE_JAVA_OPTIONS";
-  private static final int HOST_MEMORY_PER_STORAGE_HEAP = 36;
 
   // Many nodes share the host, so none sizes its heap or its thread pools by the whole machine.
   private static final List<String> DEFAULT_OPTIONS =
@@ -29,34 +29,26 @@ final class NodeCommandLine {
           "-XX:+UseG1GC",
           "-XX:MaxGCPauseMillis=20",
           "-XX:ParallelGCThreads=" + Math.min(4, Runtime.getRuntime().availableProcessors()),
-          "-XX:CICompilerCount=3",
-          // Every node compiles the same code; less inlining cuts that cost to a third.
-          "-XX:MaxInlineLevel=4",
-          "-XX:FreqInlineSize=70",
-          "-XX:InlineSmallCode=500",
           // The SHA instructions are used only after the optimizing compiler has compiled these.
           "-XX:CompileCommand=quiet",
           "-XX:CompileCommand=CompileThresholdScaling,sun.security.provider.*::implCompress*,0.01",
           "-XX:+PerfDisableSharedMem");
 
-  /**
-   * For the roles on the request path. The first access to a page costs a virtual machine more than
-   * a request does, and the young generation moves to new pages whenever G1 resizes it or the heap.
-   * Unused parts of the initial heap are not resident. Most objects that survive one collection are
-   * unflushed pushes, so they are promoted at once instead of being copied again.
-   */
-  private static final List<String> SERVING_HEAP_OPTIONS =
-      List.of("-Xmn64m", "-XX:MaxTenuringThreshold=0", "-XX:+UseTransparentHugePages");
-
   private NodeCommandLine() {}
 
   static ProcessBuilder createProcessBuilder(
-      NodeRole role, Path configFile, Path temporaryDirectory, LaunchOptions options) {
+      NodeRole role,
+      Path configFile,
+      Path temporaryDirectory,
+      HeapSizing heapSizing,
+      LaunchOptions options)
+      throws IOException {
     // A new session detaches the node from the terminal and its signals; setsid keeps the pid.
     List<String> command =
         new ArrayList<>(
             List.of("setsid", Path.of(System.getProperty("java.home"), "bin", "java").toString()));
     command.addAll(DEFAULT_OPTIONS);
+    command.addAll(readCompilerOptions());
     List<String> userOptions =
         new ArrayList<>(
             Splitter.on(' ')
@@ -64,14 +56,7 @@ final class NodeCommandLine {
                 .splitToList(System.getenv().getOrDefault(OPTIONS_VARIABLE, "")));
     userOptions.addAll(options.jvmOptions());
 
-    boolean hasHeapOption = userOptions.stream().anyMatch(option -> option.startsWith("-Xm"));
-    if (!hasHeapOption && (role == NodeRole.STORAGE || role == NodeRole.GATEWAY)) {
-      command.addAll(SERVING_HEAP_OPTIONS);
-      command.add(role == NodeRole.STORAGE ? "-Xms1g" : "-Xms256m");
-    } else {
-      command.add("-Xms64m");
-    }
-    command.add("-Xmx" + getMaxHeapSize(role));
+    command.addAll(heapSizing.getJvmOptions(role, userOptions));
     command.add("-Djava.io.tmpdir=" + temporaryDirectory);
     command.add(
         "-Djava.library.path="
@@ -91,20 +76,13 @@ final class NodeCommandLine {
     return builder;
   }
 
-  private static String getMaxHeapSize(NodeRole role) {
-    return switch (role) {
-      case COORDINATOR -> "1g";
-      case DIRECTORY -> "2g";
-      case GATEWAY -> "3g";
-      case STORAGE -> computeStorageHeapGibibytes() + "g";
-    };
-  }
-
-  /** Under load G1 grows to its limit, and a dozen storage nodes share the host's memory. */
-  private static int computeStorageHeapGibibytes() {
-    long hostBytes =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    return Math.clamp((hostBytes >> 30) / HOST_MEMORY_PER_STORAGE_HEAP, 1, 3);
+  private static List<String> readCompilerOptions() throws IOException {
+    return Resources.readLines(
+            Resources.getResource(NodeCommandLine.class, "compiler.options"),
+            StandardCharsets.UTF_8)
+        .stream()
+        .filter(line -> line.startsWith("-"))
+        .toList();
   }
 
   private static String getAbsoluteClassPath() {

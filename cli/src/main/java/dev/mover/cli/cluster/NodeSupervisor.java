@@ -36,6 +36,7 @@ final class NodeSupervisor {
   static void startNodes(
       List<LocalNode> nodes,
       NodeProbe probe,
+      HeapSizing heapSizing,
       Function<NodeConfig, LaunchOptions> launchOptions,
       StartCondition condition)
       throws IOException {
@@ -46,7 +47,7 @@ final class NodeSupervisor {
         for (LocalNode node : nodes) {
           if (launchedNodes.contains(node)) {
             requireRunning(node);
-          } else if (node.launchIfStopped(launchOptions.apply(node.getConfig()))) {
+          } else if (node.launchIfStopped(heapSizing, launchOptions.apply(node.getConfig()))) {
             launchedNodes.add(node);
           }
         }

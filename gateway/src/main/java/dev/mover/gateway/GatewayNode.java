@@ -14,6 +14,7 @@ import dev.mover.gateway.http.ConsoleService;
 import dev.mover.gateway.http.HealthService;
 import dev.mover.gateway.http.HttpListener;
 import dev.mover.gateway.http.HttpService;
+import dev.mover.gateway.http.TlsWarmup;
 import dev.mover.gateway.metrics.GatewayMetrics;
 import dev.mover.gateway.routing.Router;
 import dev.mover.gateway.smarthttp.GitService;
@@ -27,6 +28,7 @@ import dev.mover.runtime.Addresses;
 import dev.mover.runtime.NodeConfig;
 import dev.mover.runtime.PeriodicTask;
 import dev.mover.runtime.Settings;
+import dev.mover.runtime.tls.TlsTrust;
 import dev.mover.storage.WriteCredentials;
 import dev.mover.volume.nbd.NbdServer;
 import java.io.Closeable;
@@ -126,11 +128,13 @@ public final class GatewayNode implements Closeable {
             tokens,
             new NbdEndpoint(nbdServer.getAddress(), tlsContext != null),
             clock);
+    TlsWarmup warmup =
+        components.register(new TlsWarmup(settings.get(Settings.GATEWAY_WARMUP_TIMEOUT)));
     List<HttpService> services =
         List.of(
             metrics.instrumentService("git", createGitService(authenticator, authorizer, router)),
             new ConsoleService(),
-            new HealthService(() -> !stopping && cache.isLoaded()),
+            new HealthService(() -> !stopping && cache.isLoaded() && warmup.hasEnded()),
             metrics.instrumentService(
                 "api", new ApiService(authenticator, api.createRoutes(metrics))));
     String httpAddress = Objects.requireNonNull(config.httpAddress());
@@ -141,7 +145,18 @@ public final class GatewayNode implements Closeable {
             listener.finishRequests(
                 settings.get(Settings.GATEWAY_SHUTDOWN_DELAY),
                 settings.get(Settings.GATEWAY_SHUTDOWN_TIMEOUT)));
+    startWarmup(warmup, httpAddress);
     startHeartbeats(directory, httpAddress);
+  }
+
+  private void startWarmup(TlsWarmup warmup, String httpAddress) throws IOException {
+    if (config.tlsDirectory() == null) {
+      warmup.close();
+    } else {
+      warmup.startRequests(
+          Addresses.resolve(httpAddress),
+          TlsTrust.fromCaFile(config.tlsDirectory().getGatewayCertificateFile()));
+    }
   }
 
   private GitService createGitService(

@@ -159,6 +159,12 @@ public final class Settings {
           SettingParsers::parsePositiveDuration,
           "Time an NBD request waits for an unavailable namespace before it fails with EIO.");
 
+  public static final Setting<Duration> GATEWAY_WARMUP_TIMEOUT =
+      define(
+          "gateway.warmupTimeout",
+          "20s",
+          Durations::parse,
+          "Maximum time after its start in which a gateway with TLS fails /readyz to warm up; 0s disables the warm-up.");
   public static final Setting<Duration> GATEWAY_SHUTDOWN_DELAY =
       define(
           "gateway.shutdownDelay",

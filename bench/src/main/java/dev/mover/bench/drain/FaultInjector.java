@@ -17,7 +17,6 @@ import java.util.function.Consumer;
 /** Injects one fault, restores the node, and probes the affected namespaces meanwhile. */
 final class FaultInjector {
   private static final String DESTINATION_NAMESPACE = "ns-2";
-  private static final Duration HEALTH_CHECK_INTERVAL = Duration.ofMillis(200);
 
   /** A restored node can disturb its group after it reports readiness. */
   private static final Duration FINAL_PROBE_DURATION = Duration.ofSeconds(1);
@@ -49,9 +48,7 @@ final class FaultInjector {
     Uninterruptibles.sleepUninterruptibly(schedule.delay());
     StallProbes probes = new StallProbes(cluster.getApi(), population, timeline);
     try (probes;
-        PeriodicTask _ =
-            PeriodicTask.start(
-                "health-check", HEALTH_CHECK_INTERVAL, population::checkGatewayHealth)) {
+        PeriodicTask _ = population.startHealthChecks()) {
       probes.startProbes(getAffectedNamespaces(schedule.fault()));
       runActions(schedule);
       Uninterruptibles.sleepUninterruptibly(FINAL_PROBE_DURATION);

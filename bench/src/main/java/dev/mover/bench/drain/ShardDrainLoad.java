@@ -13,6 +13,7 @@ import dev.mover.bench.resource.TrackedResource;
 import dev.mover.bench.workload.Traffic;
 import dev.mover.bench.workload.Workload.Placement;
 import dev.mover.cli.api.ApiClient;
+import dev.mover.runtime.PeriodicTask;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -60,6 +61,7 @@ public record ShardDrainLoad(
     Timeline.Phase reference;
     Timeline.Phase duringDrain;
     try (probes;
+        PeriodicTask _ = population.startHealthChecks();
         LoadGenerator load = new LoadGenerator(population, traffic, seed, timeline)) {
       load.startClients(pushRate, scratchDirectory);
       probes.startProbes(traffic.probeCount());

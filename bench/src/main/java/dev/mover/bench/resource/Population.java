@@ -14,12 +14,14 @@ import dev.mover.bench.workload.Workload.RepositoryGroup;
 import dev.mover.bench.workload.Workload.VolumeGroup;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.runtime.ParallelTasks;
+import dev.mover.runtime.PeriodicTask;
 import dev.mover.runtime.Sizes;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -43,6 +45,7 @@ public final class Population implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Population.class);
   private static final int MAX_SHOW_ATTEMPTS = 3;
   private static final int CREATE_BATCH_SIZE = 500;
+  private static final Duration HEALTH_CHECK_INTERVAL = Duration.ofMillis(200);
   private static final int CONCURRENCY =
       Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 32);
 
@@ -78,8 +81,10 @@ public final class Population implements Closeable {
     Collections.shuffle(resources, seeds);
   }
 
-  public void checkGatewayHealth() {
-    access.checkGatewayHealth(api.getTrust());
+  /** Makes git requests avoid unready gateways until the result is closed. */
+  public PeriodicTask startHealthChecks() {
+    return PeriodicTask.start(
+        "health-check", HEALTH_CHECK_INTERVAL, () -> access.checkGatewayHealth(api.getTrust()));
   }
 
   /** Returns the number of failed attempts of NBD writes. */

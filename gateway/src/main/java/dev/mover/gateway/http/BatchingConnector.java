@@ -28,6 +28,16 @@ final class BatchingConnector extends ServerConnector {
     this.isBusy = isBusy;
   }
 
+  /** Leaves new connections in the listen backlog, at no CPU cost, while TLS handshakes queue. */
+  @Override
+  public void accept(int acceptorId) throws IOException {
+    TlsConnectionFactory tls = getConnectionFactory(TlsConnectionFactory.class);
+    if (tls != null) {
+      tls.awaitQueueCapacity();
+    }
+    super.accept(acceptorId);
+  }
+
   @Override
   protected SelectorManager newSelectorManager(
       Executor executor, Scheduler scheduler, int selectorCount) {

@@ -19,7 +19,8 @@ public final class HealthService implements HttpService {
   @Override
   public void serveRequest(Exchange exchange) throws IOException {
     if (exchange.getPath().equals("/readyz") && !isReady.getAsBoolean()) {
-      throw HttpError.unavailable("the gateway is stopping or has not reached the directory yet");
+      throw HttpError.unavailable(
+          "the gateway is stopping, is warming up or has not reached the directory yet");
     }
     exchange.sendText("ok");
   }

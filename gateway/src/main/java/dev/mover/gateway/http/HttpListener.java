@@ -1,12 +1,10 @@
 package dev.mover.gateway.http;
 
 import com.google.common.net.HostAndPort;
-import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.sun.management.UnixOperatingSystemMXBean;
+import dev.mover.runtime.PeriodicTask;
 import java.io.Closeable;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -15,7 +13,6 @@ import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
-import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
@@ -32,17 +29,19 @@ public final class HttpListener implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpListener.class);
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration CONNECTION_CLOSE_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration IDLE_TIMEOUT_AT_LIMIT = Duration.ofSeconds(10);
-  private static final long HEAP_BYTES_PER_CONNECTION = 16 << 10;
+  private static final Duration LIMIT_CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final int BUSY_REQUESTS_PER_SELECTOR = 4;
   private static final int ACCEPT_QUEUE_SIZE = 4096;
 
   private final Server server;
   private final ServerConnector connector;
+  private final PeriodicTask limitCheck;
 
-  private HttpListener(Server server, ServerConnector connector) {
+  private HttpListener(Server server, ServerConnector connector, ConnectionLimit limit) {
     this.server = server;
     this.connector = connector;
+    limitCheck =
+        PeriodicTask.start("http-limit-check", LIMIT_CHECK_INTERVAL, limit::updateIdleTimeouts);
   }
 
   /**
@@ -78,7 +77,8 @@ public final class HttpListener implements Closeable {
     connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
     connector.setAcceptQueueSize(ACCEPT_QUEUE_SIZE);
     server.addConnector(connector);
-    server.addBean(createConnectionLimit(connector));
+    ConnectionLimit limit = new ConnectionLimit(ConnectionLimit.computeMaxCount(), connector);
+    server.addBean(limit);
 
     ErrorHandler errorHandler = new ErrorHandler();
     errorHandler.setDefaultResponseMimeType("text/plain");
@@ -90,19 +90,7 @@ public final class HttpListener implements Closeable {
     } catch (Exception e) {
       throw new IOException("cannot listen on httpAddress " + address + ": " + e.getMessage(), e);
     }
-    return new HttpListener(server, connector);
-  }
-
-  /** Leaves half of the file descriptors for storage connections and spool files. */
-  private static NetworkConnectionLimit createConnectionLimit(ServerConnector connector) {
-    long maxCount = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION;
-    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system) {
-      maxCount = Math.min(maxCount, system.getMaxFileDescriptorCount() / 2);
-    }
-    NetworkConnectionLimit limit =
-        new NetworkConnectionLimit(Ints.saturatedCast(maxCount), connector);
-    limit.setEndPointIdleTimeout(IDLE_TIMEOUT_AT_LIMIT.toMillis());
-    return limit;
+    return new HttpListener(server, connector, limit);
   }
 
   private static ConnectionFactory[] createConnectionFactories(
@@ -151,6 +139,7 @@ public final class HttpListener implements Closeable {
   /** Stops accepting connections, and gives requests in progress a few seconds to finish. */
   @Override
   public void close() {
+    limitCheck.close();
     try {
       server.stop();
     } catch (Exception e) {

@@ -2,6 +2,8 @@ package dev.mover.gateway.http;
 
 import dev.mover.runtime.WorkerThreads;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLEngine;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.io.ssl.SslConnection;
@@ -15,13 +17,30 @@ import org.eclipse.jetty.util.ssl.SslContextFactory;
  * as ten requests, and would delay every other connection of its selector.
  */
 final class TlsConnectionFactory extends SslConnectionFactory {
+  private static final int THREAD_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final long QUEUE_POLL_INTERVAL_NANOS = 10_000_000;
+
+  /** No connection is accepted while this many tasks wait for a thread. */
+  static final int MAX_QUEUED_TASKS = 32 * THREAD_COUNT;
+
+  private final AtomicInteger queuedTaskCount = new AtomicInteger();
+
   /** A connection has at most one queued task, so the connection limit bounds the queue. */
   private final Executor handshakeExecutor =
-      WorkerThreads.createBoundedExecutor(
-          "tls-handshake", Runtime.getRuntime().availableProcessors());
+      WorkerThreads.createBoundedExecutor("tls-handshake", THREAD_COUNT);
 
   TlsConnectionFactory(SslContextFactory.Server contextFactory, String nextProtocol) {
     super(contextFactory, nextProtocol);
+  }
+
+  /**
+   * Blocks until the queue is below {@link #MAX_QUEUED_TASKS} or the thread is interrupted. A
+   * handshake that waits for its client has no task, so slow clients cannot cause this wait.
+   */
+  void awaitQueueCapacity() {
+    while (queuedTaskCount.get() >= MAX_QUEUED_TASKS && !Thread.currentThread().isInterrupted()) {
+      LockSupport.parkNanos(QUEUE_POLL_INTERVAL_NANOS);
+    }
   }
 
   @Override
@@ -54,7 +73,12 @@ final class TlsConnectionFactory extends SslConnectionFactory {
       if (established) {
         super.onFillable();
       } else {
-        handshakeExecutor.execute(super::onFillable);
+        queuedTaskCount.incrementAndGet();
+        handshakeExecutor.execute(
+            () -> {
+              queuedTaskCount.decrementAndGet();
+              super.onFillable();
+            });
       }
     }
   }

@@ -26,11 +26,19 @@ public record TlsDirectory(Path path) {
     return TlsContexts.loadMutualContext(getCertificateFile(), getKeyFile(), getCaFile());
   }
 
-  /** Loads the context for HTTP and NBD: {@code gateway-cert.pem} if it exists, else the node's. */
+  /** Returns {@code gateway-cert.pem} if it exists, else the node's certificate file. */
+  public Path getGatewayCertificateFile() {
+    Path file = path.resolve("gateway-cert.pem");
+    return Files.exists(file, LinkOption.NOFOLLOW_LINKS) ? file : getCertificateFile();
+  }
+
+  /** Loads the context for HTTP and NBD. */
   public SSLContext loadGatewayContext() throws IOException {
-    Path certificateFile = path.resolve("gateway-cert.pem");
-    return Files.exists(certificateFile, LinkOption.NOFOLLOW_LINKS)
-        ? TlsContexts.loadServerContext(certificateFile, path.resolve("gateway-key.pem"))
-        : TlsContexts.loadServerContext(getCertificateFile(), getKeyFile());
+    Path certificateFile = getGatewayCertificateFile();
+    Path keyFile =
+        certificateFile.equals(getCertificateFile())
+            ? getKeyFile()
+            : path.resolve("gateway-key.pem");
+    return TlsContexts.loadServerContext(certificateFile, keyFile);
   }
 }

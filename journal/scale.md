@@ -48,7 +48,7 @@ cluster was smaller. Fewer gateways resend less, so the comparison does not isol
 
 | Observation | Cause | Decision |
 |---|---|---|
-| A restarted gateway was saturated for 90 s, with 15,000 sockets, and logged no warning | Each waiting request opens a connection, whose TLS handshake delays the others (inferred). Handshakes queue for one thread per core, so they can use every core | Open. The deployment guide recommends slow start in the load balancer, which is not measured |
+| A restarted gateway was saturated for 90 s, with 15,000 sockets, and logged no warning | Each waiting request opens a connection to a cold JVM, up to the limit of 10,000 and the backlog of 4,096 (reproduced on one host) | [Warm-up and bounded accepting](tls.md#a-restarted-gateway-under-load)
 | Cold load generators saturated four cores each for about a minute, with up to 14,000 sockets. Two on one machine ran out of file descriptors, and that attempt was abandoned before its drain | The same on the client (inferred) | One generator per machine, and the drain starts after two minutes. `shard drain` should raise its rate gradually |
 | Three failovers left five leaders on two of five machines | Leadership never returns | Open |
 
@@ -78,11 +78,25 @@ The first run's read-back did not finish, and counted 217 writes as lost whose v
 retry, and its 3,072 readers all used the first gateway, which admits 1,024 API requests. That is a sufficient cause, but perhaps not the
 only one: with 192 readers per gateway, the second run still saw some connections reset.
 
-Those resets did not reproduce on one host: with TLS and one gateway, five read-backs of 4,500 resources, over half of them volumes, at a
+Those resets did not reproduce on loopback: with TLS and one gateway, five read-backs of 4,500 resources, over half of them volumes, at a
 concurrency of 192 and 768 had no error. The listen backlog (1,024) and the connection limit (16,384) are far above 192. Stopping the
 client for 12 s during a read-back gave 34 failed attempts (broken pipe, end of stream, terminated TLS handshake), as the 10 s
-handshake timeout predicts; that timeout logged nothing. Each reader fetches 1 MiB at a time, so packet loss in the tunnel may have delayed handshakes that
-long. This is a guess. The timeout is unchanged, and every refusal is now logged and counted.
+handshake timeout predicts; that timeout logged nothing.
+
+Packet loss reproduced them. Each reader fetches 1 MiB at a time, so 192 readers overflow a link's queue. `shard verify` read 3,000 volumes through
+a router in a third network namespace, with an MTU of 60,000, `tbf rate 500mbit` and a queue of 100 packets toward the client:
+
+| `--concurrency` | Packets dropped | Duration | Failed attempts | Unread volumes | `HANDSHAKE_TIMEOUT` in the gateway's log |
+|---|---|---|---|---|---|
+| 192 | 24% | 88 s | 23 | 8 | 18, after 0 to 970 received bytes |
+| 16 | 0 | 55 s | 0 | 0 | No more |
+
+As on many machines, the errors included a bare `Connection reset` or `EOFException`, which the client reports only during the handshake.
+Retransmission backoff can make one attempt outlast the 30 s for retries, which explains unread volumes after so few attempts. The tunnel's losses were not
+recorded, but one HTTPS request timed out there too. The timeout is unchanged, because it bounds unauthenticated connections. Use a lower concurrency.
+
+**Wrong guesses:** starved virtual threads in the gateway (the four sampled machines had idle cores), and a stall specific to a volume. Shaping the loopback device
+itself gave no handshake timeout, and that run was cut off after 200 s.
 
 | Reading a repository back | Result |
 |---|---|

@@ -3,6 +3,7 @@ package dev.mover.coordinator;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.MoveRecord;
+import dev.mover.runtime.ThreadFailures;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -81,7 +82,9 @@ final class WorkDispatcher implements Closeable {
 
   private DrainDriver startDrain(DrainRecord drain) {
     DrainDriver driver = new DrainDriver(drain, cluster, moves);
-    Thread.ofVirtual().name("drain-" + drain.getNamespace()).start(driver::runDrain);
+    Thread.ofVirtual()
+        .name("drain-" + drain.getNamespace())
+        .start(ThreadFailures.wrapCriticalTask(driver::runDrain));
     return driver;
   }
 

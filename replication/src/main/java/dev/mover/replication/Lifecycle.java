@@ -75,7 +75,12 @@ final class Lifecycle {
                     halt("thread " + name + " failed", e);
                   }
                 });
-    thread.start();
+    try {
+      thread.start();
+    } catch (OutOfMemoryError e) {
+      halt("cannot start thread " + name, e);
+      throw e;
+    }
     return thread;
   }
 }

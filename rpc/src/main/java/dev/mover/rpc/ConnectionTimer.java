@@ -1,5 +1,6 @@
 package dev.mover.rpc;
 
+import dev.mover.runtime.ThreadFailures;
 import java.io.Closeable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -21,7 +22,10 @@ final class ConnectionTimer implements Closeable {
     long intervalMillis = Connection.TIMER_INTERVAL.toMillis();
     schedule =
         executor.scheduleWithFixedDelay(
-            task, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+            ThreadFailures.wrapCriticalTask(task),
+            intervalMillis,
+            intervalMillis,
+            TimeUnit.MILLISECONDS);
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.MessageLite;
 import dev.mover.runtime.Conditions;
+import dev.mover.runtime.ThreadFailures;
 import dev.mover.runtime.WorkerThreads;
 import java.io.Closeable;
 import java.io.IOException;
@@ -12,8 +13,8 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,20 +56,28 @@ public final class RpcServer implements Closeable {
   private final @Nullable SSLContext tlsContext;
   private final MethodRegistry methods = new MethodRegistry();
   private final Set<ServerSession> sessions = ConcurrentHashMap.newKeySet();
-  private final ExecutorService keepaliveExecutor =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("rpc-keepalive").daemon().factory());
+  private final Executor executor;
   private final ConnectionTimer timer;
   private final Thread acceptor;
 
-  private RpcServer(ServerSocket listener, ClusterSecret secret, @Nullable SSLContext tlsContext) {
+  private RpcServer(
+      ServerSocket listener,
+      ClusterSecret secret,
+      @Nullable SSLContext tlsContext,
+      Executor executor) {
     this.listener = listener;
     this.secret = secret;
     this.tlsContext = tlsContext;
+    this.executor = executor;
     timer =
         new ConnectionTimer(
             "rpc-server-timer",
-            () -> sessions.forEach(session -> session.handleTimer(keepaliveExecutor)));
-    acceptor = Thread.ofPlatform().name("rpc-acceptor").daemon().unstarted(this::acceptConnections);
+            () -> sessions.forEach(session -> session.handleTimer(this::startKeepalive)));
+    acceptor =
+        Thread.ofPlatform()
+            .name("rpc-acceptor")
+            .daemon()
+            .unstarted(ThreadFailures.wrapCriticalTask(this::acceptConnections));
   }
 
   /**
@@ -83,6 +92,16 @@ public final class RpcServer implements Closeable {
   public static RpcServer start(
       String listenAddress, ClusterSecret secret, @Nullable SSLContext tlsContext)
       throws IOException {
+    return start(listenAddress, secret, tlsContext, WorkerThreads::startOptionalTask);
+  }
+
+  /** Runs sessions and keepalives on {@code executor}, and drops those that it rejects. */
+  static RpcServer start(
+      String listenAddress,
+      ClusterSecret secret,
+      @Nullable SSLContext tlsContext,
+      Executor executor)
+      throws IOException {
     ServerSocket listener = new ServerSocket();
     try {
       listener.setReuseAddress(true);
@@ -91,7 +110,7 @@ public final class RpcServer implements Closeable {
       listener.close();
       throw new IOException("cannot listen on " + listenAddress + ": " + e.getMessage(), e);
     }
-    RpcServer server = new RpcServer(listener, secret, tlsContext);
+    RpcServer server = new RpcServer(listener, secret, tlsContext, executor);
     server.acceptor.start();
     return server;
   }
@@ -136,7 +155,6 @@ public final class RpcServer implements Closeable {
     Uninterruptibles.joinUninterruptibly(acceptor);
     sessions.forEach(ServerSession::close);
     timer.close();
-    keepaliveExecutor.shutdown();
   }
 
   private void acceptConnections() {
@@ -164,13 +182,27 @@ public final class RpcServer implements Closeable {
       throw e;
     }
     sessions.add(session);
-    WorkerThreads.startTask(
-        () -> {
-          try (session) {
-            session.serveCalls(secret, methods);
-          } finally {
-            sessions.remove(session);
-          }
-        });
+    try {
+      executor.execute(
+          () -> {
+            try (session) {
+              session.serveCalls(secret, methods);
+            } finally {
+              sessions.remove(session);
+            }
+          });
+    } catch (RejectedExecutionException e) {
+      sessions.remove(session);
+      session.close();
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  private void startKeepalive(Runnable keepalive) {
+    try {
+      executor.execute(keepalive);
+    } catch (RejectedExecutionException e) {
+      LOG.debug("skipped a keepalive, which the next timer tick repeats", e);
+    }
   }
 }

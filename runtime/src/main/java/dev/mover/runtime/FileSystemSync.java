@@ -89,7 +89,7 @@ final class FileSystemSync {
     }
     if (!isRunning) {
       isRunning = true;
-      WorkerThreads.startTask(this::runRounds);
+      WorkerThreads.startTask(ThreadFailures.wrapCriticalTask(this::runRounds));
     }
     return nextRound;
   }

@@ -12,8 +12,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs an action repeatedly on one virtual thread, with a fixed delay between runs. A failed run is
- * logged and the schedule continues. The thread is never interrupted, because an interrupt closes
- * any {@code FileChannel} that it is using.
+ * logged and the schedule continues; an {@link Error} other than a stack overflow halts the node.
+ * The thread is never interrupted, because an interrupt closes any {@code FileChannel} that it is
+ * using.
  */
 public final class PeriodicTask implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(PeriodicTask.class);
@@ -36,7 +37,10 @@ public final class PeriodicTask implements Closeable {
   private PeriodicTask(String name, Duration initialDelay, Duration interval, Action action) {
     this.interval = interval;
     this.action = action;
-    this.thread = Thread.ofVirtual().name(name).unstarted(() -> runLoop(initialDelay));
+    this.thread =
+        Thread.ofVirtual()
+            .name(name)
+            .unstarted(ThreadFailures.wrapCriticalTask(() -> runLoop(initialDelay)));
   }
 
   /** Starts a task whose first run begins immediately. */
@@ -94,7 +98,7 @@ public final class PeriodicTask implements Closeable {
           previousFailure = e.toString();
           LOG.warn("Task {} failed and will be retried: {}", thread.getName(), previousFailure);
         }
-      } catch (Exception e) {
+      } catch (Exception | StackOverflowError e) {
         LOG.error("Task {} failed and will be retried", thread.getName(), e);
       }
     }

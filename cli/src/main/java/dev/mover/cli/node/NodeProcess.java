@@ -6,17 +6,15 @@ import dev.mover.runtime.Fatal;
 import dev.mover.runtime.HeapPrefaulter;
 import dev.mover.runtime.NodeConfig;
 import dev.mover.runtime.Settings;
+import dev.mover.runtime.ThreadFailures;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Dedicates this process to one node. */
 public final class NodeProcess {
-  private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(28);
 
   private NodeProcess() {}
@@ -41,7 +39,10 @@ public final class NodeProcess {
    */
   public static void runUntilSignal(NodeConfig config) throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler(
-        (thread, failure) -> LOG.error("Uncaught exception in {}", thread, failure));
+        ThreadFailures.createHandler(
+            (message, cause) -> {
+              throw Fatal.halt(message, cause);
+            }));
     JGitEnvironment.isolateConfiguration();
     RunningNode node = RunningNode.start(config);
     HeapPrefaulter.start();

@@ -1,5 +1,6 @@
 package dev.mover.gateway.http;
 
+import dev.mover.runtime.ThreadFailures;
 import java.io.IOException;
 import java.nio.channels.Selector;
 import java.util.concurrent.Executor;
@@ -54,6 +55,12 @@ final class BatchingConnector extends ServerConnector {
 
     BatchingSelector(SelectorManager manager, int id) {
       super(manager, id);
+    }
+
+    /** Jetty closes a failed selector, but keeps assigning connections to it. */
+    @Override
+    protected void onSelectFailed(Throwable cause) {
+      ThreadFailures.reportFatalFailure(cause);
     }
 
     @Override

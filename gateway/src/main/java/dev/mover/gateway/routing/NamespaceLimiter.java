@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.rpc.FairQueue;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcException.Status;
+import dev.mover.runtime.ThreadFailures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -108,7 +109,7 @@ final class NamespaceLimiter {
     List<Permit> granted = grantPermits();
     if (permit.isQueued && !isTimerRunning) {
       isTimerRunning = true;
-      Thread.startVirtualThread(this::runTimer);
+      Thread.startVirtualThread(ThreadFailures.wrapCriticalTask(this::runTimer));
     }
     return granted;
   }

@@ -9,6 +9,7 @@ import dev.mover.rpc.HandlerPool;
 import dev.mover.rpc.MultiplexedExchange;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcServer;
+import dev.mover.runtime.ThreadFailures;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaSet;
 import java.io.Closeable;
@@ -57,7 +58,11 @@ public final class ReadBatcher implements Closeable {
   public ReadBatcher(ReadService reads, ReplicaSet replicas) {
     this.reads = reads;
     this.replicas = replicas;
-    thread = Thread.ofPlatform().name("read-batcher").daemon().start(this::serveBatches);
+    thread =
+        Thread.ofPlatform()
+            .name("read-batcher")
+            .daemon()
+            .start(ThreadFailures.wrapCriticalTask(this::serveBatches));
   }
 
   public void enqueueRead(

@@ -2,6 +2,7 @@ package dev.mover.volume.nbd;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.runtime.Conditions;
+import dev.mover.runtime.ThreadFailures;
 import dev.mover.storage.spi.ResourceAccess;
 import java.io.Closeable;
 import java.io.IOException;
@@ -71,7 +72,9 @@ public final class NbdServer implements Closeable {
       throw new IOException("cannot listen for NBD on " + address + ": " + e.getMessage(), e);
     }
     NbdServer server = new NbdServer(listener, tlsContext, access, authenticator);
-    Thread.ofVirtual().name("nbd-accept").start(server::acceptConnections);
+    Thread.ofVirtual()
+        .name("nbd-accept")
+        .start(ThreadFailures.wrapCriticalTask(server::acceptConnections));
     return server;
   }
 

@@ -48,3 +48,10 @@ git reads that report, and past that prefers a quick 413 to a clear message.
 Measured once on a shared 32-core machine (load average about 16), with a stub storage process that answers
 at once: 64 connections, 8,000 pushes/s, each an advertisement and a 1.6 KB POST. After warm-up the gateway
 process used 0.55–0.63 ms of CPU per push over four 5 s intervals. It has not been profiled.
+
+## The margin below 20 s
+
+`CoordinatorOutageTest` once measured a delay of 20.12 s on an overloaded host. The leader checked for expired pauses every 200 ms, which
+used up to a fifth of the 1 s margin, and more when the check ran late. A thread now sleeps until the expiry itself. The gain was not measured.
+Expiry at 17 s was rejected, because the schedules assert that an abandoned pause lasts at least 19 s. If `Resume` and the held write need
+over 0.8 s together, a push that was held from the start of the pause is still refused with a retry.

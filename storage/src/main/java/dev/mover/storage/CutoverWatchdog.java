@@ -1,5 +1,6 @@
 package dev.mover.storage;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
@@ -38,6 +39,7 @@ final class CutoverWatchdog {
   private final NamespaceGroup group;
   private final NamespaceState state;
   private final NamespaceLocator namespaces;
+  private final long expiryMarginNanos;
   private final long pauseExpiryNanos;
   private final Set<CopyId> busyCopies = ConcurrentHashMap.newKeySet();
   private final Set<CopyId> activatedCopies = ConcurrentHashMap.newKeySet();
@@ -51,8 +53,8 @@ final class CutoverWatchdog {
     this.state = state;
     this.namespaces = namespaces;
     // The margin lets Resume and the held writes commit within maxPause.
-    this.pauseExpiryNanos =
-        maxPause.toNanos() - Math.min(maxPause.toNanos() / 10, MAX_EXPIRY_MARGIN_NANOS);
+    expiryMarginNanos = Math.min(maxPause.toNanos() / 10, MAX_EXPIRY_MARGIN_NANOS);
+    pauseExpiryNanos = maxPause.toNanos() - expiryMarginNanos;
   }
 
   void checkCutovers() {
@@ -67,32 +69,32 @@ final class CutoverWatchdog {
     }
     activatedCopies.removeIf(id -> state.getRecords().getRecord(id).getState() != CopyState.SEALED);
     for (NamespaceState.Cutover cutover : state.getCutovers()) {
-      if (isOverdue(cutover, nowNanos) && busyCopies.add(cutover.record().getId())) {
-        Thread.startVirtualThread(() -> finishCutover(cutover.record()));
+      CopyRecord record = cutover.record();
+      long deadlineNanos = computeDeadlineNanos(cutover);
+      // A pause gets its thread early, so that the polling interval does not reduce the margin.
+      boolean needsThread =
+          record.getState() == CopyState.PAUSED
+              ? deadlineNanos - nowNanos <= expiryMarginNanos
+              : deadlineNanos - nowNanos <= 0 && !activatedCopies.contains(record.getId());
+      if (needsThread && busyCopies.add(record.getId())) {
+        Thread.startVirtualThread(() -> finishCutover(record, deadlineNanos));
       }
     }
   }
 
-  private boolean isOverdue(NamespaceState.Cutover cutover, long nowNanos) {
-    long elapsedNanos = nowNanos - cutover.startNanos();
-    return cutover.record().getState() == CopyState.PAUSED
-        ? elapsedNanos >= pauseExpiryNanos || cutover.startNanos() - termStartNanos < 0
-        : elapsedNanos >= ACTIVATION_DELAY_NANOS
-            && !activatedCopies.contains(cutover.record().getId());
+  private long computeDeadlineNanos(NamespaceState.Cutover cutover) {
+    long startNanos = cutover.startNanos();
+    if (cutover.record().getState() != CopyState.PAUSED) {
+      return startNanos + ACTIVATION_DELAY_NANOS;
+    }
+    return startNanos - termStartNanos < 0 ? startNanos : startNanos + pauseExpiryNanos;
   }
 
-  private void finishCutover(CopyRecord record) {
+  private void finishCutover(CopyRecord record, long deadlineNanos) {
     try {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(deadlineNanos - System.nanoTime()));
       if (record.getState() == CopyState.PAUSED) {
-        LOG.warn(
-            "Resuming copy {}: pause {} expired",
-            Copies.formatId(record.getId()),
-            record.getPauseNumber());
-        group.propose(
-            NamespaceCommand.newBuilder()
-                .setCopy(record.getId())
-                .setResume(
-                    NamespaceCommand.Resume.newBuilder().setPauseNumber(record.getPauseNumber())));
+        resumeCopy(record);
       } else {
         Failpoints.reach("storage.activateSuccessor", record.getId().getResourceId());
         activateSuccessor(record);
@@ -106,6 +108,21 @@ final class CutoverWatchdog {
     } finally {
       busyCopies.remove(record.getId());
     }
+  }
+
+  private void resumeCopy(CopyRecord record) throws IOException {
+    if (state.getRecords().getRecord(record.getId()).getState() != CopyState.PAUSED) {
+      return;
+    }
+    LOG.warn(
+        "Resuming copy {}: pause {} expired",
+        Copies.formatId(record.getId()),
+        record.getPauseNumber());
+    group.propose(
+        NamespaceCommand.newBuilder()
+            .setCopy(record.getId())
+            .setResume(
+                NamespaceCommand.Resume.newBuilder().setPauseNumber(record.getPauseNumber())));
   }
 
   private void activateSuccessor(CopyRecord record) throws IOException {

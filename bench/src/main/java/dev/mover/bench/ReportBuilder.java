@@ -129,9 +129,9 @@ final class ReportBuilder {
     Fault.Step longest = fault.findLongestStall();
     addField(
         "Fault",
-        "%s; %,d operations failed; %,d of the client errors are NBD disconnections",
+        "%s; %s; %,d of the client errors are NBD disconnections",
         fault.fault(),
-        result.duringDrain().countFailedOperations(),
+        result.duringDrain().describeFailures(),
         result.volumeErrorCount());
     for (Fault.Step step :
         fault.fault() == Fault.ROLLING_RESTART ? List.of(longest) : fault.steps()) {

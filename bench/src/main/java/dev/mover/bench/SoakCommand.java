@@ -34,6 +34,6 @@ final class SoakCommand extends DrainWorkloadCommand {
     writePlot(benchmark.getLatencySeries(), workload);
     return result.countFailedOperations() == 0
         ? Optional.empty()
-        : Optional.of(result.countFailedOperations() + " operations failed despite retries");
+        : Optional.of(result.countFailedOperations() + " operations failed or were never sent");
   }
 }

@@ -191,7 +191,7 @@ public final class DrainBenchmark {
     LatencyRecorder.Summary pushes = duringDrain.getSummary(OperationKind.PUSH);
     if (options.fault().isPresent()) {
       if (duringDrain.countFailedOperations() > 0) {
-        violations.add(duringDrain.countFailedOperations() + " operations failed despite retries");
+        violations.add(duringDrain.describeFailures());
       }
     } else if (!pushes.meetsDeadline()) {
       violations.add(

@@ -7,6 +7,7 @@ import java.util.EnumSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 
 /** The operations whose intended start lies in one phase of a run. Thread-safe. */
 public final class MeasurementWindow {
@@ -21,6 +22,7 @@ public final class MeasurementWindow {
   }
 
   private final Listener listener;
+  private final LongAdder unsentCount = new LongAdder();
   private final Map<OperationKind, LatencyRecorder> recorders =
       Maps.toMap(EnumSet.allOf(OperationKind.class), _ -> new LatencyRecorder());
 
@@ -47,7 +49,17 @@ public final class MeasurementWindow {
     return true;
   }
 
-  void recordOffer(Set<OperationKind> kinds) {
+  /** Records an operation that the generator did not send. It counts as failed. */
+  void recordUnsentOperation(Set<OperationKind> kinds) {
+    recordOffer(kinds);
+    unsentCount.increment();
+  }
+
+  long getUnsentCount() {
+    return unsentCount.sum();
+  }
+
+  private void recordOffer(Set<OperationKind> kinds) {
     kinds.forEach(kind -> getRecorder(kind).recordOffer());
   }
 

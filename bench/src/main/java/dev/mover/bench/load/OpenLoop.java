@@ -14,8 +14,8 @@ import java.util.random.RandomGenerator;
  * runs from the intended start, so a stall of the server or of this process is not omitted.
  */
 public final class OpenLoop implements AutoCloseable {
-  /** An arrival beyond this limit is counted as failed. */
-  private static final int MAX_OUTSTANDING_OPERATIONS = 10_000;
+  /** An arrival beyond this limit is not sent, and is counted as failed. */
+  static final int MAX_OUTSTANDING_OPERATIONS = 10_000;
 
   /**
    * All loops start their due operations at multiples of this, which saves thread wake-ups. The
@@ -86,7 +86,7 @@ public final class OpenLoop implements AutoCloseable {
   private void startOperation(long intendedStartNanos, Arrival arrival) {
     MeasurementWindow window = timeline.getWindow();
     if (!permits.tryAcquire()) {
-      window.recordOffer(arrival.kinds());
+      window.recordUnsentOperation(arrival.kinds());
       return;
     }
     Runnable task =

@@ -52,6 +52,7 @@ public final class Timeline {
       return new WindowResult(
           elapsedMillis / 1e3,
           operations,
+          window.getUnsentCount(),
           coresByRole,
           serverCpuMillis / Math.max(1, pushCount),
           end.loadGeneratorCpu().minus(start.loadGeneratorCpu()).toMillis() / elapsedMillis);

@@ -6,6 +6,7 @@ import java.util.Objects;
 /**
  * The measurements of one phase.
  *
+ * @param unsentCount the failed operations that the generator never sent
  * @param serverCoresByRole CPU time divided by elapsed time
  * @param serverCpuMillisPerPush CPU time of all server processes, divided by the acknowledged
  *     pushes and probe writes
@@ -13,12 +14,21 @@ import java.util.Objects;
 public record WindowResult(
     double elapsedSeconds,
     Map<OperationKind, LatencyRecorder.Summary> operations,
+    long unsentCount,
     Map<String, Double> serverCoresByRole,
     double serverCpuMillisPerPush,
     double loadGeneratorCores) {
   public long countFailedOperations() {
     return operations.values().stream().mapToLong(LatencyRecorder.Summary::failedCount).sum()
         - getSummary(OperationKind.OTHER_NAMESPACE_PUSH).failedCount();
+  }
+
+  public String describeFailures() {
+    String description = "%,d operations failed".formatted(countFailedOperations());
+    return unsentCount == 0
+        ? description
+        : "%s, of which %,d were never sent because %,d were outstanding"
+            .formatted(description, unsentCount, OpenLoop.MAX_OUTSTANDING_OPERATIONS);
   }
 
   public LatencyRecorder.Summary getSummary(OperationKind kind) {

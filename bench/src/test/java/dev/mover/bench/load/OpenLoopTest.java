@@ -51,6 +51,14 @@ class OpenLoopTest {
   }
 
   @Test
+  void anUnsentOperationFailsAndIsReportedSeparately() {
+    timeline.getWindow().recordUnsentOperation(KINDS);
+
+    assertThat(timeline.endPhase().createResult().describeFailures())
+        .startsWith("1 operations failed, of which 1 were never sent");
+  }
+
+  @Test
   void deadlineAllowsOneMissPerThousand() {
     assertThat(new LatencyRecorder.Summary(2000, 1, 1, 0, 0, 0, 0, 0).meetsDeadline()).isTrue();
     assertThat(new LatencyRecorder.Summary(1999, 1, 1, 0, 0, 0, 0, 0).meetsDeadline()).isFalse();

@@ -73,6 +73,17 @@ alternating runs). Each row includes those above it.
 | Deserializers, annotation proxies and cryptography are initialized in parallel with picocli | 354 | 282 |
 | No search for Groovy closures, which showed no gain in the second series | | 263 |
 
+A fifth series used the same method with 21 runs, at a load average of 50 to 125. It ran twice, the first time without the middle row.
+
+| Change | `cluster status`, ms | `repo list`, ms |
+|---|---|---|
+| None | 365, 398 | 299, 313 |
+| Logging gets its own thread; settings and the status serializer are preloaded | 393 | 344 |
+| Only the named subcommand of a group is registered | 333, 350 | 312, 319 |
+
+Preloading alone gained nothing, probably because picocli's model took longer than any preloading thread. The last change was not timed
+without it. `repo list` did not change beyond the noise.
+
 What remains is spread out: 90 ms until `main`, then picocli's model and 115 generated method handle classes in `cluster status`. Untried: a
 native image.
 
@@ -95,4 +106,4 @@ The first fix divided half of the host's memory by the node count, which gives 3
 proposals and 32 MiB of cached entries) do not shrink with the heap.
 
 The limit therefore stops at 1 GiB. Below that share the heaps start at 64 MiB and without huge pages, so that only busy nodes
-grow. The run with sixty namespaces has not been repeated.
+grow. With those options the same import passed in 47 s on 8 cores (one run). The run with sixty namespaces has not been repeated.

@@ -4,6 +4,7 @@ import com.google.common.collect.ObjectArrays;
 import com.google.common.util.concurrent.Futures;
 import dev.mover.cli.output.ErrorMessages;
 import java.io.PrintWriter;
+import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -47,7 +48,8 @@ public final class MoverCommand {
             "mover "
                 + Objects.requireNonNullElse(
                     MoverCommand.class.getPackage().getImplementationVersion(), "(unpackaged)"));
-    Objects.requireNonNull(Futures.getUnchecked(commands)).forEach(commandLine::addSubcommand);
+    Objects.requireNonNull(Futures.getUnchecked(commands))
+        .forEach((name, type) -> registerCommand(commandLine, name, type, List.of(arguments)));
     preloader.awaitCompletion();
     try {
       return commandLine
@@ -86,6 +88,32 @@ public final class MoverCommand {
       commands.keySet().retainAll(arguments);
     }
     return commands;
+  }
+
+  /**
+   * A class that sets {@code addMethodSubcommands = false} gets only the subcommand with which
+   * {@code arguments} begin, or else all of them.
+   */
+  private static void registerCommand(
+      CommandLine root, String name, Class<?> type, List<String> arguments) {
+    CommandLine group = new CommandLine(type);
+    root.addSubcommand(name, group);
+    if (group.getCommandSpec().isAddMethodSubcommands()) {
+      return;
+    }
+    List<Method> methods = CommandLine.getCommandMethods(type, null);
+    List<Method> namedMethods =
+        methods.stream()
+            .filter(
+                method ->
+                    Collections.indexOfSubList(arguments, List.of(name, getCommandName(method)))
+                        == 0)
+            .toList();
+    (namedMethods.isEmpty() ? methods : namedMethods).forEach(group::addSubcommand);
+  }
+
+  private static String getCommandName(Method method) {
+    return Objects.requireNonNull(method.getAnnotation(Command.class)).name();
   }
 
   private static int reportUsageError(ParameterException exception) {

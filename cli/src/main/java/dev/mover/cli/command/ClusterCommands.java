@@ -33,7 +33,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "cluster", description = "Run a cluster of local processes.")
+@Command(
+    name = "cluster",
+    addMethodSubcommands = false,
+    description = "Run a cluster of local processes.")
 final class ClusterCommands extends CommandSupport {
   record ClusterStatus(List<URI> gatewayUrls, List<NodeStatus> nodes) {}
 

@@ -25,7 +25,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "drain", description = "Move everything out of a namespace.")
+@Command(
+    name = "drain",
+    addMethodSubcommands = false,
+    description = "Move everything out of a namespace.")
 final class DrainCommands extends CommandSupport {
   private static final String WAIT_DESCRIPTION = "Return when every resource is SWITCHED or later.";
 

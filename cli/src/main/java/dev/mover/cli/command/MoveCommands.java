@@ -14,7 +14,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "move", description = "Move one repository or volume to another namespace.")
+@Command(
+    name = "move",
+    addMethodSubcommands = false,
+    description = "Move one repository or volume to another namespace.")
 final class MoveCommands extends CommandSupport {
   private static final int CANCEL_WAIT_MILLIS = 15_000;
   private static final String WAIT_DESCRIPTION =

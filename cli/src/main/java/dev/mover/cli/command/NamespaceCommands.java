@@ -11,7 +11,10 @@ import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "namespace", description = "Add, list, close and remove namespaces.")
+@Command(
+    name = "namespace",
+    addMethodSubcommands = false,
+    description = "Add, list, close and remove namespaces.")
 final class NamespaceCommands extends CommandSupport {
   @Command(
       name = "add",

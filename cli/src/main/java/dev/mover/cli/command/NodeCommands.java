@@ -25,6 +25,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "node",
+    addMethodSubcommands = false,
     subcommands = RebuildGroupCommand.class,
     description = "Run, replace and remove nodes.")
 final class NodeCommands extends CommandSupport {

@@ -11,6 +11,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "repo",
+    addMethodSubcommands = false,
     subcommands = RepositoryImportCommand.class,
     description = "Create, import, inspect and delete repositories.")
 final class RepositoryCommands extends ResourceCommands {

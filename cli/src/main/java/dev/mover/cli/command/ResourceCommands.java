@@ -14,6 +14,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The subcommands that repositories and volumes share. Picocli inherits only public methods. */
+@Command(addMethodSubcommands = false)
 public abstract class ResourceCommands extends CommandSupport {
   static final String NAMESPACE_DESCRIPTION =
       "The namespace (default: chosen by free space and load).";

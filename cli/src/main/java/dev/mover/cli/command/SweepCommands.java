@@ -11,6 +11,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "sweep",
+    addMethodSubcommands = false,
     description = "Reclaim old copies, deleted repositories and closed volumes.")
 final class SweepCommands extends CommandSupport {
   @Command(name = "run", description = "Run one sweep; return when what was eligible is unlinked.")

@@ -18,7 +18,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "token", description = "Create and revoke access tokens.")
+@Command(
+    name = "token",
+    addMethodSubcommands = false,
+    description = "Create and revoke access tokens.")
 final class TokenCommands extends CommandSupport {
   private static final int MAX_TOKEN_BYTES = 4096;
 

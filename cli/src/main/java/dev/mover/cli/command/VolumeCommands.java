@@ -19,7 +19,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "volume", description = "Create, attach, import and close workspace volumes.")
+@Command(
+    name = "volume",
+    addMethodSubcommands = false,
+    description = "Create, attach, import and close workspace volumes.")
 final class VolumeCommands extends ResourceCommands {
   VolumeCommands() {
     super("/volumes", "name", "namespace", "epoch", "sizeBytes", "closed", "moveId");

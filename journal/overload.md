@@ -78,3 +78,32 @@ without a drain, the 1.2–1.9 s at peak probably comes from the drain's work be
 | `9102a9b` | 52 ms | 0.62; 0.62 s | Valid |
 
 The target is therefore met only while the host has CPU time to spare.
+
+## Silent leader failure
+
+At 4,000 pushes/s, `--fault source-leader-stop` stalled writes for 3.1 s, and 5,534 of 112,792 pushes failed (`9102a9b`).
+**Wrong guess:** that a gateway limit refused them. The run had no client error and no push slower than 15.1 s, so they were never sent:
+the generator drops arrivals beyond 10,000 outstanding pushes. All namespaces share that limit, and 4,167 of those pushes were to the others.
+The report now says so. The limit stays, because the backlog is real.
+
+**Second wrong guess:** that requests keep waiting on the stopped leader. The multiplexed calls fail together after 2 s of silence, which frees
+their window. In one traced run, both gateways used the new leader within 55 ms of its election, and the stall was still 3.2 s.
+The other namespace's pushes took 8 ms at the median during the outage, and about 1 s before and after it: the drain saturates the cores, and
+resumes together with the backlog.
+
+Three alternating runs of each option, at `f8c60ba` with each operation logged: 8 cores of a busy host, data in memory, 2 namespaces,
+500 repositories on the source, 400 pushes/s, SIGSTOP 2 s into the drain. No run had a failed push, a client error or a lost write.
+
+| Option | Stall, s | Push p99, s | Drain time, s |
+|---|---|---|---|
+| Defaults | 4.25, 4.07, 3.07 | 5.3, 5.2, 4.4 | 19, 18, 17 |
+| `log.leaderTimeout` and the RPC silence timeout at 1.5 s | 2.20, 2.63, 2.36 | 3.3, 4.4, 2.8 | 14, 17, 17 |
+| `--concurrency 4` instead of 256 | 2.26, 2.38, 2.26 | 0.9, 0.7, 0.7 | 45, 47, 50 |
+
+Neither became the default. The shorter timeouts were not tested for spurious elections under disk stalls, and the silence timeout applies to every call.
+The lower concurrency makes the drain 2.6 times as long. The pacer forgets a latency after 1 s, so a drain resumes unpaced after an
+election; holding it back there was not tried. The target remains missed, and the run at peak was not repeated.
+
+**Split votes.** In the second run with the defaults, nothing was acknowledged for 3.1 s although the host was idle. That fits a split vote,
+which costs an election timeout of 0.75–1.5 s (inferred: that run's node logs were not kept). Two followers whose pre-votes crossed granted each other's,
+and both became candidates. The one with the lower node id now yields for that round. `ElectionTest` fails without the change; its gain was not measured.

@@ -61,6 +61,12 @@ final class RaftCore {
   /** Delays pre-votes while the candidate that this member voted for may still win. */
   private long earliestPreVoteNanos = System.nanoTime();
 
+  /**
+   * A peer with a higher node id whose pre-vote this member has granted since it started its own.
+   * That peer's grant is ignored, because both would become candidates and split the vote.
+   */
+  private @Nullable RaftEndpoint preferredCandidate;
+
   private long leaderMessageNanos = System.nanoTime();
 
   RaftCore(
@@ -114,6 +120,9 @@ final class RaftCore {
       if (message.getTerm() > getTerm() && getLeader() == null) {
         node.toFollower(message.getTerm());
       }
+      return;
+    }
+    if (message instanceof PreVoteResponse && message.getSender().equals(preferredCandidate)) {
       return;
     }
     node.handle(message);
@@ -294,9 +303,15 @@ final class RaftCore {
       if (message instanceof VoteResponse response && response.isGranted()) {
         Duration timeout = clock.toRealDuration(node.getConfig().getLeaderElectionTimeoutMillis());
         earliestPreVoteNanos = System.nanoTime() + timeout.toNanos();
-      } else if (message instanceof PreVoteRequest
-          && System.nanoTime() - earliestPreVoteNanos < 0) {
-        return; // MicroRaft repeats the pre-vote after its election timeout.
+      } else if (message instanceof PreVoteResponse response && response.isGranted()) {
+        if (((Endpoint) target).getId().compareTo(((Endpoint) message.getSender()).getId()) > 0) {
+          preferredCandidate = target;
+        }
+      } else if (message instanceof PreVoteRequest) {
+        if (System.nanoTime() - earliestPreVoteNanos < 0) {
+          return; // MicroRaft repeats the pre-vote after its election timeout.
+        }
+        preferredCandidate = null;
       }
       sender.accept((Endpoint) target, message);
     }

@@ -2,6 +2,7 @@ package dev.mover.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mover.replication.proto.ElectionRequest;
 import dev.mover.replication.proto.ElectionResponse;
 import dev.mover.replication.proto.Member;
 import dev.mover.replication.proto.Membership;
@@ -78,13 +79,27 @@ class ElectionTest {
     assertThat(answerPreVote(5, false)).isEqualTo(5);
   }
 
+  @Test
+  void concurrentPreVotesYieldToTheHigherNodeIdForOneRound() throws Exception {
+    RaftMessage request =
+        MessageCodec.decodeElectionRequest(
+            new Endpoint(VOTERS.getLast()),
+            1,
+            ElectionRequest.newBuilder().setKind(ElectionRequest.Kind.PRE_VOTE).build());
+
+    assertThat(answerPreVote(1, true, request)).as("the term after concurrent pre-votes").isZero();
+    assertThat(answerPreVote(1, true)).as("the term after the next pre-vote").isEqualTo(1);
+  }
+
   /** Returns the member's term after the response, and discards the messages sent until then. */
-  private int answerPreVote(int term, boolean granted) throws Exception {
+  private int answerPreVote(int term, boolean granted, RaftMessage... earlierMessages)
+      throws Exception {
     ElectionResponse response =
         ElectionResponse.newBuilder().setPreVote(true).setGranted(granted).build();
     return CompletableFuture.supplyAsync(
             () -> {
               core.startPreVote();
+              Stream.of(earlierMessages).forEach(core::handleMessage);
               core.handleMessage(
                   MessageCodec.decodeElectionResponse(
                       new Endpoint(VOTERS.getLast()), term, response));

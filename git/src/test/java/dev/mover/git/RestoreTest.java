@@ -41,6 +41,33 @@ class RestoreTest extends RepositoryFixture {
   }
 
   @Test
+  void smallPacksAndUnflushedObjectsArriveAsOnePack() throws IOException {
+    for (int sizeBytes : new int[] {2 << 20, 200 << 10, 50 << 10}) {
+      client.commitRandomFile("file-" + sizeBytes, sizeBytes);
+      pushChange();
+      repository.store.flush();
+    }
+    pushChange();
+    restoreAndVerify(false);
+    assertThat(repository.listPackFiles()).hasSize(3);
+    assertThat(TestRepository.listPackFiles(destination)).hasSize(2);
+  }
+
+  @Test
+  void corruptPackIsNotMergedIntoValidOne() throws IOException {
+    client.commitRandomFile("file", 100 << 10);
+    pushChange();
+    repository.store.flush();
+    repository.restartStore();
+    flipBit(repository.listPackFiles().getFirst(), 50 << 10);
+    pushChange();
+    assertThatThrownBy(() -> new TestSource(repository.store).restoreTo(destination, false))
+        .isInstanceOf(CorruptCopyException.class)
+        .hasMessageContaining("checksum mismatch");
+    assertDestinationIncomplete();
+  }
+
+  @Test
   void largePackIsResumedReusedAndRepairedByChunk() throws IOException {
     client.commitRandomFile("large", 34 << 20);
     pushChange();

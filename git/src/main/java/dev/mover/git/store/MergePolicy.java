@@ -3,6 +3,7 @@ package dev.mover.git.store;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiPredicate;
 
 /**
  * Chooses the packs to merge. Sizes stay in a geometric progression, so the number of packs and the
@@ -23,17 +24,16 @@ final class MergePolicy {
 
   /** Returns the small packs that a flush of {@code newBytes} includes in its new pack. */
   static List<StoredPack> selectForFlush(List<StoredPack> packs, long newBytes) {
-    List<StoredPack> selected = new ArrayList<>();
-    long totalBytes = newBytes;
-    for (StoredPack pack : sortBySize(packs)) {
-      if (pack.getSizeBytes() > Math.max(ALWAYS_MERGED_BYTES, 2 * totalBytes)
-          || totalBytes + pack.getSizeBytes() > MAX_FLUSH_MERGE_BYTES) {
-        break;
-      }
-      selected.add(pack);
-      totalBytes += pack.getSizeBytes();
-    }
-    return packs.stream().filter(selected::contains).toList();
+    return selectWhile(
+        packs,
+        (packBytes, selectedBytes) ->
+            packBytes <= Math.max(ALWAYS_MERGED_BYTES, 2 * (newBytes + selectedBytes))
+                && newBytes + selectedBytes + packBytes <= MAX_FLUSH_MERGE_BYTES);
+  }
+
+  /** Returns the smallest packs that fit in {@code maxBytes}, in their original order. */
+  static List<StoredPack> selectSmallest(List<StoredPack> packs, long maxBytes) {
+    return selectWhile(packs, (packBytes, selectedBytes) -> selectedBytes + packBytes <= maxBytes);
   }
 
   /** Returns the inputs of the next background merge in their original order, or none. */
@@ -62,6 +62,24 @@ final class MergePolicy {
       selectedCount = breaksProgression ? index + 1 : selectedCount;
     }
     return packs.stream().filter(candidates.subList(0, selectedCount)::contains).toList();
+  }
+
+  /**
+   * Selects packs by ascending size while {@code accepts} holds for that size and the total before
+   * it.
+   */
+  private static List<StoredPack> selectWhile(
+      List<StoredPack> packs, BiPredicate<Long, Long> accepts) {
+    List<StoredPack> selected = new ArrayList<>();
+    long selectedBytes = 0;
+    for (StoredPack pack : sortBySize(packs)) {
+      if (!accepts.test(pack.getSizeBytes(), selectedBytes)) {
+        break;
+      }
+      selected.add(pack);
+      selectedBytes += pack.getSizeBytes();
+    }
+    return packs.stream().filter(selected::contains).toList();
   }
 
   private static List<StoredPack> sortBySize(List<StoredPack> packs) {

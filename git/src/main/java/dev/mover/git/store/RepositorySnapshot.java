@@ -23,8 +23,9 @@ import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
 
 /**
- * Serves one state of a repository to {@link RepositoryRestore}. Unflushed objects are served as
- * one more pack, built in memory, so that starting a move costs the source no fsync.
+ * Serves one state of a repository to {@link RepositoryRestore}. Unflushed objects and small packs
+ * are served as one pack, built in memory. Starting a move therefore costs the source no fsync, and
+ * a repository does not gain two files with each move.
  */
 final class RepositorySnapshot implements CopySnapshot {
   /** Each concurrent restore holds this much in memory. */
@@ -43,9 +44,13 @@ final class RepositorySnapshot implements CopySnapshot {
   static RepositorySnapshot open(AppliedState.View view) throws IOException {
     RepositoryState state = view.state();
     try {
-      if (!state.memoryPacks().isEmpty()) {
-        List<StoredPack> merged = List.of(mergeInMemory(state.listMemoryPacks()));
-        state = state.withMergedPack(merged, List.of(), state.memoryPacks().size());
+      List<StoredPack> replaced = selectIntactPacks(state);
+      List<Pack> inputs = new ArrayList<>(Lists.transform(replaced, StoredPack::pack));
+      inputs.addAll(state.listMemoryPacks());
+      if (!inputs.isEmpty()) {
+        state =
+            state.withMergedPack(
+                List.of(mergeInMemory(inputs)), replaced, state.memoryPacks().size());
       }
     } catch (IOException e) {
       view.close();
@@ -88,8 +93,27 @@ final class RepositorySnapshot implements CopySnapshot {
     }
   }
 
+  /**
+   * A merge would give damaged bytes a valid checksum. Unmerged, they fail when they are served.
+   */
+  private static List<StoredPack> selectIntactPacks(RepositoryState state) {
+    List<StoredPack> selected = MergePolicy.selectSmallest(state.packs(), MAX_INLINE_BYTES);
+    if (selected.size() + state.memoryPacks().size() < 2) {
+      return List.of();
+    }
+    try {
+      for (ChunkedFile.Chunk chunk : PackDirectory.listChunks(selected)) {
+        chunk.copyTo(OutputStream.nullOutputStream());
+      }
+      return selected;
+    } catch (IOException e) {
+      return List.of();
+    }
+  }
+
   private static StoredPack mergeInMemory(List<Pack> packs) throws IOException {
-    ByteArrayOutputStream data = new ByteArrayOutputStream();
+    long inputBytes = packs.stream().mapToLong(Pack::getSizeBytes).sum();
+    ByteArrayOutputStream data = new ByteArrayOutputStream(Math.toIntExact(inputBytes));
     ByteArrayOutputStream index = new ByteArrayOutputStream();
     PackRecord record = StoredPack.writeMerged(StoredPack.generateId(), packs, data, index);
     return new StoredPack(

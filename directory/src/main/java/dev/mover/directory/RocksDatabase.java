@@ -38,7 +38,9 @@ import org.rocksdb.WriteOptions;
  * <p>Thread-safe, except that {@link #close} must not overlap any other use.
  */
 final class RocksDatabase implements Closeable {
-  private static final long BLOCK_CACHE_BYTES = 256L << 20;
+  /** Small, because it fills with the history of moves, and the page cache serves its misses. */
+  private static final long BLOCK_CACHE_BYTES = 32L << 20;
+
   private static final long WRITE_BUFFER_BYTES = 32L << 20;
   private static final int BLOOM_FILTER_BITS_PER_KEY = 10;
   private static final double MEMTABLE_FILTER_SIZE_RATIO = 0.02;

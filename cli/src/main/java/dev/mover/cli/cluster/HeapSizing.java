@@ -39,6 +39,9 @@ record HeapSizing(long hostMebibytes, int storageNodeCount) {
         "-Xmn64m",
         "-XX:MaxTenuringThreshold=0",
         "-XX:+UseTransparentHugePages",
+        // A larger heap does not shorten young pauses, so it grows only for live objects.
+        "-XX:GCTimeRatio=1",
+        "-XX:MinHeapFreeRatio=15",
         role == NodeRole.STORAGE ? "-Xms1g" : "-Xms256m",
         maxHeapOption);
   }
@@ -68,7 +71,7 @@ record HeapSizing(long hostMebibytes, int storageNodeCount) {
     return computeStorageShareMebibytes() < MIN_STORAGE_HEAP_MEBIBYTES;
   }
 
-  /** Under load G1 grows to its limit, so the storage nodes share half of the host's memory. */
+  /** Every heap may grow to its limit, so the storage nodes share half of the host's memory. */
   private long computeStorageShareMebibytes() {
     return Math.max(hostMebibytes / 2, MIN_STORAGE_BUDGET_MEBIBYTES) / storageNodeCount;
   }

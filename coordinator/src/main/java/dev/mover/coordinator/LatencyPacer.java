@@ -15,7 +15,7 @@ import java.util.concurrent.locks.ReentrantLock;
  * slowly. The interval is half of the latency above the target. Thread-safe.
  */
 final class LatencyPacer {
-  /** A namespace that is slow for other reasons still drains at 36,000 resources an hour. */
+  /** In a namespace that is slow for other reasons, drains and sweeps share 10 permits a second. */
   private static final Duration MAX_INTERVAL = Duration.ofMillis(100);
 
   private static final Duration LATENCY_EXPIRY = Duration.ofSeconds(1);

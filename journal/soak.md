@@ -101,3 +101,40 @@ fills gradually up to 256 MiB, beside write buffers of 32 MiB.
 `bench soak --workload soak --duration 150s --push-rate 10` at `9102a9b`, in memory on 32 cores, made 54,254 moves. Apart from the first, the early drains took
 3.8–6.1 s and the last five 2.8–3.6 s, so the history of that many moves did not slow them. At 150 pushes/s, 30 minutes add about 1.9 GB per
 replica (computed) to a population of about 0.3 GB, which is the likelier cause. Not excluded: a namespace's listing still iterates over its tombstones.
+
+## Profiles of an early and a late minute
+
+`bench soak --workload soak --duration 12m --push-rate 300` ran on 14 cores and the real disk, with builds and tests beside it at idle
+priority. Every node was profiled for a minute at about 3 and 10 minutes, and the replicas' files were counted after each profile.
+
+No frame of a listing was among the 70 largest of the storage nodes, and the directory's CPU time did not grow, so **the tombstones were a wrong
+guess**. The frames that grew were restores and unlinks, for two reasons:
+
+- A move carried 157 KiB in the first tenth and 595 KiB in the last.
+- **Each move added a pack.** The snapshot sent the unflushed objects as a pack of their own. Only a flush merges small packs, and a repository that
+  moved again before the next checkpoint was never flushed. This was deferred work, bounded only by the merge above 8 packs.
+
+The snapshot now merges the smallest packs, up to 448 KiB, into that pack. It verifies them first, since a merge computes new checksums.
+One run of each build; the second also has the smaller block cache described below.
+
+| | One more pack per move | Merged |
+|---|---|---|
+| Packs per replica, early; late | 2.9; 4.8 | 1.1; 1.5 |
+| Moves in 12 minutes | 63,706 | 83,514 |
+| Moves/s in each tenth | 65, 98, 90, 107, 78, 96, 87, 84, 82, 76 | 79, 105, 123, 136, 126, 125, 123, 120, 118, 96 |
+| Push p50 in each tenth, ms | 63, 36, 36, 30, 37, 32, 36, 33, 37, 39 | 37, 31, 25, 25, 25, 27, 27, 27, 31, 33 |
+
+An unrelated directory walk disturbed the first run in its sixth to ninth tenths.
+
+**It did not measurably shorten the standard drain**, whose repositories start with one pack. With the heap flags below, three alternating pairs on a
+dedicated machine gave 47.6, 59.5 and 61.3 s at `f8c60ba`, and 56.8, 66.1 and 52.7 s with the changes. All six were valid.
+
+## Memory
+
+**Storage nodes.** In both runs above, with a heap limit of 3 GiB, the peak RSS rose from 1.9 to 3.6 GiB for about 230 MiB of live objects.
+The collector's log showed expansions for the pause time ratio, which cannot help a young generation of fixed size. Local nodes now
+have `GCTimeRatio=1`, and `MinHeapFreeRatio=15` against expansions after marking; the two were not measured separately. In a run of 7 minutes
+and 109,425 moves, in memory and at 60 pushes/s, the RSS was then 1,448 MiB in the third tenth and 1,591 MiB in the last.
+
+**Directory nodes.** Native memory tracking showed 1 MiB of growth in the JVM while the RSS rose by 23 MiB, so the growth is in RocksDB or the
+allocator. Its block cache was cut from 256 to 32 MiB. The peak RSS still rose from 287 to 328 MiB between the second and the last tenth of that run.

@@ -112,8 +112,49 @@ The random run now reaches fewer failpoints, 140 instead of 149. It had fewer th
 `Pause` a fallback: no run halted a coordinator at `AppendRemainder` or a gateway at its own `Activate`.
 `StatelessNodeCrashTest` crashes at both.
 
-`9102a9b` then changed the threads of a checkpoint and two pacing defaults. The check was repeated on it at a smaller size:
+`9102a9b` then changed the threads of a checkpoint, the idle timeout of bounded thread pools and two pacing defaults. The check was repeated on it at a smaller size:
 three random runs and one with power loss.
+
+The 14 random runs, each alone on a virtual machine with 8 cores, had no violation, no unexpected exit and no DIVERGED move.
+Every logged error came from a failpoint. Simulator seeds 1 to 100,000 passed at `b2e95a5`.
+
+| Commit | Options | Faults | Acknowledged writes | Completed moves |
+|---|---|---|---|---|
+| `9102a9b` | `--seed 331 --duration 5m --think-time 10ms --cold-resources 900` | 213 | 91,190 | 2,872 |
+| `9102a9b` | `--seed 333 --duration 5m --think-time 20ms --cold-resources 300 --faults FAILPOINT_HALT` | 234 | 31,753 | 1,038 |
+| `9102a9b` | `--seed 334 --duration 5m --think-time 20ms --cold-resources 300 --faults LOSE_DISK_WHILE_PEER_LAGS,WIPE_DISK,SUSPEND` | 223 | 65,437 | 1,467 |
+| `b2e95a5` | `--seed 301 --duration 5m` | 235 | 36,151 | 327 |
+| `b2e95a5` | `--seed 302 --runs 2 --duration 5m --think-time 10ms` | 450 | 112,967 | 552 |
+| `b2e95a5` | `--seed 304 --runs 2 --duration 8m --think-time 20ms --cold-resources 300 --faults FAILPOINT_HALT` | 683 | 216,739 | 5,132 |
+| `b2e95a5` | `--seed 307 --runs 3 --duration 270s --think-time 10ms --cold-resources 900` | 624 | 215,216 | 6,927 |
+| `b2e95a5` | `--seed 311 --runs 3 --duration 270s --think-time 20ms --cold-resources 900 --faults LOSE_DISK_WHILE_PEER_LAGS,WIPE_DISK,SUSPEND` | 559 | 151,192 | 6,170 |
+| Total | | 3,221 | 920,645 | 24,485 |
+
+With power loss, on three storage hosts that afterwards held identical refs and volume data:
+
+| Commit | Cores per storage host | Settings | Duration; think time; cold resources | Power losses: all three hosts, one host | Partitions | Acknowledged writes | Completed moves | Violations |
+|---|---|---|---|---|---|---|---|---|
+| `9102a9b` | 4 | Checkpoints every 2 s, early log truncation, no pacing | 270 s; 20 ms; 600 | 5, 3 | 4 | 70,797 | 2,323 | 0 |
+| `b2e95a5` | 8 | The same | 5 min; 20 ms; 1,200 | 3, 5 | 4 | 196,435 | 9,706 | 0 |
+| `b2e95a5` | 8 | Default log and pacing | 6 min; 10 ms; 1,200 | 7, 3 | 5 | 250,177 | 10,099 | 0 |
+
+## The check at 41f4429
+
+[docs/guarantees.md](../docs/guarantees.md) has the figures. A limit on machine time made this check about a quarter of the size of
+the previous one, so it reached 114 failpoints instead of 140. No run failed or was repeated.
+
+A model that had written none of them read the changes to the servers and the fault tests since `f8c60ba`. It found no safety
+defect and no changed test limit.
+
+| Change | Why it is safe |
+|---|---|
+| A snapshot merges small packs in memory | The inputs' checksums are verified first, so damaged bytes get no valid checksum. The merged pack has a new id, so the receiver never treats it as already verified |
+| A member ignores the pre-vote response of a peer that it prefers | It only drops a message, and each new pre-vote clears the preference |
+| The thread that expires a pause starts early and sleeps | `Resume` still names the pause's number, so it cannot end a later pause |
+| A failed long-lived thread halts the node | A halt is a crash. The runs had none without a failpoint |
+
+The random run injects neither corruption nor a thread limit, and uses no TLS, and no pause expired in these runs. Only scripted
+tests cover the merge of a damaged pack, a failed thread start, the gateway's TLS warm-up and the new timing of the expiry.
 
 ## Defects
 

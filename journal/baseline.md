@@ -45,3 +45,14 @@ Commit `e9de712` measured a raw 3-way copy with `dd`, in 64 MiB segments buffere
 136 MiB/s per replica, whereas fio wrote three files at about 1,000 MiB/s each. The cause was not found. So
 low a reference would overstate mover's share of the disk's rate, so the reference is now fio's 3-way write,
 which reads nothing and is an upper bound for a copy.
+
+## Compared with `6a2d335`
+
+Three alternating pairs for each workload, at 500 pushes/s. [The manual](../docs/performance.md#against-the-baseline) has the current comparison, on another machine.
+
+| Workload | Commit | Drain time, s | Valid runs | Cutover p50, ms |
+|---|---|---|---|---|
+| `standard`, seed 23 | Baseline, `0115521` | 49.1, 50.0; one run failed on a contended host | 0 | 225, 278 |
+| | `6a2d335` | 29.8, 29.4, 43.1 | 3 | 36, 28, 32 |
+| `holdout` | Baseline | 60.7, 66.0, 51.8 | 0 | 186, 205, 135 |
+| | `6a2d335` | 45.8, 47.8, 49.8 | 3 | 20, 20, 25 |

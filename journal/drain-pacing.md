@@ -46,7 +46,6 @@ The peaks of 1 s were different: they lay in the first 17 s, when all small move
 | A and B. Coordinators space moves, inspections and quarantines by half of a namespace's commit latency above 30 ms | 51.9 s | 41 / 261 / 576 | 69 / 255 |
 
 The run with A also has the [shorter cutover](cutover.md), and the run with B the gateway's request queue.
-[docs/performance.md](../docs/performance.md#drain-time-against-push-latency) varies only the two settings.
 
 A costs no drain time, because a serial device does the same work with a short queue as with a long one. B is a proportional
 controller without state: it does nothing where no client writes, and it never goes below 10 resources a second.
@@ -66,3 +65,15 @@ The heap flags changed at the same time, and were not separated.
 
 Pacing did not make `holdout` valid at 4,000 pushes/s: 108.7 s, with 99.591% of the pushes within 2 s. That run followed an exhaustion of the host's
 memory and was not repeated. A first run of `large-repositories` took 52.3 s, beside the deletion of another cluster.
+
+The runs behind those medians used the standard workload with seed 23. Each paced commit alternated with `fc1a8b5`, which lacks other changes too.
+
+| `storage.logSyncTarget`, `drain.commitLatencyTarget` | Drain time, s | Valid runs | Push p99, ms |
+|---|---|---|---|
+| None (`fc1a8b5`) | 46.6, 51.0, 71.1, 62.1, 48.0, 48.3 | 4 of 6 | 301, 198, 2,214, 5,681, 253, 429 |
+| 10 ms, 50 ms: the defaults | 51.1, 57.5, 54.3 | 3 of 3 | 211, 330, 210 |
+| 2 ms, 30 ms (`6a2d335`) | 58.2, 59.6, 61.6 | 3 of 3 | 164, 166, 171 |
+
+**Pacing does not protect a host that is short of CPU time.** At `41f4429`, on a machine that needed 3.8 ms of CPU time per push instead of 2.3, one standard
+drain was invalid (99.363% within 2 s), and one with TLS was far from valid (80.4%). They still made 64 and 84 moves a second. The pacer sees only the commit
+latency, and probably misses the time that requests wait in the gateways and the generator. A signal from the gateways has not been tried.

@@ -107,3 +107,9 @@ election; holding it back there was not tried. The target remains missed, and th
 **Split votes.** In the second run with the defaults, nothing was acknowledged for 3.1 s although the host was idle. That fits a split vote,
 which costs an election timeout of 0.75–1.5 s (inferred: that run's node logs were not kept). Two followers whose pre-votes crossed granted each other's,
 and both became candidates. The one with the lower node id now yields for that round. `ElectionTest` fails without the change; its gain was not measured.
+
+## Losing one of two gateways at peak
+
+`bench drain --fault gateway-kill` at `41f4429` overloaded the host, on which the run used 25 of 32 cores: 6,517 and 6,270 pushes were never sent in two runs.
+The suspect was the new heap flags, which keep a gateway's heap small. With the previous flags, one run still had 1,577. With the new ones, the surviving
+gateway paused for 1.6 s in a run of 70 s, without a full collection. Three runs do not exclude a contribution; the CPU time was not profiled.

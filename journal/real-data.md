@@ -85,3 +85,29 @@ After about 37,000 pushes, run B's repository had 77 packs of at least 256 MiB, 
 
 One `git push` of 5.0 GB, including a blob of 2.5 GB, took 74 s on a busy 8-core VM with one replica. Its move took 4.3 s.
 Neither the gateway nor a storage node exceeded 156 MiB of resident memory through the push, the move and a clone.
+
+## The largest monorepo runs
+
+Single runs of builds that read large packs without the block cache, which made verification slower. Run A was
+`bench monorepo --url URL --size 18400MB --moves 2`, and run B `bench monorepo --cluster DIR --size 24GB --moves 1 --max-bandwidth 120MB`.
+Percentiles are those of the 50 pushes a second.
+
+| | Run A | Run B |
+|---|---|---|
+| Replicas per namespace | 3 | 1 |
+| Machines | Six storage VMs and one for the other roles and the client; 8 AMD EPYC cores each; round trips of at least 2 ms | One 32-core VM with one disk, shared (load average 100 to 190) |
+| What bounded the size | 24 GiB free on each VM, less the reserves | 52 GB for both copies |
+| Storage heap | 1 GiB | 1 GiB |
+| Bandwidth limit | None | 120 MB/s |
+| Writes lost; client errors | 0 of 548,542; 0 | 0 of 537,899; 0 |
+
+Each imported ref counts as one write. The traffic had doubled the 1 MB repository when it moved.
+
+| Run | Size | Copy time | Copy rate | Cutover delay | Push p50 | Push p99 | Slowest push |
+|---|---|---|---|---|---|---|---|
+| A, the cluster's first move | 1.9 MB | 0.84 s | 2.3 MB/s | 308 ms | 17 ms | 282 ms | 0.30 s |
+| A | 2.3 MB | 0.43 s | 5.4 MB/s | 57 ms | 17 ms | 84 ms | 0.08 s |
+| A | 18.5 GB | 145 s | 128 MB/s | 32 ms | 9 ms | 54 ms | 1.03 s |
+| A | 18.5 GB | 162 s | 115 MB/s | 34 ms | 12 ms | 81 ms | 1.48 s |
+| B, the cluster's first move | 1.9 MB | 1.1 s | 1.6 MB/s | 392 ms | 27 ms | 301 ms | 0.41 s |
+| B | 24.1 GB | 243 s | 99 MB/s | 33 ms | 12 ms | 194 ms | 1.32 s |

@@ -138,3 +138,20 @@ and 109,425 moves, in memory and at 60 pushes/s, the RSS was then 1,448 MiB in t
 
 **Directory nodes.** Native memory tracking showed 1 MiB of growth in the JVM while the RSS rose by 23 MiB, so the growth is in RocksDB or the
 allocator. Its block cache was cut from 256 to 32 MiB. The peak RSS still rose from 287 to 328 MiB between the second and the last tenth of that run.
+
+## Thirty minutes at `41f4429`
+
+[The manual](../docs/performance.md#thirty-minutes-of-drains) has the run. It made fewer moves than that of `b2e95a5` (114,982 against 174,018), at higher
+latencies. It ran on another virtual machine, and one run of each cannot tell the commit from the machine.
+
+**Wrong guess:** that a smaller block cache would flatten the directory's RSS within that run. It rose by 2.6 MiB a minute, which looked like a leak.
+A trace of every `malloc` and `free` for 20 s found none: what remained allocated was the write buffer, 0.5 MiB of cached blocks and the compiler's arenas.
+At that rate the cache needs some hundred thousand moves to fill. In a run of 644,274 moves, one member had:
+
+| Drains of about 1,470 moves | 47 | 142 | 213 | 319 | 424 |
+|---|---|---|---|---|---|
+| RSS, MiB | 307 | 368 | 390 | 402 | 405 |
+| Allocated by `malloc`, MiB; the write buffer adds up to 20 more at other times | 59 | 81 | 83 | 83 | 84 |
+| Free in `malloc`'s arenas, MiB | 52 | 62 | 73 | 77 | 78 |
+
+The other two members were smaller, 365 and 381 MiB, and still grew by 1.5–2 MiB a minute with constant `malloc` use, so in the JVM's own mappings.

@@ -78,7 +78,16 @@ Single runs of 30–34 s, unless recovered earlier:
 backlog costs none. Stock git would not retry at all. The gain of B over A is within the noise; it was chosen because it bounds the queue.
 Warm-ups of 1,000 and 1,500 connections, or with 40 requests on each instead of 9, recovered no sooner (14–20 s). The git and RPC code stays cold.
 
-[docs/deployment.md](../docs/deployment.md#restarting-a-gateway-under-load) has the alternating runs of the chosen changes. The costs are a later
+Three alternating runs with and without the chosen changes:
+
+| | Defaults | A build without the warm-up, the bound on handshakes and the compiler options |
+|---|---|---|
+| From the start until `/readyz` | 15–16 s | 4–7 s |
+| From then until the backlog had cleared | 18–26 s | Not within 30 s; 19,000–26,000 requests were waiting |
+| Failed attempts | 0 | About 18,000 |
+| Slowest request | 14–21 s | At least 30 s |
+
+The costs are a later
 `/readyz`, also in `cluster up --tls`, and less inlining in all deployed nodes, whose effect on a warm node was not measured here.
 Higher rates still recover slowly, in single runs:
 

@@ -156,6 +156,23 @@ defect and no changed test limit.
 The random run injects neither corruption nor a thread limit, and uses no TLS, and no pause expired in these runs. Only scripted
 tests cover the merge of a damaged pack, a failed thread start, the gateway's TLS warm-up and the new timing of the expiry.
 
+## Histories at the peak rate
+
+The random run saturates 8 cores at about 250 writes/s, so no history had been checked with the batches and queues of 4,000 pushes/s.
+A model that had written none of the code ran `fault-run --url` beside `bench shard drain` and a loop of SIGKILL and SIGSTOP, at `41f4429`.
+[docs/guarantees.md](../docs/guarantees.md#faults-at-the-peak-rate) has the method and figures. Two trials at 100 pushes/s tested the scripts.
+Two runs at the peak rate followed, with 30 faults, no violation and no lost write. Neither was repeated.
+
+- **Availability suffered.** Seed 507 stopped three successive leaders of ns-3, shortly after a restarted member had repaired about 200 replicas.
+  The committed rate fell to 1,900 pushes/s, and 2.7% of the run's pushes were never sent. It was above 4,000 again within 8 s of the third stop.
+  The cause was not profiled; the host averaged 26 busy cores of 32.
+- **The drains reached the loaded resources.** By `move list`, 2,810 and 2,981 of the generator's 3,040 resources switched during the faults,
+  out of all four namespaces.
+- **Replicas on disk.** `fault-run --url` does not read them, so a script compared the refs of each repository's three replicas and ran
+  `git fsck --full --strict` on each. All 3,100 and 3,102 repositories passed, after a restart and a flush. Volume replicas were not compared.
+  In a trial, the script first reported differences because it had not flushed: after `cluster down`, recent writes may be only in the log.
+  After a restart and a `show` request for each repository, the same cluster had none.
+
 ## Defects
 
 **A repair moved replicas backwards.** The sequence is inferred from the logs and the disks. A destination was verified

@@ -64,3 +64,10 @@ acceptable only because a gateway serves by lookup while it loads.
 
 A full load merges into the table and includes the tombstones of purged resources. Replacing the table would
 be simpler, but a directory that came back empty would then empty every gateway.
+
+## Twenty-two million with a smaller block cache
+
+At `2a00410`, with a block cache of 256 MiB on 8 cores, 22 million resources gave 22,500 creates/s and 1,650–1,800 moves/s, and a gateway loaded
+every route in 95–114 s. At `41f4429`, with [32 MiB](soak.md#memory) and on a loaded host, the figures were 16,400, 420–930 and 161–190 s; a timeout ended that run
+in its third round. **The cache and the load were not separated, so a regression is not excluded.** At 2.19 million, the earlier build made 16,800 creates/s
+and 1,120–1,600 moves/s on a shared host, which the later one exceeds.

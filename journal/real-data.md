@@ -1,6 +1,6 @@
 # Deep histories and fast writers
 
-Figures are measured, from one run each. [The manual](../docs/large-resources.md) has the final ones.
+Figures are measured, from one run each. [The manual](../docs/large-resources.md) has the current ones.
 
 ## Verifying three million objects
 

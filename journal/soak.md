@@ -154,4 +154,4 @@ At that rate the cache needs some hundred thousand moves to fill. In a run of 64
 | Allocated by `malloc`, MiB; the write buffer adds up to 20 more at other times | 59 | 81 | 83 | 83 | 84 |
 | Free in `malloc`'s arenas, MiB | 52 | 62 | 73 | 77 | 78 |
 
-The other two members were smaller, 365 and 381 MiB, and still grew by 1.5–2 MiB a minute with constant `malloc` use, so in the JVM's own mappings.
+The other two members were smaller, 365 and 381 MiB, and still grew by 1.5–2 MiB a minute at constant `malloc` use; that growth was not attributed.

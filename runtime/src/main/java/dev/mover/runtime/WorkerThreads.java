@@ -1,7 +1,6 @@
 package dev.mover.runtime;
 
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
@@ -85,7 +84,7 @@ public final class WorkerThreads {
    * Returns an executor that queues tasks beyond {@code threadCount}, for a caller that cannot
    * wait.
    */
-  public static Executor createBoundedExecutor(String name, int threadCount) {
+  public static ThreadPoolExecutor createBoundedExecutor(String name, int threadCount) {
     ThreadPoolExecutor executor =
         new Pool(
             threadCount,

@@ -1,8 +1,7 @@
 package dev.mover.gateway.http;
 
 import dev.mover.runtime.WorkerThreads;
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLEngine;
 import org.eclipse.jetty.io.EndPoint;
@@ -23,10 +22,8 @@ final class TlsConnectionFactory extends SslConnectionFactory {
   /** No connection is accepted while this many tasks wait for a thread. */
   static final int MAX_QUEUED_TASKS = 32 * THREAD_COUNT;
 
-  private final AtomicInteger queuedTaskCount = new AtomicInteger();
-
   /** A connection has at most one queued task, so the connection limit bounds the queue. */
-  private final Executor handshakeExecutor =
+  private final ThreadPoolExecutor handshakeExecutor =
       WorkerThreads.createBoundedExecutor("tls-handshake", THREAD_COUNT);
 
   TlsConnectionFactory(SslContextFactory.Server contextFactory, String nextProtocol) {
@@ -38,7 +35,8 @@ final class TlsConnectionFactory extends SslConnectionFactory {
    * handshake that waits for its client has no task, so slow clients cannot cause this wait.
    */
   void awaitQueueCapacity() {
-    while (queuedTaskCount.get() >= MAX_QUEUED_TASKS && !Thread.currentThread().isInterrupted()) {
+    while (handshakeExecutor.getQueue().size() >= MAX_QUEUED_TASKS
+        && !Thread.currentThread().isInterrupted()) {
       LockSupport.parkNanos(QUEUE_POLL_INTERVAL_NANOS);
     }
   }
@@ -73,12 +71,7 @@ final class TlsConnectionFactory extends SslConnectionFactory {
       if (established) {
         super.onFillable();
       } else {
-        queuedTaskCount.incrementAndGet();
-        handshakeExecutor.execute(
-            () -> {
-              queuedTaskCount.decrementAndGet();
-              super.onFillable();
-            });
+        handshakeExecutor.execute(super::onFillable);
       }
     }
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
 import dev.mover.git.wire.GitRequests;
+import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.WriteDecision;
@@ -172,5 +173,19 @@ class PushTest extends RepositoryFixture {
     assertThat(client.runScript("git ls-remote --heads origin")).hasLineCount(1);
     assertThat(client.runScript("git -c protocol.version=0 ls-remote --symref origin"))
         .isEqualTo(client.listRefs(repository.directory));
+  }
+
+  @Test
+  void redoRefusesDamagedRefListPayload() throws IOException {
+    PushBuilder push = new PushBuilder();
+    ObjectId commit = push.addCommitOfText("text", ZERO_ID);
+    for (int index = 0; index < 20_000; index++) {
+      push.createRef("refs/pull/" + index + "/head", commit);
+    }
+    assertThat(repository.commitPush(push.build())).isEmpty();
+    flipBit(repository.getPath(repository.changes.getLast().getPayloads(0)), 8);
+    assertThatThrownBy(repository::restartStore)
+        .isInstanceOf(CorruptCopyException.class)
+        .hasMessageContaining("checksum");
   }
 }

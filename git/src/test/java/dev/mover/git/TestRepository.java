@@ -33,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import java.util.zip.GZIPInputStream;
 import org.slf4j.LoggerFactory;
 
@@ -126,7 +127,13 @@ final class TestRepository implements PayloadFiles, AutoCloseable {
 
   @Override
   public Payload addPayload(Path temporaryFile) throws IOException {
-    Payload payload = Payload.newBuilder().setId(UUID.randomUUID().toString()).build();
+    CRC32C checksum = new CRC32C();
+    checksum.update(Files.readAllBytes(temporaryFile));
+    Payload payload =
+        Payload.newBuilder()
+            .setId(UUID.randomUUID().toString())
+            .setCrc32C((int) checksum.getValue())
+            .build();
     Files.move(temporaryFile, getPath(payload));
     return payload;
   }

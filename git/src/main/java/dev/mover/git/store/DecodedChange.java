@@ -2,6 +2,8 @@ package dev.mover.git.store;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import com.google.protobuf.CodedInputStream;
 import dev.mover.git.pack.Pack;
 import dev.mover.git.proto.Head;
@@ -9,6 +11,8 @@ import dev.mover.git.proto.RepositoryChange;
 import dev.mover.git.refs.RefState;
 import dev.mover.git.refs.RefUpdate;
 import dev.mover.protocol.Change;
+import dev.mover.protocol.Payload;
+import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.PayloadFiles;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -41,7 +45,12 @@ final class DecodedChange {
     if (body.getRefUpdatesPayload().isEmpty()) {
       return RefUpdate.readAll(body.getRefUpdates().newInput());
     }
-    Path file = getPayloadPath(body.getRefUpdatesPayload());
+    Payload payload = getPayload(body.getRefUpdatesPayload());
+    Path file = payloads.getPath(payload);
+    // The digest is derived from these updates, so no later verification would detect damage.
+    if (MoreFiles.asByteSource(file).hash(Hashing.crc32c()).asInt() != payload.getCrc32C()) {
+      throw new CorruptCopyException("payload " + payload.getId() + " does not match its checksum");
+    }
     try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
       BitSet skipped = BitSet.valueOf(body.getSkippedUpdates().asReadOnlyByteBuffer());
       return PreparedPush.removeSkipped(RefUpdate.readAll(input), skipped);
@@ -67,15 +76,14 @@ final class DecodedChange {
     }
     return directory.linkPack(
         body.getPayloadPack(),
-        getPayloadPath(body.getPackPayload()),
-        getPayloadPath(body.getIndexPayload()));
+        payloads.getPath(getPayload(body.getPackPayload())),
+        payloads.getPath(getPayload(body.getIndexPayload())));
   }
 
-  private Path getPayloadPath(String id) {
-    return payloads.getPath(
-        change.getPayloadsList().stream()
-            .filter(payload -> payload.getId().equals(id))
-            .findFirst()
-            .orElseThrow(() -> new IllegalArgumentException("change lacks payload " + id)));
+  private Payload getPayload(String id) {
+    return change.getPayloadsList().stream()
+        .filter(payload -> payload.getId().equals(id))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("change lacks payload " + id));
   }
 }

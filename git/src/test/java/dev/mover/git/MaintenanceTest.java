@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import dev.mover.git.pack.MemoryReservation;
 import dev.mover.runtime.ParallelTasks;
 import dev.mover.storage.spi.CopyStore;
 import java.io.IOException;
@@ -40,6 +42,21 @@ class MaintenanceTest extends RepositoryFixture {
             new GitClient(repository.directory).runScript("git verify-pack -s objects/pack/*.idx"))
         .contains("chain length = 40:")
         .doesNotContain("chain length = 51:");
+  }
+
+  @Test
+  void flushSucceedsWhileRequestsHoldWholeMemoryBudget() throws IOException {
+    PushBuilder push = new PushBuilder();
+    for (int index = 0; index < 12_000; index++) {
+      push.addObject(OBJ_BLOB, Ints.toByteArray(index));
+    }
+    pushCommit(push, push.addObject(OBJ_BLOB, createRandomBytes(10)));
+    try (MemoryReservation requests = new MemoryReservation()) {
+      requests.reserveBytes(Runtime.getRuntime().maxMemory() / 2);
+      repository.store.flush();
+    }
+    assertThat(repository.listPackFiles()).hasSize(1);
+    repository.verifyFiles();
   }
 
   @Test

@@ -25,7 +25,10 @@ public final class PackMerger {
     this.writer = writer;
   }
 
-  /** Merges {@code packs}, oldest first, and returns the number of distinct objects. */
+  /**
+   * Merges {@code packs}, oldest first, and returns the number of distinct objects. It takes no
+   * {@link MemoryReservation}, which can time out: a flush that fails halts the node.
+   */
   public static int mergePacks(List<Pack> packs, OutputStream data, OutputStream gitIndex)
       throws IOException {
     try (ObjectReader reader = new ObjectReader(packs, List.of())) {

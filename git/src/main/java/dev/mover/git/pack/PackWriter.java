@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * is in the new pack or the receiver has it; otherwise the object is written whole.
  */
 public final class PackWriter {
-  private static final int BYTES_PER_OBJECT = 96;
+  /** The heap that each added object takes. */
+  public static final int BYTES_PER_OBJECT = 96;
+
   private static final Comparator<Entry> SOURCE_ORDER =
       Comparator.<Entry>comparingLong(entry -> entry.pack.getData().getId())
           .thenComparingLong(entry -> entry.sourceOffset);
@@ -77,6 +79,7 @@ public final class PackWriter {
    */
   public ObjectLocation addObject(AnyObjectId id) throws IOException {
     ObjectLocation location = reader.locateObject(id);
+    reader.getMemory().reserveBytes(BYTES_PER_OBJECT);
     addEntry(new Entry(id, location.pack(), reader.getOffset(location)));
     return location;
   }
@@ -108,8 +111,7 @@ public final class PackWriter {
     return entriesById.get(id);
   }
 
-  void addEntry(Entry entry) throws IOException {
-    reader.getMemory().reserveBytes(BYTES_PER_OBJECT);
+  void addEntry(Entry entry) {
     entriesById.add(entry);
     entries.add(entry);
   }

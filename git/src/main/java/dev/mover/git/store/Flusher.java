@@ -1,6 +1,8 @@
 package dev.mover.git.store;
 
 import com.google.common.collect.Lists;
+import dev.mover.git.pack.MemoryReservation;
+import dev.mover.git.pack.PackWriter;
 import dev.mover.git.refs.RefUpdate;
 import dev.mover.runtime.DurableFiles;
 import dev.mover.storage.spi.CorruptCopyException;
@@ -59,7 +61,11 @@ final class Flusher {
     try {
       List<StoredPack> inputs = MergePolicy.selectForMaintenance(flushed.packs(), pinned);
       while (!inputs.isEmpty()) {
-        mergePacks(inputs);
+        long objectCount = inputs.stream().mapToLong(pack -> pack.record().getObjectCount()).sum();
+        try (MemoryReservation memory = new MemoryReservation()) {
+          memory.reserveBytes(objectCount * PackWriter.BYTES_PER_OBJECT);
+          mergePacks(inputs);
+        }
         inputs = MergePolicy.selectForMaintenance(flushed.packs(), pinned);
       }
       synchronized (fileLock) {

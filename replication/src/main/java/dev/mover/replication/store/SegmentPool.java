@@ -43,6 +43,8 @@ final class SegmentPool implements Closeable {
     try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
       for (Path path : paths) {
         SegmentFile file = openFile(path);
+        // A killed process may have left a release unsynced. Undoing it later would leave a gap.
+        file.sync();
         Segment.open(file).ifPresentOrElse(segments::add, () -> spareFiles.add(file));
       }
     }

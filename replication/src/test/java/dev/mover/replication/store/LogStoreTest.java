@@ -25,6 +25,8 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -218,6 +220,30 @@ class LogStoreTest {
     Files.write(file, content);
     assertThatThrownBy(() -> LogStore.open(directory))
         .hasMessageContaining("committed entry 1 is unreadable");
+  }
+
+  @Example
+  void openSyncsASegmentWhoseReleaseWasInterrupted() throws IOException {
+    // Two files, because the next segment reuses one and syncs it anyway.
+    LogStore.open(directory).close();
+    LogStore.open(directory).close();
+    List<Path> releasedFiles = listFiles();
+    LogStore.open(directory).close();
+    for (Path file : releasedFiles) {
+      Files.write(file, new byte[DirectIo.ALIGNMENT_BYTES]);
+    }
+
+    Path recordingFile = directory.resolve("syncs.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      LogStore.open(directory).close();
+      recording.dump(recordingFile);
+    }
+
+    assertThat(RecordingFile.readAllEvents(recordingFile))
+        .extracting(event -> Path.of(event.getString("path")))
+        .containsAll(releasedFiles);
   }
 
   @Example

@@ -1,6 +1,7 @@
 package dev.mover.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.cli.cluster.ClusterSpec;
@@ -9,6 +10,7 @@ import dev.mover.runtime.Settings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,6 +81,18 @@ final class CommandLineTest {
                   .contains("id", "role", "namespace", "pid", "dataDirectory", "leader");
               assertThat(node.get("pid").isNull()).isTrue();
             });
+  }
+
+  @Test
+  void rebuildGroupRefusesALogOwnedByAnotherUser() throws IOException {
+    LocalCluster cluster = LocalCluster.create(directory, ClusterSpec.DEFAULT);
+    Path dataDirectory = cluster.getNode("ns-1-storage-1").getConfig().dataDirectory();
+    Path logDirectory = Files.createDirectories(dataDirectory.resolve("log"));
+    assumeTrue(Files.getAttribute(logDirectory, "unix:uid").equals(0), "chown requires root");
+    Files.setAttribute(logDirectory, "unix:uid", 1);
+    new CommandRunner(directory)
+        .assertFailure("node rebuild-group ns-1-storage-1 --accept-data-loss", 1, "as that user");
+    assertThat(logDirectory).isEmptyDirectory();
   }
 
   @Test

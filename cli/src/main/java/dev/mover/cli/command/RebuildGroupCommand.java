@@ -14,6 +14,7 @@ import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ final class RebuildGroupCommand extends CommandSupport implements Callable<Integ
     if (!Files.isDirectory(options.directory())) {
       throw new IOException("node " + id + " has no log in " + options.directory());
     }
+    requireOwnership(options.directory());
     if (!acceptDataLoss) {
       throw new UsageException(
           "rebuild-group permanently loses every acknowledged write, move step and token revocation that node "
@@ -71,6 +73,17 @@ final class RebuildGroupCommand extends CommandSupport implements Callable<Integ
                   .formatted(id, options.groupName(), result.lastIndex(), result.lostNodeIds()));
     }
     return 0;
+  }
+
+  /** The rebuild creates a log segment, which the node cannot open if another user owns it. */
+  private static void requireOwnership(Path logDirectory) throws IOException {
+    UserPrincipal owner = Files.getOwner(logDirectory);
+    UserPrincipal currentUser = Files.getOwner(Path.of("/proc/self"));
+    if (!owner.equals(currentUser)) {
+      throw new IOException(
+          "%s belongs to user %s; run rebuild-group as that user, not as %s"
+              .formatted(logDirectory, owner.getName(), currentUser.getName()));
+    }
   }
 
   private NodeConfig loadConfig() throws IOException {

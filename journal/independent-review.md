@@ -1,7 +1,7 @@
 # Review against specifications, libraries and the intended design
 
 The product has its own pack reader, upload-pack, NBD server and Raft store, and its tests were written
-with that code. Two models that had written none of it reviewed it, one after the other.
+with that code. Three models that had written none of it reviewed it, one after the other.
 
 | Review | Text | Read against |
 |---|---|---|
@@ -11,9 +11,10 @@ with that code. Two models that had written none of it reviewed it, one after th
 | Second | JGit 7.8.0, the main methods in use of `SHA1`, `SHA1Java`, the object id classes, `ObjectIdOwnerMap`, `PackedObjectInfo`, the index writer, `SideBandOutputStream`, `RawParseUtils`, `NB` and `Constants`; the listing in `RefDirectory`, reftable name decoding, `FileRepository`'s constructor and `PackWriter`'s object selection | `git/`; the CLI's `importer/` |
 | Second | RocksDB: handle ownership, defaults and library loading in the Java binding 11.8.1. From 11.14: the header comments on the WAL, flushes, checkpoints, iterators and closing; `FlushMemTableImpl`; the list of bugs fixed since 11.8 | `RocksDatabase`, `DirectoryStore`, `CheckpointTransfer` |
 | Second | Jetty at `882721af0e4` (12.1.17-SNAPSHOT; no source archive of 12.1.15 was available): accepting and shutdown in the connectors, `GracefulHandler`, `NetworkConnectionLimit`, selection, completion and idle timeouts in `HttpConnection` and `HttpChannelState` (with their changes since 12.1.15), the stream adapters, TLS and SNI setup, configuration defaults | The gateway's `http/` and `smarthttp/`; `ApiService` |
+| Third | The caveats in the docs; MicroRaft's pre-vote handlers and tasks; Jetty's TLS read callback and its handling of select and accept failures. Everything else was checked from the model's knowledge | At `c725e90`, the main classes of `git/`, `volume/`, `storage/`, `replication/`, `rpc/` and the gateway, and the directory's store |
 
 The second review read the product at `fc1a8b5`, and later the B+ tree that replaced its ref table, but no other later change.
-Neither read the HTTP RFCs or the manual pages of Linux's sync calls. The servers use neither JGit's `ObjectChecker`
+None read the HTTP RFCs or the manual pages of Linux's sync calls. The servers use neither JGit's `ObjectChecker`
 nor RocksDB's ingestion.
 
 ## Faults that the texts revealed
@@ -63,6 +64,22 @@ were imported with the source's refs and HEAD, both at once and in stages.
 | `NBD_ESHUTDOWN` during a shutdown | Requests in progress are answered, then the connection closes | A client can reconnect and resend without seeing an error |
 | Requests before `NBD_CMD_DISC` are handled | 1,000 of 1,000 writes if the client reads the replies; 256 if it closes its socket at once | The close resets the connection, and the client has read no acknowledgment |
 | A server disconnects only after a violation | Also for [stalls, revoked tokens and fencing](../docs/volumes.md) | Bounded memory, and the order of writes |
+
+## Faults of the third review
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| **A stalled fetch could halt a storage node.** A flush of more than 10,922 objects reserved memory from the requests' budget, and a failed flush halts | With a 256 MiB heap, one unread fetch of a 40 MiB delta and eight pushes of 17,000 files halted the node; after the fix they did not, one run each. `MaintenanceTest` | Only background merges reserve. Deferring the flush was rejected: it is the flush that frees the heap |
+| **A damaged ref list payload became a wrong ref.** Redo did not check its CRC, and the replica derived its digest from the damaged updates, so no scrub could notice | One flipped bit; `PushTest` | A mismatch makes the replica unreadable, so that it is repaired |
+
+A stalled fetch still holds its memory until it is disconnected, and large requests are refused meanwhile.
+
+Two caveats were examined by reading, and remain:
+
+| Caveat | Why it remains |
+|---|---|
+| `Reclaim` applies long after the check of the current copy | The leader collects the old copy's reports when the command arrives, so a delayed command uses no stale report. Damage to the current copy during the delay has the same result as damage just after a prompt deletion. A deadline would never reclaim a copy whose verification outlasts it |
+| A volume diverges if its leader loses power between writing the image and syncing its log | The member must also miss the move and fall behind the truncated log, and then both copies are kept. Either remedy, a synced write intent or applying only after the leader's own sync, puts the leader's disk on the path of every volume write |
 
 ## Faults of the first review
 

@@ -81,8 +81,8 @@ A fifth series used the same method with 21 runs, at a load average of 50 to 125
 | Logging gets its own thread; settings and the status serializer are preloaded | 393 | 344 |
 | Only the named subcommand of a group is registered | 333, 350 | 312, 319 |
 
-Preloading alone gained nothing, probably because picocli's model took longer than any preloading thread. The last change was not timed
-without it. `repo list` did not change beyond the noise.
+Preloading alone gained nothing, probably because picocli's model took longer than any preloading thread. It is removed (commit e076ce5 has it);
+the last row was timed with it. `repo list` did not change beyond the noise.
 
 What remains is spread out: 90 ms until `main`, then picocli's model and 115 generated method handle classes in `cluster status`. Untried: a
 native image.

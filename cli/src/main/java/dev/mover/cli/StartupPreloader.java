@@ -2,12 +2,9 @@ package dev.mover.cli;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.cli.cluster.LocalCluster;
-import dev.mover.cli.cluster.NodeStatus;
-import dev.mover.cli.output.Output;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
-import org.slf4j.LoggerFactory;
 
 /** Initializes libraries on other threads while picocli builds its model. */
 final class StartupPreloader {
@@ -15,16 +12,9 @@ final class StartupPreloader {
 
   StartupPreloader(List<String> arguments) {
     startThread(StartupPreloader::generateAnnotationProxies);
+    startThread(LocalCluster::preloadJsonReaders);
     if (arguments.containsAll(List.of("cluster", "status"))) {
-      startThread(
-          () -> {
-            LocalCluster.preloadJsonReaders();
-            Output.preloadWriter(NodeStatus.class);
-          });
       startThread(LocalCluster::preloadProbeClasses);
-      startThread(LoggerFactory::getILoggerFactory);
-    } else {
-      startThread(LocalCluster::preloadJsonReaders);
     }
   }
 

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /**
  * A cluster whose nodes are detached processes on this host, listening on loopback. All its state
@@ -103,9 +104,9 @@ public final class LocalCluster {
     NodeConfig.preloadReader();
   }
 
-  /** Initializes the settings, cryptography and protobuf classes that {@link #getStatus} uses. */
+  /** Initializes the cryptography, logging and protobuf classes that {@link #getStatus} uses. */
   public static void preloadProbeClasses() {
-    var _ = Settings.getDefinitions();
+    var _ = LoggerFactory.getILoggerFactory();
     var _ =
         ClusterSecret.generate().sign("preload", GroupStatus.getDefaultInstance().toByteArray());
   }

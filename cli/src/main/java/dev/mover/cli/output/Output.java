@@ -37,11 +37,6 @@ public final class Output {
     this.json = json;
   }
 
-  /** Builds and caches the serializer of {@code type}. */
-  public static void preloadWriter(Class<?> type) {
-    var _ = MAPPER.writerFor(type);
-  }
-
   public boolean isJson() {
     return json;
   }

@@ -2,6 +2,7 @@ package dev.mover.replication;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.rpc.RpcException;
+import dev.mover.runtime.ThreadFailures;
 import java.io.IOException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -15,6 +16,8 @@ final class Lifecycle {
 
   private final BiConsumer<String, Throwable> haltHandler;
   private final AtomicBoolean stopped = new AtomicBoolean();
+  private final Thread.UncaughtExceptionHandler threadFailureHandler =
+      ThreadFailures.createHaltingHandler(this::halt);
 
   Lifecycle(BiConsumer<String, Throwable> haltHandler) {
     this.haltHandler = haltHandler;
@@ -59,7 +62,7 @@ final class Lifecycle {
     return Thread.ofPlatform()
         .name(name)
         .daemon()
-        .uncaughtExceptionHandler((_, failure) -> halt("thread " + name + " failed", failure))
+        .uncaughtExceptionHandler(threadFailureHandler)
         .factory();
   }
 
@@ -72,7 +75,7 @@ final class Lifecycle {
                   try {
                     action.run();
                   } catch (IOException e) {
-                    halt("thread " + name + " failed", e);
+                    threadFailureHandler.uncaughtException(Thread.currentThread(), e);
                   }
                 });
     try {

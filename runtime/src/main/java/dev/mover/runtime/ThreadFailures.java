@@ -31,13 +31,21 @@ public final class ThreadFailures {
    */
   public static Thread.UncaughtExceptionHandler createHandler(
       BiConsumer<String, Throwable> haltHandler) {
+    Thread.UncaughtExceptionHandler haltingHandler = createHaltingHandler(haltHandler);
     return (thread, failure) -> {
       if (failure instanceof FatalError || failure instanceof OutOfMemoryError) {
-        haltHandler.accept("thread " + thread.getName() + " failed", failure);
+        haltingHandler.uncaughtException(thread, failure);
       } else {
         LOG.error("Uncaught exception in {}", thread, failure);
       }
     };
+  }
+
+  /** Returns the handler of a critical thread, which calls {@code haltHandler} for any failure. */
+  public static Thread.UncaughtExceptionHandler createHaltingHandler(
+      BiConsumer<String, Throwable> haltHandler) {
+    return (thread, failure) ->
+        haltHandler.accept("thread " + thread.getName() + " failed", failure);
   }
 
   /** Returns a task that runs {@code task}, and halts the node if it throws. */

@@ -2,7 +2,7 @@ package dev.mover.git.pack;
 
 import dev.mover.storage.spi.InvalidRequestException;
 
-/** Limits on pushed packs. docs/repositories.md lists them. */
+/** Limits on pushed packs. docs/limits.md lists them. */
 final class PackLimits {
   static final long MAX_PACK_BYTES = 256L << 30;
   static final int MAX_OBJECT_COUNT = 8_000_000;

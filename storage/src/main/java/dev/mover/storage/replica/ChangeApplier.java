@@ -23,7 +23,7 @@ import java.util.function.Supplier;
  * store's version is skipped, which makes redo idempotent and lets a restore run ahead of the log.
  * A store that cannot reach the record's version is INCOMPLETE until it is restored.
  *
- * <p>Thread-safe. A caller that reaches the store holds one of the {@link Replica}'s permits.
+ * <p>Thread-safe. A caller that reaches the store holds the {@link ReplicaLock}.
  */
 final class ChangeApplier {
   private static final int MAX_INLINE_BYTES = 128 << 10;

@@ -1,6 +1,5 @@
 package dev.mover.storage.replica;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Change;
@@ -23,7 +22,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -34,21 +32,16 @@ import org.slf4j.LoggerFactory;
 /**
  * This member's files for one copy, which follow the copy's record.
  *
- * <p>This class holds the record and decides who may use the files. {@link ChangeApplier} brings
- * them up to the record, {@link ReplicaFiles} opens, flushes and replaces them, and {@link
+ * <p>This class holds the record and the {@link ReplicaLock} of the files. {@link ChangeApplier}
+ * brings them up to the record, {@link ReplicaFiles} opens, flushes and replaces them, and {@link
  * FaultTracker} classifies their failures.
- *
- * <p>Users of the store hold one permit of {@code permits}; closing, renaming and restoring hold
- * all.
  */
 public final class Replica {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-  private static final int ALL_PERMITS = Integer.MAX_VALUE;
   private static final Executor OLD_COPY_FLUSHES =
       WorkerThreads.createBoundedExecutor("old-copy-flush", 128);
   private static final Executor DEFERRED_APPLIES =
       WorkerThreads.createBoundedExecutor("replica-apply", 64);
-  private static final Duration PERMIT_TIMEOUT = Duration.ofSeconds(1);
 
   /** Brings a closed replica's directory up to date. */
   @FunctionalInterface
@@ -56,7 +49,7 @@ public final class Replica {
     CopyStore run(ResourceStore format, Path directory, boolean recheckExisting) throws IOException;
   }
 
-  private final Semaphore permits = new Semaphore(ALL_PERMITS, true);
+  private final ReplicaLock lock;
   private final CoalescingTask applyTask =
       new CoalescingTask(DEFERRED_APPLIES, this::applyPendingChanges);
   private final FaultTracker faults;
@@ -71,6 +64,7 @@ public final class Replica {
 
   Replica(ReplicaContext context, CopyRecord record) {
     this.record = record;
+    lock = new ReplicaLock(record.getId());
     faults = new FaultTracker(context, this);
     files = new ReplicaFiles(context, this, faults);
     applier = new ChangeApplier(context, this::getRecord, files, faults);
@@ -135,12 +129,12 @@ public final class Replica {
 
   /** Opens the store and applies every change up to the current record. */
   public ReplicaLease acquireLease() throws ReplicaUnavailableException {
-    acquirePermits(1, "it is being restored");
+    lock.acquireShared();
     try {
       lastUseNanos = System.nanoTime();
-      return new ReplicaLease(applier.catchUpStore(), permits::release);
+      return new ReplicaLease(applier.catchUpStore(), lock::releaseShared);
     } catch (ReplicaUnavailableException e) {
-      permits.release();
+      lock.releaseShared();
       throw e;
     }
   }
@@ -150,7 +144,7 @@ public final class Replica {
    * version}.
    */
   public Optional<ByteString> tryReadFromMemory(long version, ByteString request) {
-    if (permits.hasQueuedThreads() || !permits.tryAcquire()) {
+    if (lock.hasQueuedThreads() || !lock.tryAcquireShared()) {
       return Optional.empty();
     }
     try {
@@ -160,7 +154,7 @@ public final class Replica {
           ? store.tryReadFromMemory(version, request)
           : Optional.empty();
     } finally {
-      permits.release();
+      lock.releaseShared();
     }
   }
 
@@ -218,12 +212,7 @@ public final class Replica {
    * the files differ. What a crash left ahead of that version cannot be checked.
    */
   public void verifyFlushedVersion() throws IOException {
-    acquirePermits(ALL_PERMITS, "it is in use");
-    try {
-      files.verifyFlushedVersion();
-    } finally {
-      permits.release(ALL_PERMITS);
-    }
+    lock.runExclusively("it is in use", files::verifyFlushedVersion);
   }
 
   /**
@@ -236,13 +225,12 @@ public final class Replica {
    */
   public void restore(LongPredicate isSufficient, long sourceVersion, Restore restore)
       throws IOException {
-    acquirePermits(ALL_PERMITS, "it is in use");
-    try {
-      files.restore(isSufficient, sourceVersion, restore);
-      lastUseNanos = System.nanoTime();
-    } finally {
-      permits.release(ALL_PERMITS);
-    }
+    lock.runExclusively(
+        "it is in use",
+        () -> {
+          files.restore(isSufficient, sourceVersion, restore);
+          lastUseNanos = System.nanoTime();
+        });
     applyPendingChanges();
   }
 
@@ -250,12 +238,7 @@ public final class Replica {
    * Deletes the files of a faulty, unsealed replica, so that the next restore reads none of them.
    */
   public void discardDamagedFiles() throws IOException {
-    acquirePermits(ALL_PERMITS, "it is in use");
-    try {
-      files.discardDamagedFiles();
-    } finally {
-      permits.release(ALL_PERMITS);
-    }
+    lock.runExclusively("it is in use", files::discardDamagedFiles);
   }
 
   /** Takes the next record and the changes that led to it. Called by the apply thread. */
@@ -327,22 +310,16 @@ public final class Replica {
    * {@code idleSinceNanos}, an earlier result of {@link #getLastUseNanos}.
    */
   void closeIfIdle(long idleSinceNanos) {
-    if (lastUseNanos != idleSinceNanos || !permits.tryAcquire()) {
+    if (lastUseNanos != idleSinceNanos || !lock.tryAcquireShared()) {
       return;
     }
     try {
       files.flushIfUsable();
     } finally {
-      permits.release();
+      lock.releaseShared();
     }
-    if (lastUseNanos == idleSinceNanos && permits.tryAcquire(ALL_PERMITS)) {
-      try {
-        if (!files.needsFlush()) {
-          files.closeStore();
-        }
-      } finally {
-        permits.release(ALL_PERMITS);
-      }
+    if (lastUseNanos == idleSinceNanos) {
+      lock.tryRunExclusively(files::closeStoreIfFlushed);
     }
   }
 
@@ -351,16 +328,15 @@ public final class Replica {
     if (files.isAtExpectedPath()) {
       return;
     }
-    acquirePermits(ALL_PERMITS, "a reader holds it");
-    try {
-      files.relocate();
-      if (record.getState() == CopyState.DELETED) {
-        applier.dropAllChanges();
-        faults.clearFault();
-      }
-    } finally {
-      permits.release(ALL_PERMITS);
-    }
+    lock.runExclusively(
+        "a reader holds it",
+        () -> {
+          files.relocate();
+          if (record.getState() == CopyState.DELETED) {
+            applier.dropAllChanges();
+            faults.clearFault();
+          }
+        });
   }
 
   /**
@@ -368,14 +344,14 @@ public final class Replica {
    * disk, so that the apply thread never waits for space.
    */
   public void applyPendingChanges() {
-    if (applier.hasDiskSpace() && permits.tryAcquire()) {
+    if (applier.hasDiskSpace() && lock.tryAcquireShared()) {
       try {
         lastUseNanos = System.nanoTime();
         applier.catchUpStore();
       } catch (ReplicaUnavailableException e) {
         LOG.trace("Changes stay pending", e);
       } finally {
-        permits.release();
+        lock.releaseShared();
       }
     }
   }
@@ -390,12 +366,6 @@ public final class Replica {
       flush();
     } catch (IOException e) {
       LOG.debug("The flush is left to the next inspection", e);
-    }
-  }
-
-  private void acquirePermits(int count, String reason) throws ReplicaUnavailableException {
-    if (!Uninterruptibles.tryAcquireUninterruptibly(permits, count, PERMIT_TIMEOUT)) {
-      throw new ReplicaUnavailableException(getId(), reason);
     }
   }
 }

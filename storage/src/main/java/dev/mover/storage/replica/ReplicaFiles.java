@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The directory of one replica, and its store while that is open.
  *
- * <p>The {@link Replica} serializes access: a caller holds one of its permits to open, create or
- * flush the store, and all of them to close, verify, restore or relocate it.
+ * <p>A caller shares the {@link ReplicaLock} to open, create or flush the store, and holds it
+ * exclusively to close, verify, restore or relocate it.
  */
 final class ReplicaFiles {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaFiles.class);
@@ -122,12 +122,16 @@ final class ReplicaFiles {
     }
   }
 
-  /** Returns whether {@link #closeStore} would have to flush. */
-  boolean needsFlush() {
+  /** Closes the store unless that would need a flush. */
+  void closeStoreIfFlushed() {
     CopyStore openStore = store;
-    return openStore != null
-        && faults.isUsable()
-        && openStore.getVersionedDigest().version() > flushedVersion;
+    boolean needsFlush =
+        openStore != null
+            && faults.isUsable()
+            && openStore.getVersionedDigest().version() > flushedVersion;
+    if (!needsFlush) {
+      closeStore();
+    }
   }
 
   /** Flushes the store, if it is open and the replica is usable. */

@@ -2,7 +2,6 @@ package dev.mover.coordinator;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.mover.directory.DirectoryClient;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResult;
@@ -13,6 +12,7 @@ import dev.mover.protocol.plan.DrainScheduler;
 import dev.mover.protocol.plan.DrainScheduler.Candidate;
 import dev.mover.protocol.plan.Reply;
 import dev.mover.protocol.plan.Step;
+import dev.mover.runtime.RandomIds;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -117,7 +117,7 @@ final class DrainDriver {
         && pendingCommandCount < MAX_PENDING_COMMANDS
         && scheduler.getMoveCount() < computeSlowStartLimit()) {
       Optional<DirectoryCommand> command =
-          scheduler.planNext(drain, namespaces, DirectoryClient.generateId());
+          scheduler.planNext(drain, namespaces, RandomIds.generateId());
       if (command.isEmpty()) {
         return;
       }

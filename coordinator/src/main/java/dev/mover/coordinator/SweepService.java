@@ -1,7 +1,6 @@
 package dev.mover.coordinator;
 
 import com.google.common.base.Stopwatch;
-import dev.mover.directory.DirectoryClient;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.RunSweepRequest;
@@ -10,6 +9,7 @@ import dev.mover.protocol.SweepRecord;
 import dev.mover.protocol.plan.Reply;
 import dev.mover.protocol.plan.Step;
 import dev.mover.protocol.plan.SweepPolicy;
+import dev.mover.runtime.RandomIds;
 import java.io.IOException;
 import java.time.Duration;
 import org.slf4j.Logger;
@@ -76,7 +76,7 @@ final class SweepService {
         response.toBuilder().clearReclaimed().clearKept().clearUnexplained().build();
     SweepRecord.Builder record =
         SweepRecord.newBuilder()
-            .setId(DirectoryClient.generateId())
+            .setId(RandomIds.generateId())
             .setStartedAtMillis(response.getStartedAtMillis())
             .setFinishedAtMillis(response.getFinishedAtMillis())
             .setReport(summary.toByteString());

@@ -27,6 +27,7 @@ import dev.mover.rpc.RpcMethod;
 import dev.mover.rpc.RpcServer;
 import dev.mover.runtime.NodeConfig;
 import dev.mover.runtime.NodeRole;
+import dev.mover.runtime.RandomIds;
 import dev.mover.runtime.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -125,7 +126,7 @@ final class CoordinatorNodeTest {
   @Test
   void sweepsPastAnUnreachableNamespaceAndKeepsUnlistedCopies() throws Exception {
     moveOneResource();
-    assertThat(source.createCopy(DirectoryClient.generateId()).getRejection()).isEmpty();
+    assertThat(source.createCopy(RandomIds.generateId()).getRejection()).isEmpty();
     destinations.getLast().close();
 
     RunSweepResponse sweep = runSweep(false);
@@ -177,7 +178,7 @@ final class CoordinatorNodeTest {
   }
 
   private List<String> createResources(int count) throws IOException {
-    List<String> ids = Stream.generate(DirectoryClient::generateId).limit(count).toList();
+    List<String> ids = Stream.generate(RandomIds::generateId).limit(count).toList();
     ResourceSpec spec = ResourceSpec.newBuilder().setKind(ResourceKind.REPOSITORY).build();
     for (String id : ids) {
       executeCommand(

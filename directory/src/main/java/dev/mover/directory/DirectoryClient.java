@@ -23,11 +23,10 @@ import dev.mover.protocol.directory.DirectoryCommands;
 import dev.mover.rpc.GroupClient;
 import dev.mover.rpc.RpcClient;
 import dev.mover.rpc.RpcException;
+import dev.mover.runtime.RandomIds;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -47,8 +46,6 @@ public final class DirectoryClient {
 
   /** Bounds how long one caller's log entry delays the entries of others. */
   private static final int COMMANDS_PER_ENTRY = 1_000;
-
-  private static final SecureRandom RANDOM = new SecureRandom();
 
   /** Receives the pages of a listing. */
   @FunctionalInterface
@@ -73,13 +70,6 @@ public final class DirectoryClient {
     this.addresses = original.addresses;
     this.group = original.group;
     this.timeout = timeout;
-  }
-
-  /** Returns 32 random hexadecimal digits, for a resource, move, drain or request. */
-  public static String generateId() {
-    byte[] bytes = new byte[16];
-    RANDOM.nextBytes(bytes);
-    return HexFormat.of().formatHex(bytes);
   }
 
   /** Returns a client with another timeout per call, which shares this one's leader tracking. */
@@ -223,7 +213,7 @@ public final class DirectoryClient {
 
   private static DirectoryCommand addRequestId(DirectoryCommand command) {
     return command.getRequestId().isEmpty() && DirectoryCommands.needsRequestId(command)
-        ? command.toBuilder().setRequestId(generateId()).build()
+        ? command.toBuilder().setRequestId(RandomIds.generateId()).build()
         : command;
   }
 }

@@ -27,6 +27,7 @@ import dev.mover.rpc.RpcExchange;
 import dev.mover.rpc.RpcServer;
 import dev.mover.runtime.Failpoints;
 import dev.mover.runtime.NodeRole;
+import dev.mover.runtime.RandomIds;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -260,8 +261,7 @@ final class DirectoryService {
       executeCommand(
           DirectoryCommand.newBuilder()
               .setInitialize(
-                  DirectoryCommand.Initialize.newBuilder()
-                      .setDirectoryId(DirectoryClient.generateId())));
+                  DirectoryCommand.Initialize.newBuilder().setDirectoryId(RandomIds.generateId())));
     }
   }
 

@@ -18,6 +18,7 @@ import dev.mover.protocol.StorageReport;
 import dev.mover.runtime.DurableFiles;
 import dev.mover.runtime.ParallelTasks;
 import dev.mover.runtime.PeriodicTask;
+import dev.mover.runtime.RandomIds;
 import dev.mover.runtime.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -68,7 +69,7 @@ class DirectoryClusterTest {
   void exactlyOneOfConcurrentReservationsOfANameIsAccepted() throws IOException {
     AtomicInteger acceptedCount = new AtomicInteger();
     ParallelTasks.runAll(
-        Stream.generate(DirectoryClient::generateId).limit(32).toList(),
+        Stream.generate(RandomIds::generateId).limit(32).toList(),
         32,
         id -> {
           if (client
@@ -108,7 +109,7 @@ class DirectoryClusterTest {
             PeriodicTask.start(
                 "report", Duration.ofMillis(100), () -> client.reportStorage(report));
         Topology topology = Topology.start(cluster.rpcClient, client)) {
-      assertAccepted(client, createResource(DirectoryClient.generateId(), "acme/web", ""));
+      assertAccepted(client, createResource(RandomIds.generateId(), "acme/web", ""));
       assertThat(client.findResourceByName("acme/web").orElseThrow().getRoute().getNamespace())
           .isEqualTo("ns-3");
       assertThat(topology.getMembers("ns-3")).containsExactly(member);
@@ -122,7 +123,7 @@ class DirectoryClusterTest {
 
   @Test
   void cacheFollowsMovesPurgesAndRevocations() throws IOException {
-    String id = DirectoryClient.generateId();
+    String id = RandomIds.generateId();
     assertAccepted(client, createResource(id, "acme/web", "ns-1"));
     client.execute(revokeToken("earlier"));
     try (DirectoryCache cache = DirectoryCache.start(client)) {
@@ -136,7 +137,7 @@ class DirectoryClusterTest {
       assertThat(cache.findByName("ACME/web").orElseThrow().getRoute().getNamespace())
           .isEqualTo("ns-2");
 
-      String nextId = DirectoryClient.generateId();
+      String nextId = RandomIds.generateId();
       assertAccepted(client, List.of(recordDeleted(id, 2, true)));
       assertAccepted(client, createResource(nextId, "acme/web", "ns-1"));
       waitUntilCurrent(cache);
@@ -148,7 +149,7 @@ class DirectoryClusterTest {
   @Test
   void cachesKeepRoutesWhileDirectoryIsDownAndAfterItReturnsEmpty() throws IOException {
     // More routes than one page holds.
-    List<String> ids = Stream.generate(DirectoryClient::generateId).limit(10_500).toList();
+    List<String> ids = Stream.generate(RandomIds::generateId).limit(10_500).toList();
     assertAccepted(
         client,
         ids.stream().flatMap(id -> createResource(id, "acme/" + id, "ns-1").stream()).toList());
@@ -181,7 +182,7 @@ class DirectoryClusterTest {
           executor.submit(
               () -> {
                 while (running.get()) {
-                  String id = DirectoryClient.generateId();
+                  String id = RandomIds.generateId();
                   assertAccepted(client, createResource(id, id, "ns-1"));
                   acknowledgedIds.add(id);
                   assertThat(client.findResourceByName(id)).isPresent();
@@ -220,7 +221,7 @@ class DirectoryClusterTest {
 
   /** A revocation is ordered in the change stream after all earlier route changes. */
   private void waitUntilCurrent(DirectoryCache cache) throws IOException {
-    String marker = DirectoryClient.generateId();
+    String marker = RandomIds.generateId();
     client.execute(revokeToken(marker));
     waitUntil(() -> cache.isRevoked(marker));
   }

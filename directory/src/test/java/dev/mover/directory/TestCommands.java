@@ -16,6 +16,7 @@ import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.TokenRevocation;
+import dev.mover.runtime.RandomIds;
 import java.io.IOException;
 import java.util.List;
 
@@ -48,7 +49,7 @@ final class TestCommands {
   }
 
   static List<DirectoryCommand> moveResource(String id, long sourceEpoch, String destination) {
-    String moveId = DirectoryClient.generateId();
+    String moveId = RandomIds.generateId();
     return List.of(
         DirectoryCommand.newBuilder()
             .setBeginMove(

@@ -33,7 +33,7 @@ class PushTest extends RepositoryFixture {
   }
 
   @Test
-  void largeThinPushTravelsAsPayloads() throws IOException {
+  void largeThinPushIsReplicatedAsPayloads() throws IOException {
     pushChange();
     client.commitRandomFile("large", 3 << 20);
     pushChange();
@@ -151,7 +151,7 @@ class PushTest extends RepositoryFixture {
   }
 
   @Test
-  void longRefListTravelsAsPayloadAndLaterFlushesLeavePackedRefs() throws IOException {
+  void longRefListIsReplicatedAsPayloadAndLaterFlushesLeavePackedRefs() throws IOException {
     repository.store.flush();
     PushBuilder push = new PushBuilder();
     ObjectId commit = push.addCommitOfText("text", ZERO_ID);

@@ -29,14 +29,19 @@
  *   <dd>Only an ACTIVE or PAUSED copy serves reads, and a destination starts at the version at
  *       which its source was sealed. A stale route leads to a sealed record, which names its
  *       successor.
+ *   <dt>A delayed block write never overwrites a later one
+ *   <dd>Admission needs the write's attachment and session to be current. Raising either is itself
+ *       a versioned write, so it is ordered with the block writes and moves with the volume.
  *   <dt>An old copy is deleted only if it matches
  *   <dd>Reclaim needs a report from every member, and any report that differs from the sealed
  *       digest makes the copy DIVERGED. A pinned or STAGING copy passes the guard of neither
- *       Quarantine nor Purge.
+ *       Quarantine nor Purge. The sweep sends neither Quarantine nor Reclaim until every replica of
+ *       the current copy is intact, or the resource is purged.
  *   <dt>A pause ends, and a move never half-applies
  *   <dd>Resume is safe at any time, because Seal checks the version and not the pause. Before Seal
  *       a move can abort; after it, anyone can send the remaining steps. A receipt makes a replayed
- *       write apply at most once.
+ *       write apply at most once. Most moves need no Pause: the source's leader delays writes in
+ *       memory ({@code WriteGate}), and a write that passes that gate only makes Seal fail.
  * </dl>
  *
  * <h2>What the other modules must provide</h2>
@@ -46,12 +51,15 @@
  *       member, and a read after ReadIndex sees every earlier commit.
  *   <li>{@code storage}: the evidence in a command is true. The members of a Verify hold a durable,
  *       verified replica ({@code RestoreService}), and the reports of a Reclaim come from the files
- *       in quarantine ({@code InspectionService}). The log keeps a change until the replica has
- *       flushed it ({@code UnflushedReplicas}).
+ *       in quarantine ({@code InspectionService}). The leader adds its own digest to Seal and its
+ *       member list to Reclaim ({@code CommandService}). A restore never lowers a replica's version
+ *       ({@code ReplicaFiles}). The log keeps a change until the replica has flushed it ({@code
+ *       UnflushedReplicas}).
  *   <li>{@code gateway}: a replay keeps its request id and its known version ({@code
  *       RoutedRequest}).
  *   <li>{@code git} and {@code volume}: applying a change is deterministic, and the {@link
- *       dev.mover.protocol.Digest} covers every ref or every chunk.
+ *       dev.mover.protocol.Digest} covers every ref or every chunk. A block write with an unknown
+ *       outcome is fenced by a new session before it fails ({@code WriteSession}).
  * </ul>
  */
 package dev.mover.protocol;

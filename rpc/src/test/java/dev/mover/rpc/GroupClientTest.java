@@ -13,7 +13,7 @@ class GroupClientTest extends RpcFixture {
   private final AtomicInteger callCount = new AtomicInteger();
 
   @Test
-  void followsHintAndRemembersLeader() throws IOException {
+  void followsHintAndCachesLeader() throws IOException {
     try (RpcServer leader = startServer("127.0.0.1:0")) {
       leader.register(CUSTOM, request -> request);
       server.register(

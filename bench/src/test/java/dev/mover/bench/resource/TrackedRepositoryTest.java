@@ -135,7 +135,7 @@ class TrackedRepositoryTest {
   }
 
   @Test
-  void refThatNobodyPushedIsDetected() throws IOException {
+  void unexpectedRefIsDetected() throws IOException {
     CommitPack commit =
         CommitPack.create(ObjectId.zeroId(), ObjectId.zeroId(), new byte[] {1}, "Root");
     assertThat(

@@ -26,7 +26,7 @@ class DeposedLeaderTest extends ScheduleTestBase {
   }
 
   @Test
-  void aLeaderWokenFromSigstopServesNoStaleRefOrBlock() throws IOException {
+  void aLeaderResumedAfterSigstopServesNoStaleRefOrBlock() throws IOException {
     TestResource repository = createResource(Kind.REPOSITORY);
     TestResource volume = createResource(Kind.VOLUME);
     String leaderId = faults.awaitLeader(SOURCE);

@@ -2,13 +2,13 @@ package dev.mover.gateway.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
-import dev.mover.directory.DirectoryClient;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.Digest;
 import dev.mover.protocol.DirectoryCommand.ReserveName;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.directory.ResourceNames;
+import dev.mover.runtime.RandomIds;
 import dev.mover.volume.VolumeGeometry;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -93,7 +93,7 @@ final class CreateRoutes {
       throw HttpError.invalidArgument("field 'sizeBytes' is valid only for a volume");
     }
     return ReserveName.newBuilder()
-        .setResourceId(DirectoryClient.generateId())
+        .setResourceId(RandomIds.generateId())
         .setName(name)
         .setSpec(spec)
         .setNamespace(parameters.getStringOrEmpty("namespace"))

@@ -13,6 +13,7 @@ import dev.mover.protocol.LiveMovesRequest;
 import dev.mover.protocol.PlanDrainRequest;
 import dev.mover.protocol.PlanDrainResponse;
 import dev.mover.rpc.CoordinatorMethods;
+import dev.mover.runtime.RandomIds;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -207,7 +208,7 @@ final class DrainRoutes {
 
   static DirectoryCommand.StartDrain.Builder createStart(PlanDrainRequest options) {
     return DirectoryCommand.StartDrain.newBuilder()
-        .setDrainId(DirectoryClient.generateId())
+        .setDrainId(RandomIds.generateId())
         .setNamespace(options.getNamespace())
         .addAllDestinations(options.getDestinationsList())
         .setConcurrency(options.getConcurrency())

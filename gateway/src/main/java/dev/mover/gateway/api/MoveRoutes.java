@@ -11,6 +11,7 @@ import dev.mover.protocol.LiveMove;
 import dev.mover.protocol.LiveMovesRequest;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.directory.Moves;
+import dev.mover.runtime.RandomIds;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -72,7 +73,7 @@ final class MoveRoutes {
 
   private MoveView beginMove(ApiRequest request, DirectoryCommand.BeginMove.Builder move)
       throws IOException {
-    move.setMoveId(DirectoryClient.generateId());
+    move.setMoveId(RandomIds.generateId());
     return MoveView.of(
         DirectoryCalls.executeOrThrow(directory, request.createCommand().setBeginMove(move))
             .getMove(),

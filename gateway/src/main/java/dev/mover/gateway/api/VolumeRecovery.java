@@ -3,7 +3,6 @@ package dev.mover.gateway.api;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
-import dev.mover.directory.DirectoryClient;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.routing.Router;
 import dev.mover.protocol.DirectoryCommand;
@@ -13,6 +12,7 @@ import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.WriterFence;
 import dev.mover.protocol.directory.ResourceNames;
 import dev.mover.rpc.RpcCall;
+import dev.mover.runtime.RandomIds;
 import dev.mover.volume.BlockWrite;
 import dev.mover.volume.VolumeGeometry;
 import java.io.DataInputStream;
@@ -97,7 +97,7 @@ final class VolumeRecovery implements ReplicaRecovery {
       throw HttpError.refused(
           "the image has " + sizeBytes + " bytes, which exceeds the largest volume");
     }
-    String resourceId = DirectoryClient.generateId();
+    String resourceId = RandomIds.generateId();
     String suffix = "-diverged-" + resourceId.substring(0, 8);
     DirectoryCommand.ReserveName reservation =
         DirectoryCommand.ReserveName.newBuilder()

@@ -1,7 +1,7 @@
 package dev.mover.gateway.auth;
 
+import dev.mover.runtime.RandomIds;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -31,7 +31,7 @@ public record Claims(
 
   /** Returns the claims of a new token, with a random id and no issuer. */
   public static Claims create(Scope scope, String resourceId, long expiresAtMillis) {
-    return new Claims(generateId(), scope, resourceId, expiresAtMillis, 0, List.of());
+    return new Claims(RandomIds.generateId(), scope, resourceId, expiresAtMillis, 0, List.of());
   }
 
   /**
@@ -40,7 +40,7 @@ public record Claims(
   public Claims deriveToken(Scope newScope, String newResourceId, long requestedExpiryMillis) {
     long expiryMillis = isExpired(requestedExpiryMillis) ? expiresAtMillis : requestedExpiryMillis;
     List<String> chain = Stream.concat(issuerIds.stream(), Stream.of(tokenId)).toList();
-    return new Claims(generateId(), newScope, newResourceId, expiryMillis, 0, chain);
+    return new Claims(RandomIds.generateId(), newScope, newResourceId, expiryMillis, 0, chain);
   }
 
   /** Returns the claims of an export name that is valid exactly as long as this token. */
@@ -54,9 +54,5 @@ public record Claims(
 
   boolean isExpired(long nowMillis) {
     return expiresAtMillis != NO_EXPIRY && nowMillis >= expiresAtMillis;
-  }
-
-  private static String generateId() {
-    return UUID.randomUUID().toString().replace("-", "");
   }
 }

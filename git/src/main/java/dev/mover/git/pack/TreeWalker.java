@@ -9,7 +9,7 @@ import org.eclipse.jgit.lib.AnyObjectId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Traverses trees recursively. It remembers the last tree at each path and visits only the entries
+ * Traverses trees recursively. It caches the last tree at each path and visits only the entries
  * that differ from it, since the others were already visited at the same depth.
  */
 public final class TreeWalker {

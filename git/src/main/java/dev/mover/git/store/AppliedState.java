@@ -128,16 +128,15 @@ final class AppliedState {
     return new FlushBatch(state, List.copyOf(unflushedUpdates));
   }
 
-  /** Releases what {@code batch} has committed, and switches new readers to {@code merged}. */
-  synchronized void finishFlush(
-      FlushBatch batch, List<StoredPack> merged, List<StoredPack> replaced) {
+  /** Releases what {@code batch} has committed, and switches new readers to the merged pack. */
+  synchronized void finishFlush(FlushBatch batch, PackMerge merge) {
     unflushedUpdates =
         new ArrayList<>(unflushedUpdates.subList(batch.updates().size(), unflushedUpdates.size()));
-    state = state.withMergedPack(merged, replaced, batch.state().memoryPacks().size());
+    finishMerge(merge);
   }
 
-  synchronized void finishMerge(StoredPack merged, List<StoredPack> replaced) {
-    state = state.withMergedPack(List.of(merged), replaced, 0);
+  synchronized void finishMerge(PackMerge merge) {
+    state = state.withMerge(merge);
   }
 
   /** Holds the lock so that no change links a pack meanwhile. No flush or merge may be running. */

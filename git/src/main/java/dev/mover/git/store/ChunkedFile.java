@@ -70,6 +70,21 @@ record ChunkedFile(String name, FileChecksums checksums, ByteSource content) {
     return checksums.getSizeBytes();
   }
 
+  /** Returns whether {@code content} is readable and matches every checksum. */
+  boolean isIntact() {
+    content.retain();
+    try {
+      for (Chunk chunk : getChunks()) {
+        chunk.copyTo(OutputStream.nullOutputStream());
+      }
+      return true;
+    } catch (IOException e) {
+      return false;
+    } finally {
+      content.release();
+    }
+  }
+
   List<Chunk> getChunks() {
     return IntStream.range(0, checksums.getChunkCrc32CCount())
         .mapToObj(index -> new Chunk(this, index))

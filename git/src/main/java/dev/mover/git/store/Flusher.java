@@ -5,7 +5,6 @@ import dev.mover.git.pack.MemoryReservation;
 import dev.mover.git.pack.PackWriter;
 import dev.mover.git.refs.RefUpdate;
 import dev.mover.runtime.DurableFiles;
-import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
@@ -105,40 +104,28 @@ final class Flusher {
     if (!files.isInitialized()) {
       packs.createDirectories();
     }
-    List<StoredPack> replaced = List.of();
-    List<StoredPack> merged = List.of();
+    PackMerge merge = PackMerge.NONE;
     if (!state.memoryPacks().isEmpty()) {
-      if (mayReplacePacks) {
-        replaced = selectIntactPacks(state.getMemoryPackBytes());
-      }
-      merged = List.of(packs.writeMergedPack(replaced, state.listMemoryPacks()));
+      List<StoredPack> smallPacks =
+          mayReplacePacks
+              ? MergePolicy.selectForFlush(flushed.packs(), state.getMemoryPackBytes())
+              : List.of();
+      merge = PackMerge.mergeUnflushedPacks(state, smallPacks, packs::writeMergedPack);
     }
-    commitState(
-        state.withMergedPack(merged, replaced, state.memoryPacks().size()),
-        RefUpdate.coalesceAll(batch.updates()));
-    applied.finishFlush(batch, merged, replaced);
-    deletePacks(replaced);
-  }
-
-  /** A damaged pack does not stop a flush. It stays as it is, and verification reports it. */
-  private List<StoredPack> selectIntactPacks(long newBytes) throws IOException {
-    List<StoredPack> selected = MergePolicy.selectForFlush(flushed.packs(), newBytes);
-    try {
-      packs.verifyChecksums(selected, 1);
-      return selected;
-    } catch (CorruptCopyException e) {
-      return List.of();
-    }
+    commitState(state.withMerge(merge), RefUpdate.coalesceAll(batch.updates()));
+    applied.finishFlush(batch, merge);
+    deletePacks(merge.replaced());
   }
 
   private void mergePacks(List<StoredPack> inputs) throws IOException {
     packs.verifyChecksums(inputs, 1);
-    StoredPack merged = packs.writeMergedPack(inputs, List.of());
+    StoredPack merged = packs.writeMergedPack(Lists.transform(inputs, StoredPack::pack));
+    PackMerge merge = new PackMerge(List.of(merged), inputs, 0);
     // The commit repeats this fsync, but then holds fileLock only briefly.
     DurableFiles.sync(Lists.transform(merged.getFiles(), packs::getPath));
     synchronized (fileLock) {
-      commitState(flushed.withMergedPack(List.of(merged), inputs, 0), List.of());
-      applied.finishMerge(merged, inputs);
+      commitState(flushed.withMerge(merge), List.of());
+      applied.finishMerge(merge);
     }
     deletePacks(inputs);
   }

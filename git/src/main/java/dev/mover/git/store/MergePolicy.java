@@ -31,9 +31,15 @@ final class MergePolicy {
                 && newBytes + selectedBytes + packBytes <= MAX_FLUSH_MERGE_BYTES);
   }
 
-  /** Returns the smallest packs that fit in {@code maxBytes}, in their original order. */
-  static List<StoredPack> selectSmallest(List<StoredPack> packs, long maxBytes) {
-    return selectWhile(packs, (packBytes, selectedBytes) -> selectedBytes + packBytes <= maxBytes);
+  /**
+   * Returns the smallest packs that fit in {@code maxBytes}, in their original order, or none if
+   * the merge would have only one input.
+   */
+  static List<StoredPack> selectForSnapshot(RepositoryState state, long maxBytes) {
+    List<StoredPack> selected =
+        selectWhile(
+            state.packs(), (packBytes, selectedBytes) -> selectedBytes + packBytes <= maxBytes);
+    return selected.size() + state.memoryPacks().size() < 2 ? List.of() : selected;
   }
 
   /** Returns the inputs of the next background merge in their original order, or none. */

@@ -1,12 +1,12 @@
 package dev.mover.git.store;
 
 import com.google.common.base.Preconditions;
-import com.google.common.collect.Lists;
 import dev.mover.git.pack.ByteSource;
 import dev.mover.git.pack.Pack;
 import dev.mover.git.proto.PackRecord;
 import dev.mover.runtime.DurableFiles;
 import dev.mover.runtime.ParallelTasks;
+import dev.mover.runtime.RandomIds;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -14,7 +14,6 @@ import java.io.OutputStream;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -80,11 +79,8 @@ final class PackDirectory {
   }
 
   /** Writes a pack with all objects of the inputs. The caller has verified their checksums. */
-  StoredPack writeMergedPack(List<StoredPack> storedInputs, List<Pack> memoryInputs)
-      throws IOException {
-    List<Pack> inputs = new ArrayList<>(Lists.transform(storedInputs, StoredPack::pack));
-    inputs.addAll(memoryInputs);
-    String id = StoredPack.generateId();
+  StoredPack writeMergedPack(List<Pack> inputs) throws IOException {
+    String id = RandomIds.generateId();
     Path dataFile = directory.resolve(StoredPack.getDataFileName(id));
     Path indexFile = directory.resolve(StoredPack.getIndexFileName(id));
     // The index is written last and at once, because stock git uses a pack as soon as it has one.

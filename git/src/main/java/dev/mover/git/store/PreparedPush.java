@@ -12,6 +12,7 @@ import dev.mover.git.refs.RefState;
 import dev.mover.git.refs.RefUpdate;
 import dev.mover.git.wire.PushRequest;
 import dev.mover.protocol.Payload;
+import dev.mover.runtime.RandomIds;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.WriteDecision;
@@ -144,7 +145,7 @@ final class PreparedPush implements RepositoryWrite {
       case ReceivedPack.InFiles(Path data, Path gitIndex, int objectCount) -> {
         template.setPayloadPack(
             StoredPack.createRecord(
-                StoredPack.generateId(),
+                RandomIds.generateId(),
                 objectCount,
                 ChunkChecksums.computeForFile(data),
                 ChunkChecksums.computeForFile(gitIndex)));

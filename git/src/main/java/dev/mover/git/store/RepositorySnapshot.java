@@ -11,6 +11,7 @@ import dev.mover.git.proto.SnapshotRequest;
 import dev.mover.git.refs.Ref;
 import dev.mover.git.refs.RefTable;
 import dev.mover.git.refs.RefUpdate;
+import dev.mover.runtime.RandomIds;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.InvalidRequestException;
 import java.io.ByteArrayOutputStream;
@@ -44,19 +45,16 @@ final class RepositorySnapshot implements CopySnapshot {
   static RepositorySnapshot open(AppliedState.View view) throws IOException {
     RepositoryState state = view.state();
     try {
-      List<StoredPack> replaced = selectIntactPacks(state);
-      List<Pack> inputs = new ArrayList<>(Lists.transform(replaced, StoredPack::pack));
-      inputs.addAll(state.listMemoryPacks());
-      if (!inputs.isEmpty()) {
-        state =
-            state.withMergedPack(
-                List.of(mergeInMemory(inputs)), replaced, state.memoryPacks().size());
-      }
+      PackMerge merge =
+          PackMerge.mergeUnflushedPacks(
+              state,
+              MergePolicy.selectForSnapshot(state, MAX_INLINE_BYTES),
+              RepositorySnapshot::mergeInMemory);
+      return new RepositorySnapshot(view, state.withMerge(merge));
     } catch (IOException e) {
       view.close();
       throw e;
     }
-    return new RepositorySnapshot(view, state);
   }
 
   @Override
@@ -93,29 +91,11 @@ final class RepositorySnapshot implements CopySnapshot {
     }
   }
 
-  /**
-   * A merge would give damaged bytes a valid checksum. Unmerged, they fail when they are served.
-   */
-  private static List<StoredPack> selectIntactPacks(RepositoryState state) {
-    List<StoredPack> selected = MergePolicy.selectSmallest(state.packs(), MAX_INLINE_BYTES);
-    if (selected.size() + state.memoryPacks().size() < 2) {
-      return List.of();
-    }
-    try {
-      for (ChunkedFile.Chunk chunk : PackDirectory.listChunks(selected)) {
-        chunk.copyTo(OutputStream.nullOutputStream());
-      }
-      return selected;
-    } catch (IOException e) {
-      return List.of();
-    }
-  }
-
   private static StoredPack mergeInMemory(List<Pack> packs) throws IOException {
     long inputBytes = packs.stream().mapToLong(Pack::getSizeBytes).sum();
     ByteArrayOutputStream data = new ByteArrayOutputStream(Math.toIntExact(inputBytes));
     ByteArrayOutputStream index = new ByteArrayOutputStream();
-    PackRecord record = StoredPack.writeMerged(StoredPack.generateId(), packs, data, index);
+    PackRecord record = StoredPack.writeMerged(RandomIds.generateId(), packs, data, index);
     return new StoredPack(
         record,
         Pack.withGitIndex(

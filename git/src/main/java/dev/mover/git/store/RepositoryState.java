@@ -80,20 +80,18 @@ record RepositoryState(
     return memoryPacks.stream().mapToLong(MemoryPacks.View::getSizeBytes).sum();
   }
 
-  /**
-   * Returns the same content with {@code merged}, zero or one pack, in place of {@code replaced}
-   * and the first {@code replacedViewCount} views of packs in memory.
-   */
-  RepositoryState withMergedPack(
-      List<StoredPack> merged, List<StoredPack> replaced, int replacedViewCount) {
+  /** Returns the same content with the output of {@code merge} instead of its inputs. */
+  RepositoryState withMerge(PackMerge merge) {
+    List<StoredPack> replaced = merge.replaced();
     List<StoredPack> newPacks = new ArrayList<>(packs);
-    newPacks.addAll(replaced.isEmpty() ? packs.size() : packs.indexOf(replaced.getFirst()), merged);
+    newPacks.addAll(
+        replaced.isEmpty() ? packs.size() : packs.indexOf(replaced.getFirst()), merge.merged());
     newPacks.removeAll(replaced);
     return new RepositoryState(
         versionedDigest,
         refState,
         List.copyOf(newPacks),
-        List.copyOf(memoryPacks.subList(replacedViewCount, memoryPacks.size())));
+        List.copyOf(memoryPacks.subList(merge.replacedViewCount(), memoryPacks.size())));
   }
 
   ObjectReader openReader() {

@@ -8,13 +8,9 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
-import java.util.UUID;
 
 /** A pack with a git index, and the checksums of both files. */
 record StoredPack(PackRecord record, Pack pack) {
-  static String generateId() {
-    return UUID.randomUUID().toString().replace("-", "");
-  }
 
   static String getDataFileName(String id) {
     return "pack-" + id + ".pack";

@@ -20,6 +20,11 @@ public final class Copies {
     return CopyId.newBuilder().setResourceId(resourceId).setEpoch(epoch).build();
   }
 
+  /** Returns the id of the source of the move that created {@code copy}. */
+  public static CopyId getPredecessorId(CopyRecord copy) {
+    return createId(copy.getId().getResourceId(), copy.getPredecessor().getEpoch());
+  }
+
   /** Returns {@code RESOURCE_ID-EPOCH}. */
   public static String formatId(CopyId id) {
     return id.getResourceId() + "-" + id.getEpoch();
@@ -28,6 +33,11 @@ public final class Copies {
   /** Returns whether the copy owns the resource. At most one copy of a resource does. */
   public static boolean isCurrent(CopyRecord copy) {
     return copy.getState() == CopyState.ACTIVE || copy.getState() == CopyState.PAUSED;
+  }
+
+  /** Returns whether the copy has owned the resource at some time. Stays true. */
+  public static boolean wasActivated(CopyRecord copy) {
+    return isCurrent(copy) || copy.hasSuccessor() || copy.getPurged();
   }
 
   /** Returns whether a majority durably holds this STAGING copy at its recorded version. */

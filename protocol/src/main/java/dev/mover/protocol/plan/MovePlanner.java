@@ -1,6 +1,5 @@
 package dev.mover.protocol.plan;
 
-import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryCommand.AbortMove;
@@ -52,11 +51,6 @@ final class MovePlanner {
 
   static Plan planMove(MoveView view) {
     return new MovePlanner(view).planNextStep();
-  }
-
-  /** Returns whether the copy has owned the resource at some time. Stays true. */
-  static boolean wasActivated(CopyRecord copy) {
-    return Copies.isCurrent(copy) || copy.hasSuccessor() || copy.getPurged();
   }
 
   private Plan planNextStep() {
@@ -164,7 +158,7 @@ final class MovePlanner {
           "the directory is stale: epoch %d is already sealed for %s"
               .formatted(epoch, successor.getNamespace()));
     }
-    if (!wasActivated(view.destination())) {
+    if (!Copies.wasActivated(view.destination())) {
       return Plan.runStep(
           new Step.Execute(destination.namespace(), Copies.createActivation(view.source())));
     }

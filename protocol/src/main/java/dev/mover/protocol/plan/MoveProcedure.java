@@ -117,7 +117,7 @@ public final class MoveProcedure {
   /** Returns whether writers are known to be waiting for this move. */
   public boolean isBlockingWriters() {
     return source.getState() == CopyState.PAUSED
-        || (source.getState() == CopyState.SEALED && !MovePlanner.wasActivated(destination));
+        || (source.getState() == CopyState.SEALED && !Copies.wasActivated(destination));
   }
 
   public boolean isInCutover() {
@@ -164,7 +164,7 @@ public final class MoveProcedure {
 
   private void acceptCopy(CopyRecord record, long nowMillis) {
     if (record.getId().getEpoch() == move.getDestination().getEpoch()) {
-      if (MovePlanner.wasActivated(record) && progress.getActivatedAtMillis() == 0) {
+      if (Copies.wasActivated(record) && progress.getActivatedAtMillis() == 0) {
         progress.setActivatedAtMillis(nowMillis).clearWriterLimitBytesPerSecond();
       }
       destination = record;

@@ -80,7 +80,7 @@ record SweepPlanner(
 
   private Plan planReservation(CopyAddress address, CopyRecord copy) {
     DirectoryCommand.Builder command = DirectoryCommand.newBuilder();
-    if (MovePlanner.wasActivated(copy)) {
+    if (Copies.wasActivated(copy)) {
       return Plan.updateDirectory(
           command.setCommitCreate(CommitCreate.newBuilder().setResourceId(resource.getId())));
     }

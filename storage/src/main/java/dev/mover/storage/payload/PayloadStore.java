@@ -5,6 +5,7 @@ import com.google.common.io.MoreFiles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.protocol.Payload;
 import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.RandomIds;
 import dev.mover.storage.spi.PayloadFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,7 +16,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.CRC32C;
 
@@ -60,13 +60,13 @@ public final class PayloadStore implements PayloadFiles {
 
   @Override
   public Path allocateTemporaryPath() {
-    return directory.resolve(generateId() + TEMPORARY_SUFFIX);
+    return directory.resolve(RandomIds.generateId() + TEMPORARY_SUFFIX);
   }
 
   @Override
   public Payload addPayload(Path temporaryFile) throws IOException {
     try (InputStream input = Files.newInputStream(temporaryFile)) {
-      Payload payload = copyContent(generateId(), input, OutputStream.nullOutputStream());
+      Payload payload = copyContent(RandomIds.generateId(), input, OutputStream.nullOutputStream());
       publishFile(temporaryFile, payload);
       return payload;
     }
@@ -160,9 +160,5 @@ public final class PayloadStore implements PayloadFiles {
         .setSizeBytes(sizeBytes)
         .setCrc32C((int) checksum.getValue())
         .build();
-  }
-
-  private static String generateId() {
-    return UUID.randomUUID().toString().replace("-", "");
   }
 }

@@ -8,7 +8,7 @@ import java.io.InputStream;
 public interface SnapshotSource {
   /**
    * Streams the snapshot's answer to {@code request}, at most 4 MiB long, within the bandwidth
-   * limit. The stream throws if the source fails, so it never ends early in silence.
+   * limit. The stream throws if the source fails, so it is never silently truncated.
    */
   InputStream fetch(ByteString request) throws IOException;
 

@@ -13,7 +13,9 @@ import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** What the destination's leader remembers about one move between rounds. Losing it is harmless. */
+/**
+ * The state that the destination's leader keeps for one move between rounds. Losing it is harmless.
+ */
 final class InboundMove {
   private final GroupClient sourceClient;
   private final GetChangesRequest changesRequest;
@@ -27,8 +29,7 @@ final class InboundMove {
     this.request = request;
     this.changesRequest =
         GetChangesRequest.newBuilder()
-            .setCopy(
-                Copies.createId(record.getId().getResourceId(), record.getPredecessor().getEpoch()))
+            .setCopy(Copies.getPredecessorId(record))
             .setMoveEpoch(record.getId().getEpoch())
             .build();
   }

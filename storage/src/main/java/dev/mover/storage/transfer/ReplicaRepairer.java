@@ -7,7 +7,6 @@ import dev.mover.protocol.CopyState;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.ReplicaReport;
-import dev.mover.protocol.Route;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.NamespaceLocator;
 import dev.mover.runtime.ParallelTasks;
@@ -158,15 +157,14 @@ public final class ReplicaRepairer {
   private void repairReplica(Replica replica) {
     try {
       CopyRecord record = replica.getRecord();
-      Route predecessor = record.getPredecessor();
       if (!restoreFromAny(replica, group.getPeers(), record.getId())
           && Copies.isCurrent(record)
           && record.hasPredecessor()) {
         // The sweep keeps the old copy meanwhile, and the unapplied changes bring it up to date.
         restoreFromAny(
             replica,
-            namespaces.getMembers(predecessor.getNamespace()),
-            Copies.createId(record.getId().getResourceId(), predecessor.getEpoch()));
+            namespaces.getMembers(record.getPredecessor().getNamespace()),
+            Copies.getPredecessorId(record));
       }
     } finally {
       runningRepairs.remove(replica);

@@ -7,7 +7,6 @@ import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.NodeAddress;
-import dev.mover.protocol.Route;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.NamespaceLocator;
 import dev.mover.runtime.Failpoints;
@@ -93,7 +92,8 @@ public final class RestoreService {
                 .formatted(group.getNodeId(), diskSpace.getFreeBytes(), request.getSizeBytes()),
             true);
       } else {
-        restoreFromAnyMember(record.getPredecessor());
+        restoreFromAnyMember(
+            record.getPredecessor().getNamespace(), Copies.getPredecessorId(record));
       }
     }
 
@@ -143,10 +143,9 @@ public final class RestoreService {
       return progress.setFinished(finished).setTransferredBytes(transferredBytes.get()).build();
     }
 
-    private void restoreFromAnyMember(Route source) {
-      List<NodeAddress> members = new ArrayList<>(namespaces.getMembers(source.getNamespace()));
+    private void restoreFromAnyMember(String sourceNamespace, CopyId sourceCopy) {
+      List<NodeAddress> members = new ArrayList<>(namespaces.getMembers(sourceNamespace));
       Collections.rotate(members, request.getSourceOffset());
-      CopyId sourceCopy = Copies.createId(replica.getId().getResourceId(), source.getEpoch());
       List<IOException> failures = new ArrayList<>();
       for (NodeAddress member : members) {
         try {
@@ -175,7 +174,7 @@ public final class RestoreService {
           !failures.isEmpty() && failures.stream().allMatch(RemoteSnapshot::isCorruption);
       recordFailure(
           "cannot copy from namespace "
-              + source.getNamespace()
+              + sourceNamespace
               + ": "
               + failures.stream().map(IOException::getMessage).distinct().toList(),
           isSourceLost || diskSpace.getFreeBytes() == 0 || !diskSpace.hasSpaceFor(0));

@@ -23,7 +23,7 @@ class ConvergenceTest {
   }
 
   @Test
-  void aBurstLateInALongCopyLimitsNobody() {
+  void aBurstLateInALongCopyThrottlesNoWriter() {
     recordGrowth(0, 40_000, 0);
     recordGrowth(1000, 40_000, 10_000);
     recordGrowth(1010, 41_000, 10_100);

@@ -247,7 +247,7 @@ class VolumeCopyStoreTest extends TemporaryDirectoryTest {
   }
 
   @Property
-  void verifyBeforeRedoTellsTornWritesFromModifications(
+  void verifyBeforeRedoDistinguishesTornWritesFromModifications(
       @ForAll boolean fillsHole, @ForAll boolean losesIntents) throws IOException {
     Change firstUnflushed;
     Change lastUnflushed;

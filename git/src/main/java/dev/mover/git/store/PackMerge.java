@@ -1,0 +1,42 @@
+package dev.mover.git.store;
+
+import com.google.common.collect.Lists;
+import dev.mover.git.pack.Pack;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The result of merging packs of a {@link RepositoryState}.
+ *
+ * @param merged the new pack, or none if there were no inputs
+ * @param replaced the inputs that are stored packs, in the state's order
+ * @param replacedViewCount the number of leading views of packs in memory that were inputs
+ */
+record PackMerge(List<StoredPack> merged, List<StoredPack> replaced, int replacedViewCount) {
+  static final PackMerge NONE = new PackMerge(List.of(), List.of(), 0);
+
+  interface MergedPackWriter {
+    StoredPack writeMergedPack(List<Pack> inputs) throws IOException;
+  }
+
+  /**
+   * Merges the unflushed packs of {@code state}, and {@code smallPacks} if all of them are intact.
+   * A merge would give damaged bytes a valid checksum; unmerged, they fail when they are verified
+   * or served.
+   */
+  static PackMerge mergeUnflushedPacks(
+      RepositoryState state, List<StoredPack> smallPacks, MergedPackWriter writer)
+      throws IOException {
+    List<StoredPack> replaced =
+        PackDirectory.listFiles(smallPacks).stream().allMatch(ChunkedFile::isIntact)
+            ? smallPacks
+            : List.of();
+    List<Pack> inputs = new ArrayList<>(Lists.transform(replaced, StoredPack::pack));
+    inputs.addAll(state.listMemoryPacks());
+    return inputs.isEmpty()
+        ? NONE
+        : new PackMerge(
+            List.of(writer.writeMergedPack(inputs)), replaced, state.memoryPacks().size());
+  }
+}

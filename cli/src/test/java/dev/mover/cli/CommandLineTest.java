@@ -96,6 +96,14 @@ final class CommandLineTest {
   }
 
   @Test
+  void replaceIsRefusedWhileTheGroupHasAnUnfinishedReplacement() throws IOException {
+    LocalCluster.create(directory, ClusterSpec.DEFAULT).createReplacement("ns-1-storage-1");
+    new CommandRunner(directory)
+        .assertFailure("node replace ns-1-storage-2", 1, "--new-id ns-1-storage-4");
+    assertThat(LocalCluster.open(directory).getNamespaceNodes("ns-1")).hasSize(4);
+  }
+
+  @Test
   void emptyClusterOptionIsAUsageError() {
     new CommandRunner(Path.of("")).assertFailure("cluster status", 2, "must not be empty");
   }

@@ -264,6 +264,12 @@ public final class LocalCluster {
             .filter(config -> config.namespace().equals(replaced.namespace()))
             .map(config -> new NodeConfig.Peer(config.id(), config.advertisedAddress()))
             .toList();
+    if (peers.size() > getReplicaCount()) {
+      NodeConfig.Peer pending = peers.getLast();
+      throw new IOException(
+          "an earlier replacement in the group of %s is unfinished; resume it with 'mover node replace ID --new-id %s --new-address %s'"
+              .formatted(id, pending.id(), pending.address()));
+    }
     return addNodes(
             () ->
                 List.of(

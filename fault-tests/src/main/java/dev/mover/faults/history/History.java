@@ -37,8 +37,16 @@ public final class History implements Closeable {
       Operation operation,
       Outcome outcome,
       String detail) {
-    Call call =
-        new Call(startMicros, getTimeMicros(), resource, gateway, operation, outcome, detail);
+    writeCall(
+        new Call(startMicros, getTimeMicros(), resource, gateway, operation, outcome, detail));
+  }
+
+  /** Records a state of {@code resource} that held between the two times. */
+  public void recordInterval(long startMicros, long endMicros, String resource, Operation state) {
+    writeCall(new Call(startMicros, endMicros, resource, "", state, Outcome.OK, ""));
+  }
+
+  private void writeCall(Call call) {
     try {
       writer.write(MAPPER.writeValueAsString(call) + "\n");
       writer.flush();

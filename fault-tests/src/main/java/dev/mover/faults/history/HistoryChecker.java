@@ -17,6 +17,7 @@ public final class HistoryChecker {
       CleanupChecker.checkCalls(resourceCalls, violations::add);
     }
     PauseChecker.checkCalls(calls, violations::add);
+    CutoverChecker.checkCalls(calls, violations::add);
     return violations;
   }
 }

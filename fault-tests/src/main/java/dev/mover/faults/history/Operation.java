@@ -17,6 +17,8 @@ import java.util.Map;
   @JsonSubTypes.Type(Operation.SetDeleted.class),
   @JsonSubTypes.Type(Operation.StartMove.class),
   @JsonSubTypes.Type(Operation.ApiRequest.class),
+  @JsonSubTypes.Type(Operation.Pause.class),
+  @JsonSubTypes.Type(Operation.RollForward.class),
   @JsonSubTypes.Type(Operation.Fault.class)
 })
 public sealed interface Operation {
@@ -52,6 +54,19 @@ public sealed interface Operation {
       implements Operation {}
 
   record ApiRequest(String path, String body) implements Operation {}
+
+  /**
+   * An interval in which linearizable reads showed a copy PAUSED under one pause number.
+   *
+   * @param memberIds the members of the copy's namespace
+   * @param expired whether one leader kept the pause until its timer ended it
+   * @param availableSinceMicros the time from which the namespace answered every read
+   */
+  record Pause(List<String> memberIds, boolean expired, long availableSinceMicros)
+      implements Operation {}
+
+  /** The activation of the copy at {@code epoch} while every coordinator was blocked. */
+  record RollForward(long epoch) implements Operation {}
 
   /** A fault, from its injection to the recovery of the affected nodes. */
   record Fault(String kind, List<String> nodeIds) implements Operation {}

@@ -1,10 +1,14 @@
 package dev.mover.faults.injection;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /**
  * Controls the {@link Failpoints} of one node. An action persists across restarts until cleared.
@@ -34,6 +38,21 @@ public record NodeFailpoints(Path directory) {
 
   public boolean isReached(String name) {
     return Files.exists(getMarkerFile(name));
+  }
+
+  /** Returns one of {@code names} that a node has reached, or empty after {@code timeout}. */
+  public static Optional<String> awaitAny(
+      List<NodeFailpoints> nodes, List<String> names, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    Optional<String> reached = Optional.empty();
+    while (reached.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(25));
+      reached =
+          names.stream()
+              .filter(name -> nodes.stream().anyMatch(node -> node.isReached(name)))
+              .findFirst();
+    }
+    return reached;
   }
 
   private Path getMarkerFile(String name) {

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.ObjectId;
 
 /** Pushes onto the ref values that it last saw, so several clients of one repository conflict. */
@@ -28,9 +29,18 @@ final class RepositoryClient implements ResourceClient {
   private static final int LARGE_PUSH_BYTES = 9 << 19;
   private static final int LARGE_PUSH_INTERVAL = 40;
 
+  /** A replica packs its refs once 32 are loose. */
+  private static final int BULK_REF_COUNT = 48;
+
+  private static final int PAYLOAD_PUSH_BYTES = 9 << 17;
+  private static final int PAYLOAD_PUSH_INTERVAL = 25;
+  private static final int MAX_PAYLOAD_PUSH_COUNT = 40;
+
   private final ClientContext context;
   private final Resource resource;
   private final Map<String, String> knownRefs = new HashMap<>();
+  private List<String> pushedRefs = REFS;
+  private int remainingPayloadPushCount;
   private boolean stale;
   private long pushCount;
   private long nextLargePush;
@@ -39,6 +49,15 @@ final class RepositoryClient implements ResourceClient {
     this.context = context;
     this.resource = resource;
     this.nextLargePush = 1 + context.random().nextLong(LARGE_PUSH_INTERVAL);
+  }
+
+  /** Returns a client whose pushes cause ref packing, and often travel outside the log. */
+  static RepositoryClient createBulkWriter(ClientContext context, Resource resource) {
+    RepositoryClient client = new RepositoryClient(context, resource);
+    client.pushedRefs =
+        IntStream.range(0, BULK_REF_COUNT).mapToObj(index -> "refs/heads/" + index).toList();
+    client.remainingPayloadPushCount = MAX_PAYLOAD_PUSH_COUNT;
+    return client;
   }
 
   @Override
@@ -64,8 +83,13 @@ final class RepositoryClient implements ResourceClient {
       // The interval grows, which bounds the size of a repository that lives for a long run.
       nextLargePush = (nextLargePush + LARGE_PUSH_INTERVAL) * LARGE_PUSH_INTERVAL;
     }
+    if (!large && remainingPayloadPushCount > 0 && pushCount % PAYLOAD_PUSH_INTERVAL == 0) {
+      remainingPayloadPushCount--;
+      pushCommit(context.selectItem(pushedRefs), PAYLOAD_PUSH_BYTES);
+      return;
+    }
     pushCommit(
-        context.selectItem(REFS),
+        context.selectItem(pushedRefs),
         large ? LARGE_PUSH_BYTES : 1 + context.random().nextInt(SMALL_PUSH_BYTES));
   }
 
@@ -77,7 +101,7 @@ final class RepositoryClient implements ResourceClient {
   @Override
   public String readFinalContent(Path scratchDirectory) throws IOException {
     readRefs();
-    for (String ref : REFS) {
+    for (String ref : pushedRefs) {
       pushCommit(ref, SMALL_PUSH_BYTES);
     }
     Gateway gateway = context.selectGateway();

@@ -1,9 +1,9 @@
 package dev.mover.faults.load;
 
 /** A repository or volume of the workload. */
-record Resource(Kind kind, String name, String id) {
+public record Resource(Kind kind, String name, String id) {
   /** The API paths of a kind of resource. */
-  enum Kind {
+  public enum Kind {
     REPOSITORY("/repositories", "/delete", "/restore"),
     VOLUME("/volumes", "/close", "/reopen");
 
@@ -18,7 +18,7 @@ record Resource(Kind kind, String name, String id) {
     }
   }
 
-  String getHistoryKey() {
+  public String getHistoryKey() {
     return name + "#" + id;
   }
 }

@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -101,14 +102,33 @@ public final class Workload implements Closeable {
       startLoop(LIFECYCLE_THINK_TIME, client::runStep);
     }
     for (int index = 0; index < MOVE_CLIENT_COUNT; index++) {
-      startLoop(OPERATOR_THINK_TIME, createOperator()::runMove);
+      startLoop(OPERATOR_THINK_TIME, createOperator(names)::runMove);
     }
-    startLoop(OPERATOR_THINK_TIME, createOperator()::runDrain);
+    startLoop(OPERATOR_THINK_TIME, createOperator(names)::runDrain);
     for (Gateway gateway : context.gateways()) {
       ClientContext sweeper =
           new ClientContext(List.of(gateway), context.history(), context.forkContext().random());
       startLoop(OPERATOR_THINK_TIME, () -> sweeper.postRequest("/sweeps", Map.of()));
     }
+  }
+
+  /**
+   * Adds repositories and volumes whose cutovers the caller stalls. Each has its own operator, so
+   * that the other resources keep their rate of moves.
+   */
+  public List<Resource> startCutoverClients(String prefix, int resourceCount) throws IOException {
+    List<Resource> resources = new ArrayList<>();
+    for (int index = 0; index < resourceCount; index++) {
+      Resource.Kind kind = index % 2 == 0 ? Resource.Kind.REPOSITORY : Resource.Kind.VOLUME;
+      Resource resource = context.createResource(kind, prefix + "/cutover-" + index);
+      resources.add(resource);
+      writers.add(
+          startWriter(
+              resource, index == 0 ? RepositoryClient::createBulkWriter : ResourceClient::create));
+      startReader(resource);
+      startLoop(OPERATOR_THINK_TIME, createOperator(List.of(resource.name()))::runMove);
+    }
+    return resources;
   }
 
   /** Waits for the calls in progress. The faults must be healed first. */
@@ -135,7 +155,7 @@ public final class Workload implements Closeable {
       throws IOException {
     FinalStateChecker checker =
         new FinalStateChecker(context, scratchDirectory, dataDirectories, violations);
-    Map<String, Long> moveCounts = checker.checkMovesEnd(createOperator());
+    Map<String, Long> moveCounts = checker.checkMovesEnd(createOperator(names));
     ParallelTasks.runAll(writers, FINAL_CHECK_CONCURRENCY, checker::checkResource);
     checker.checkNoLeftovers();
     return moveCounts;
@@ -177,18 +197,23 @@ public final class Workload implements Closeable {
       throws IOException {
     Resource resource = context.createResource(kind, name);
     names.add(name);
-    writers.add(startWriter(resource));
+    writers.add(startWriter(resource, ResourceClient::create));
     if (contended) {
-      otherClients.add(startWriter(resource));
+      otherClients.add(startWriter(resource, ResourceClient::create));
     }
+    startReader(resource);
+  }
+
+  private void startReader(Resource resource) {
     ResourceClient reader = ResourceClient.create(context.forkContext(), resource);
     otherClients.add(reader);
     startLoop(load.thinkTime().multipliedBy(2), reader::readData);
   }
 
-  private ResourceClient startWriter(Resource resource) {
+  private ResourceClient startWriter(
+      Resource resource, BiFunction<ClientContext, Resource, ResourceClient> factory) {
     ClientContext writerContext = context.forkContext();
-    ResourceClient writer = ResourceClient.create(writerContext, resource);
+    ResourceClient writer = factory.apply(writerContext, resource);
     startLoop(
         load.thinkTime(),
         () -> {
@@ -200,10 +225,10 @@ public final class Workload implements Closeable {
     return writer;
   }
 
-  private OperatorClient createOperator() {
+  private OperatorClient createOperator(List<String> movedNames) {
     return new OperatorClient(
         context.forkContext(),
-        List.copyOf(names),
+        List.copyOf(movedNames),
         Set.copyOf(deletableNames),
         List.copyOf(namespaces));
   }

@@ -239,7 +239,8 @@ final class FaultInjector {
         node.setAction(name, action);
       }
     }
-    Optional<String> reached = awaitFailpoint(nodes, names).map(this::qualifyName);
+    Optional<String> reached =
+        NodeFailpoints.awaitAny(nodes, names, FAILPOINT_TIMEOUT).map(this::qualifyName);
     if (reached.isPresent()) {
       Uninterruptibles.sleepUninterruptibly(duration);
     }
@@ -268,7 +269,8 @@ final class FaultInjector {
     cluster.getFailpoints(nodeId).setAction(names.getFirst(), Action.BLOCK);
     cluster.startNode(nodeId);
     Optional<String> reached =
-        awaitFailpoint(List.of(cluster.getFailpoints(nodeId)), names).map(this::qualifyName);
+        NodeFailpoints.awaitAny(List.of(cluster.getFailpoints(nodeId)), names, FAILPOINT_TIMEOUT)
+            .map(this::qualifyName);
     if (reached.isPresent()) {
       cluster.killNode(nodeId);
       haltedFailpoints.add(reached.get());
@@ -285,18 +287,5 @@ final class FaultInjector {
 
   private String qualifyName(String failpoint) {
     return group.role() + ":" + failpoint;
-  }
-
-  private static Optional<String> awaitFailpoint(List<NodeFailpoints> nodes, List<String> names) {
-    long deadlineNanos = System.nanoTime() + FAILPOINT_TIMEOUT.toNanos();
-    Optional<String> reached = Optional.empty();
-    while (reached.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
-      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(25));
-      reached =
-          names.stream()
-              .filter(name -> nodes.stream().anyMatch(node -> node.isReached(name)))
-              .findFirst();
-    }
-    return reached;
   }
 }

@@ -13,6 +13,7 @@ import dev.mover.faults.history.Violation;
 import dev.mover.faults.history.Violation.Promise;
 import dev.mover.faults.injection.FaultCluster;
 import dev.mover.faults.load.LoadSpec;
+import dev.mover.faults.load.Resource;
 import dev.mover.faults.load.Workload;
 import dev.mover.runtime.JsonFiles;
 import dev.mover.runtime.NodeRole;
@@ -25,13 +26,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 
@@ -40,6 +41,10 @@ import java.util.stream.Collectors;
  * each thread, but not the interleaving of threads and processes.
  */
 final class FaultRun {
+  private interface FaultLoop {
+    void injectFaults() throws IOException;
+  }
+
   private final Path outputDirectory;
   private final long seed;
   private final Duration duration;
@@ -54,11 +59,12 @@ final class FaultRun {
   }
 
   /** Starts a cluster in the output directory and injects random faults into it. */
-  RunReport runLocally(Set<FaultKind> kinds) throws IOException {
+  RunReport runLocally(FaultSpec faults) throws IOException {
     try (History history = createHistory();
         FaultCluster cluster =
             FaultCluster.create(
-                getClusterDirectory(), new ClusterSpec(3, 2, 2, 3, createSettings()));
+                getClusterDirectory(),
+                new ClusterSpec(3, 2, 2, 3, createSettings(faults.settings())));
         Workload workload =
             new Workload(
                 listGatewayUrls(cluster.getCluster()),
@@ -73,7 +79,9 @@ final class FaultRun {
       }
       cluster.getCluster().start();
       workload.startClients(getNamePrefix(), new NamespaceInventory(cluster));
-      injectFaults(cluster, groups, kinds, history);
+      List<Resource> cutoverResources =
+          workload.startCutoverClients(getNamePrefix(), faults.cutoverResourceCount());
+      injectFaults(cluster, groups, cutoverResources, faults, history);
       Map<String, Long> moveCounts =
           finishWorkload(
               workload,
@@ -111,12 +119,18 @@ final class FaultRun {
     return outputDirectory.resolve("cluster");
   }
 
+  private Settings createSettings(Map<String, String> overrides) {
+    Map<String, String> values = new HashMap<>(createSeedSettings().getOverrides());
+    values.putAll(overrides);
+    return Settings.parse(values);
+  }
+
   /**
    * An odd seed truncates the logs early, so that a restarted member needs a state transfer. Seeds
    * that are 0 or 1 modulo 4 do not pace drains, which would keep their concurrency low on a
    * saturated host.
    */
-  private Settings createSettings() {
+  private Settings createSeedSettings() {
     Settings settings =
         Settings.parse(
             Map.of(
@@ -141,21 +155,33 @@ final class FaultRun {
   }
 
   private void injectFaults(
-      FaultCluster cluster, List<NodeGroup> groups, Set<FaultKind> kinds, History history)
+      FaultCluster cluster,
+      List<NodeGroup> groups,
+      List<Resource> cutoverResources,
+      FaultSpec faults,
+      History history)
       throws IOException {
     SplittableRandom seeds = new SplittableRandom(seed);
-    Set<String> haltedFailpoints = ConcurrentHashMap.newKeySet();
+    List<FaultLoop> loops = new ArrayList<>();
+    for (NodeGroup group : groups) {
+      Nemesis nemesis =
+          new Nemesis(
+              cluster, group, new Random(seeds.nextLong()), history, faults.haltedFailpoints());
+      loops.add(() -> nemesis.injectFaults(faults.kinds(), duration));
+    }
+    Duration maxPause = createSettings(faults.settings()).get(Settings.MOVE_MAX_PAUSE);
+    for (Resource resource : cutoverResources) {
+      loops.add(
+          new CutoverNemesis(
+                  cluster, maxPause, resource, new Random(seeds.nextLong()), history, duration)
+              ::injectFaults);
+    }
     ParallelTasks.runAll(
-        groups.stream()
-            .map(
-                group ->
-                    new Nemesis(
-                        cluster, group, new Random(seeds.nextLong()), history, haltedFailpoints))
-            .toList(),
-        groups.size(),
-        nemesis -> {
+        loops,
+        loops.size(),
+        loop -> {
           try {
-            nemesis.injectFaults(kinds, duration);
+            loop.injectFaults();
           } catch (IOException e) {
             violations.add(new Violation(Promise.RECOVERY, Instant.now() + ": " + e));
           }

@@ -13,9 +13,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ArgGroup;
@@ -72,6 +75,17 @@ public final class FaultRunCommand implements Callable<Integer> {
   @Option(names = "--faults", split = ",", description = "Faults with which a round begins.")
   Set<FaultKind> faultKinds = EnumSet.allOf(FaultKind.class);
 
+  @Option(
+      names = "--cutover-resources",
+      converter = Converters.CountConverter.class,
+      description = "Number of additional busy resources whose cutovers are paused and stalled.")
+  int cutoverResourceCount = 6;
+
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every node.")
+  Map<String, String> settings = new HashMap<>();
+
+  private final Set<String> haltedFailpoints = ConcurrentHashMap.newKeySet();
+
   @ArgGroup(exclusive = false)
   @Nullable RemoteCluster remote;
 
@@ -112,16 +126,18 @@ public final class FaultRunCommand implements Callable<Integer> {
         new FaultRun(directory, seed, duration, new LoadSpec(thinkTime, coldResourceCount));
     RunReport report =
         remote == null
-            ? run.runLocally(faultKinds)
+            ? run.runLocally(
+                new FaultSpec(faultKinds, cutoverResourceCount, settings, haltedFailpoints))
             : run.runRemotely(
                 remote.urls.stream().map(ApiClient::parseGatewayUrl).toList(),
                 Files.readString(remote.tokenFile).strip());
     System.out.printf(
-        "faults: %d %s%nfailpoints halted at: %d%ncalls: %s%nmoves: %s%nviolations: %d%n",
+        "faults: %d %s%nfailpoints halted at: %d%ncalls: %s%ncutovers: %s%nmoves: %s%nviolations: %d%n",
         report.faultCount(),
         report.faultCounts(),
         report.haltedFailpoints().size(),
         report.callCounts(),
+        report.cutoverCounts(),
         report.moveCounts(),
         report.violations().size());
     report.violations().stream()

@@ -1,15 +1,21 @@
 package dev.mover.faults.nemesis;
 
+import com.google.protobuf.Message;
 import dev.mover.faults.injection.FaultCluster;
 import dev.mover.faults.load.CopyInventory;
+import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyIds;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.ListCopiesRequest;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.rpc.RpcMethod;
 import dev.mover.rpc.StorageMethods;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +28,8 @@ record NamespaceInventory(FaultCluster cluster) implements CopyInventory {
   private static final int MAX_EPOCH = 256;
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
+  record Copy(String namespace, CopyRecord record) {}
+
   @Override
   public List<String> listCopies(String resourceId) {
     CopyIds ids =
@@ -32,23 +40,49 @@ record NamespaceInventory(FaultCluster cluster) implements CopyInventory {
                     .toList())
             .build();
     return cluster.getCluster().getNamespaces().stream()
-        .flatMap(namespace -> cluster.findLeader(namespace).stream())
-        .flatMap(leaderId -> readRecords(leaderId, ids).stream())
+        .flatMap(namespace -> callLeader(namespace, StorageMethods.GET_COPIES, ids).stream())
+        .flatMap(response -> response.getRecordsList().stream())
         .filter(copy -> copy.getState() != CopyState.ABSENT && copy.getState() != CopyState.DELETED)
         .map(copy -> Copies.formatId(copy.getId()) + " " + copy.getState())
         .toList();
   }
 
-  private List<CopyRecord> readRecords(String nodeId, CopyIds ids) {
+  /** Returns the copy of {@code resourceId} in {@code state} that has the highest epoch. */
+  Optional<Copy> findCopy(String resourceId, CopyState state) {
+    ListCopiesRequest request =
+        ListCopiesRequest.newBuilder()
+            .setAfter(Copies.createId(resourceId, 0))
+            .setLimit(MAX_EPOCH)
+            .build();
+    return cluster.getCluster().getNamespaces().stream()
+        .flatMap(
+            namespace ->
+                callLeader(namespace, StorageMethods.LIST_COPIES, request).stream()
+                    .flatMap(response -> response.getRecordsList().stream())
+                    .filter(record -> record.getId().getResourceId().equals(resourceId))
+                    .map(record -> new Copy(namespace, record)))
+        .filter(copy -> copy.record().getState() == state)
+        .max(Comparator.comparingLong(copy -> copy.record().getId().getEpoch()));
+  }
+
+  /** Returns the committed record, or empty if {@code namespace} does not answer. */
+  Optional<CopyRecord> readCopy(String namespace, CopyId id) {
+    return callLeader(namespace, StorageMethods.GET_COPIES, CopyIds.newBuilder().addIds(id).build())
+        .map(response -> response.getRecords(0));
+  }
+
+  private <Q extends Message, R extends Message> Optional<R> callLeader(
+      String namespace, RpcMethod<Q, R> method, Q request) {
+    Optional<String> leaderId = cluster.findLeader(namespace);
+    if (leaderId.isEmpty()) {
+      return Optional.empty();
+    }
     try {
-      String address = cluster.getCluster().getNode(nodeId).getConfig().listenAddress();
-      return cluster
-          .getRpcClient()
-          .call(address, StorageMethods.GET_COPIES, ids, TIMEOUT)
-          .getRecordsList();
+      String address = cluster.getCluster().getNode(leaderId.get()).getConfig().listenAddress();
+      return Optional.of(cluster.getRpcClient().call(address, method, request, TIMEOUT));
     } catch (IOException e) {
-      LOG.debug("Node {} did not return its records", nodeId, e);
-      return List.of();
+      LOG.debug("Node {} did not return its records", leaderId.get(), e);
+      return Optional.empty();
     }
   }
 }

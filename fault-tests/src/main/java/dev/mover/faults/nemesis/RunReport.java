@@ -1,6 +1,7 @@
 package dev.mover.faults.nemesis;
 
 import dev.mover.faults.history.Call;
+import dev.mover.faults.history.CutoverChecker;
 import dev.mover.faults.history.Operation;
 import dev.mover.faults.history.Violation;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.TreeSet;
  *
  * @param haltedFailpoints the failpoints at which a node crashed, as {@code role:name}
  * @param callCounts the number of client calls by operation and outcome
+ * @param cutoverCounts the number of pauses, expiries and roll-forwards that the run observed
  * @param moveCounts the number of moves by final state
  */
 public record RunReport(
@@ -22,6 +24,7 @@ public record RunReport(
     Map<String, Long> faultCounts,
     Set<String> haltedFailpoints,
     Map<String, Long> callCounts,
+    Map<String, Long> cutoverCounts,
     Map<String, Long> moveCounts,
     List<Violation> violations) {
 
@@ -36,13 +39,21 @@ public record RunReport(
         if (fault.kind().equals(FaultKind.FAILPOINT_HALT.name())) {
           haltedFailpoints.add(call.detail());
         }
-      } else {
+      } else if (!(call.operation() instanceof Operation.Pause
+          || call.operation() instanceof Operation.RollForward)) {
         callCounts.merge(
             call.operation().getClass().getSimpleName() + " " + call.outcome(), 1L, Long::sum);
       }
     }
     long faultCount = faultCounts.values().stream().mapToLong(Long::longValue).sum();
     return new RunReport(
-        seed, faultCount, faultCounts, haltedFailpoints, callCounts, moveCounts, violations);
+        seed,
+        faultCount,
+        faultCounts,
+        haltedFailpoints,
+        callCounts,
+        CutoverChecker.countEvents(calls),
+        moveCounts,
+        violations);
   }
 }

@@ -136,6 +136,35 @@ final class HistoryCheckerTest {
     assertThat(findBrokenPromises()).isEmpty();
   }
 
+  @Test
+  void detectsWriteAcknowledgedDuringPause() {
+    addCall(1, 19, new Operation.Pause(List.of("storage"), true, 0), OK);
+    addCall(0, 2, createPush(ABSENT_REF, "a"), OK);
+    addCall(3, 20, createPush("a", "b"), OK);
+    assertThat(findBrokenPromises()).isEmpty();
+    assertThat(CutoverChecker.countEvents(calls)).containsEntry("EXPIRY_WITH_WAITING_WRITE", 1L);
+    addCall(4, 5, createBlockWrite(1), OK);
+    assertThat(findBrokenPromises()).containsExactly(Promise.SINGLE_WRITER);
+  }
+
+  @Test
+  void detectsLongPauseUnlessItsNamespaceHasFaultAtTheExpiry() {
+    addCall(0, 25, new Operation.Pause(List.of("storage"), true, 0), OK);
+    addCall(1, 5, new Operation.Fault("SUSPEND", List.of("storage")), OK);
+    addCall(15, 25, new Operation.Fault("SUSPEND", List.of("coordinator")), OK);
+    assertThat(findBrokenPromises()).containsExactly(Promise.BOUNDED_PAUSE);
+    addCall(15, 25, new Operation.Fault("SUSPEND", List.of("storage")), OK);
+    assertThat(findBrokenPromises()).isEmpty();
+  }
+
+  @Test
+  void acceptsPauseOfUnavailableNamespaceOnlyAfterFault() {
+    addCall(0, 25, new Operation.Pause(List.of("storage"), false, 24 * SECOND_MICROS), OK);
+    assertThat(findBrokenPromises()).containsExactly(Promise.BOUNDED_PAUSE);
+    addCall(1, 5, new Operation.Fault("KILL", List.of("storage")), OK);
+    assertThat(findBrokenPromises()).isEmpty();
+  }
+
   private void assertViolation(Operation operation, Outcome outcome, Promise expected) {
     assertThat(findBrokenPromises()).isEmpty();
     appendCall(operation, outcome);

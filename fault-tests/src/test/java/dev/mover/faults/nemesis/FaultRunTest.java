@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -20,7 +22,9 @@ final class FaultRunTest {
       throws IOException {
     RunReport report =
         new FaultRun(directory, 1, Duration.ofSeconds(50), new LoadSpec(Duration.ofMillis(100), 0))
-            .runLocally(EnumSet.allOf(FaultKind.class));
+            .runLocally(
+                new FaultSpec(
+                    EnumSet.allOf(FaultKind.class), 2, Map.of(), ConcurrentHashMap.newKeySet()));
     assertThat(report.violations()).as("violations of the run in %s", directory).isEmpty();
     assertThat(report.faultCount()).isPositive();
     assertThat(report.callCounts())

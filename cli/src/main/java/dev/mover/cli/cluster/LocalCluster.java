@@ -250,8 +250,13 @@ public final class LocalCluster {
               if (getNamespaces().stream().anyMatch(namespace::equalsIgnoreCase)) {
                 throw new IOException("namespace " + namespace + " already exists");
               }
-              return new NodeFactory(files, getSettings(), usesTls())
-                  .createNamespace(namespace, getReplicaCount(), getDirectoryAddresses());
+              NodeFactory factory = new NodeFactory(files, getSettings(), usesTls());
+              // The directory keeps a removed namespace's members, so new nodes cannot register.
+              if (factory.hasNodeDirectories(namespace)) {
+                throw new IOException(
+                    "namespace " + namespace + " was removed, and its name cannot be reused");
+              }
+              return factory.createNamespace(namespace, getReplicaCount(), getDirectoryAddresses());
             }));
   }
 

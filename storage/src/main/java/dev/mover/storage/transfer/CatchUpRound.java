@@ -100,6 +100,8 @@ final class CatchUpRound implements Runnable {
             NamespaceCommand.newBuilder().setAppend(changes.getRange()), changes.getRange());
       }
       if (changes.hasRange()) {
+        // Also without changes: the coordinator may have missed an earlier round's mismatch.
+        checkReplicaDigest(changes.getRange());
         return changes;
       }
       restageCopy(changes.getVersion());
@@ -130,6 +132,7 @@ final class CatchUpRound implements Runnable {
               .setRange(changes.getRange())
               .setReceipts(changes.getReceipts());
       commitRange(NamespaceCommand.newBuilder().setVerify(verify), changes.getRange());
+      checkReplicaDigest(changes.getRange());
     } else {
       restageCopy(changes.getVersion());
       move.getConvergence()
@@ -165,6 +168,9 @@ final class CatchUpRound implements Runnable {
       throw new IOException(committed.getRejection());
     }
     move.addTransferredBytes(range.getSerializedSize());
+  }
+
+  private void checkReplicaDigest(ChangeRange range) throws IOException {
     VersionedDigest state = readReplicaState();
     if (state != null) {
       checkDigest(range, state.version(), state.digest().toBytes());

@@ -20,12 +20,12 @@ import java.util.List;
 import java.util.Optional;
 
 /** A format for one replica whose only content is its version. */
-final class FakeResourceStore implements ResourceStore {
+public final class FakeResourceStore implements ResourceStore {
   long storedVersion = -1;
   volatile Runnable applyHook = () -> {};
   volatile Runnable flushHook = () -> {};
 
-  CopyStore storeVersion(long version) {
+  public CopyStore storeVersion(long version) {
     storedVersion = version;
     return new FakeCopyStore(version);
   }

@@ -161,13 +161,27 @@ server class's comment, not every file.
 | Nine benchmark commands printed and checked their results separately | `BenchmarkCommand` |
 | Three methods and three protobuf fields were unused. Two of the fields made every status call to a leader wait for its Raft thread | Deleted |
 
+A third pass read the guards and the move and sweep planners in `protocol/`, and all main code of `storage/` and `git/`.
+Scripts covered the other modules.
+
+| Finding | Change |
+|---|---|
+| The destination compared its digest with the source's only in the round that committed an `Append` or `Verify`. If the coordinator missed that round's failure, the next round succeeded and the move could seal. No way for the digests to differ is known | Every round compares them; `CatchUpRoundTest` |
+| A flush and a snapshot each verified and merged small packs | `PackMerge`. A read error on a small pack now leaves it unmerged instead of failing the flush |
+| Four classes generated random ids, and two built the handler that halts on a failed thread | `RandomIds`, `ThreadFailures` |
+| `Replica` held both the record and the permits for its files | `ReplicaLock` |
+| The safety argument omitted the write gate, volume fencing, the check of the current copy, and the evidence that a leader adds to `Seal` and `Reclaim` | Added |
+
 These remain:
 
 - The gateway's replay rules (`RoutedRequest`) and the destination's catch-up loop (`CatchUpRound`) are outside
   `protocol/`, so the simulator runs its own versions of them.
 - `MoveDriver` and the benchmark's `RetryPolicy` have their own backoff, with other limits than `Backoff`.
 - `PacketOutput` buffers pkt-lines for fetches, and shares only the length encoding with `PacketLines`.
-- `Replica` has about 400 lines, and holds both the record and the permits for its files.
+- A drain's source merges a repository's small packs once for each destination member. The three snapshots are separate,
+  short sessions, so sharing the result needs a cache with an expiry and a memory bound. It was neither built nor measured.
+- A node cannot distinguish an interrupted deletion from files that an operator has put back at a deleted copy's path, and deletes
+  both when it starts. Listing the pending deletions in the checkpoint would not suffice, because redo repeats the later ones.
 - The load generator encodes packs and pushes itself, which keeps it independent of the code that it checks.
 - The fault tests have two `Polling` classes and two `TestResource` fixtures.
 - `CopyRecord.verified_members` is stored but never read.

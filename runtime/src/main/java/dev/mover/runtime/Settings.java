@@ -61,7 +61,7 @@ public final class Settings {
           "drain.commitLatencyTarget",
           "50ms",
           Durations::parse,
-          "Drains and sweeps slow down in a namespace whose clients' writes take longer to commit.");
+          "Drains and sweeps slow down in a namespace whose clients' writes take longer to commit, or 50 ms longer at the gateways.");
   public static final Setting<Duration> DRAIN_STALL_TIMEOUT =
       define(
           "drain.stallTimeout",

@@ -17,7 +17,12 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 interface AttemptSender {
   record Attempt(
-      GroupClient group, String address, CopyId copy, long knownVersion, long storageTimeMillis) {
+      GroupClient group,
+      String address,
+      CopyId copy,
+      long knownVersion,
+      long storageTimeMillis,
+      long pushLatencyMillis) {
     /** Sends a multiplexed call without blocking. */
     <Q extends MessageLite> CompletableFuture<Answer> sendMultiplexed(
         RpcMethod<Q, AccessResponse> method, Q request, ByteString body, Duration timeout) {

@@ -213,7 +213,7 @@ final class RoutedRequest {
   private CompletableFuture<Answer> startAttempt(AttemptSender sender, Permit permit) {
     CompletableFuture<Answer> answer;
     try {
-      answer = sendToLeader(sender);
+      answer = sendToLeader(sender, permit);
     } catch (RpcException | RuntimeException e) {
       answer = CompletableFuture.failedFuture(e);
     }
@@ -221,7 +221,8 @@ final class RoutedRequest {
   }
 
   /** Updates the presumed leader before the result completes, and so before the next attempt. */
-  private CompletableFuture<Answer> sendToLeader(AttemptSender sender) throws RpcException {
+  private CompletableFuture<Answer> sendToLeader(AttemptSender sender, Permit permit)
+      throws RpcException {
     GroupClient group = context.namespaces().getClient(route.getNamespace());
     String address = group.getLeaderAddress();
     long storageTimeMillis = System.currentTimeMillis() + clockOffsetMillis;
@@ -231,7 +232,13 @@ final class RoutedRequest {
     try {
       answer =
           sender.sendAttempt(
-              new Attempt(group, address, getCopyId(), knownVersion, storageTimeMillis));
+              new Attempt(
+                  group,
+                  address,
+                  getCopyId(),
+                  knownVersion,
+                  storageTimeMillis,
+                  permit.getPushLatencyMillis()));
     } catch (IOException e) {
       answer = CompletableFuture.failedFuture(e);
     }

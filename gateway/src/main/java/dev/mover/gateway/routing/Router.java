@@ -254,7 +254,8 @@ public final class Router implements ResourceAccess {
     WriteRequest createRequest(Attempt attempt) {
       request
           .setCredential(credentials.issue(attempt.copy(), attempt.storageTimeMillis()))
-          .setKnownVersion(attempt.knownVersion());
+          .setKnownVersion(attempt.knownVersion())
+          .setPushLatencyMillis(attempt.pushLatencyMillis());
       Failpoints.reachUnchecked("gateway.after-credential", resourceId);
 
       return request.build();

@@ -1,23 +1,23 @@
-package dev.mover.storage.peer;
+package dev.mover.runtime;
 
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /** A moving average of latencies, which is 0 after a second without a sample. Thread-safe. */
-final class RecentLatency {
+public final class RecentLatency {
   private static final long EXPIRY_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int WEIGHT_DIVISOR = 16;
 
   private long averageNanos;
   private long lastSampleNanos;
 
-  synchronized void recordSample(long startNanos, long endNanos) {
+  public synchronized void recordSample(long startNanos, long endNanos) {
     long previousNanos = getAverageNanos(endNanos);
     averageNanos = previousNanos + (endNanos - startNanos - previousNanos) / WEIGHT_DIVISOR;
     lastSampleNanos = endNanos;
   }
 
-  synchronized long getAverageMillis(long nowNanos) {
+  public synchronized long getAverageMillis(long nowNanos) {
     return TimeUnit.NANOSECONDS.toMillis(getAverageNanos(nowNanos));
   }
 

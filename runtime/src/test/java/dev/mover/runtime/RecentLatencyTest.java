@@ -1,4 +1,4 @@
-package dev.mover.storage.peer;
+package dev.mover.runtime;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -15,9 +15,10 @@ public final class Fatal {
 
   /**
    * Logs the failure and halts without running shutdown hooks. Never returns; the return type lets
-   * a caller write {@code throw Fatal.halt(...)}.
+   * a caller write {@code throw Fatal.halt(...)}. Later callers wait, so that they cannot truncate
+   * the log message.
    */
-  public static Error halt(String message, @Nullable Throwable cause) {
+  public static synchronized Error halt(String message, @Nullable Throwable cause) {
     try {
       LOG.error("Halting: {}", message, cause);
     } finally {

@@ -33,6 +33,12 @@ public final class HttpListener implements Closeable {
   private static final int BUSY_REQUESTS_PER_SELECTOR = 4;
   private static final int ACCEPT_QUEUE_SIZE = 4096;
 
+  /**
+   * Fewer selectors handle more requests per wake-up, but get too little CPU time on a saturated
+   * host. See journal/drain-pacing.md.
+   */
+  private static final int CORES_PER_SELECTOR = 4;
+
   private final Server server;
   private final ServerConnector connector;
   private final PeriodicTask limitCheck;
@@ -51,9 +57,8 @@ public final class HttpListener implements Closeable {
   public static HttpListener start(
       HostAndPort address, @Nullable SSLContext tlsContext, List<HttpService> services)
       throws IOException {
-    // Fewer selectors handle more requests per wake-up. With TLS they also decrypt.
     int selectorCount =
-        Math.ceilDiv(Runtime.getRuntime().availableProcessors(), tlsContext == null ? 16 : 12);
+        Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_SELECTOR);
     QueuedThreadPool threads = new HttpThreadPool(selectorCount);
 
     Server server = new Server(threads);

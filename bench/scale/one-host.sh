@@ -86,5 +86,6 @@ run_timed "listing in a 128 MiB heap" count_repositories
 
 mover bench shard drain --workload "$workload" &
 sleep 25
-"$SCRIPT_DIRECTORY/drain-and-sweep.sh" ns-1
+# Each destination node syncs the shared file system and grows to several hundred MiB, so only three namespaces receive.
+"$SCRIPT_DIRECTORY/drain-and-sweep.sh" ns-1 --to "$(seq -s, -f ns-%g 2 $((namespace_count < 4 ? namespace_count : 4)))"
 wait $!

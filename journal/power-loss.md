@@ -31,7 +31,17 @@ These runs used `c725e90`. In those without `syncfs`, an uncommitted patch made 
 | XFS | 7 | no | 4, 0 | 3,753 | 177 | 0 |
 | ext4 without a journal | 3 | no | 2 in all | | | **339**, [below](#ext4-without-a-journal-is-unsafe) |
 
-[Guarantees](../docs/guarantees.md#power-loss) has the runs of the current version.
+At `63dabf0`, with `check-power-loss OUTPUT_DIRECTORY FILE_SYSTEM SEED 180`, at idle CPU priority on a saturated host:
+
+| File system | Seed | `syncfs` | Power losses: all members, one of each group | Acknowledged writes | Completed moves | Violations |
+|---|---|---|---|---|---|---|
+| ext4 | 601 | no | 6, 2 | 6,789 | 233 | 0 |
+| XFS | 602 | yes | 4, 2 | 4,914 | 280 | 0 |
+| ext4 | 603 | yes | 6, 1 | 3,654 | 84 | 0 |
+| Btrfs | 605 | no | 7, 1 | 4,799 | 167 | 0 |
+
+Members restored 164 incomplete replicas in these runs. The script permits that, because a move does not wait for a third destination member.
+Each was a move's destination, and no copy was incomplete on two members.
 
 ### Sensitivity
 

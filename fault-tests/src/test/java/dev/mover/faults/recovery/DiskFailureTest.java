@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -141,11 +142,7 @@ final class DiskFailureTest extends RecoveryTestBase {
     assumeTrue(SmallFileSystem.isSupported(mountPoint), "requires root and Linux 6.6 or later");
     List<TestResource> resources = createResources(destination, MEBIBYTE);
     try (Closer mounts = Closer.create()) {
-      List<SmallFileSystem> fileSystems = new ArrayList<>();
-      for (String nodeId : destination.getMemberIds()) {
-        fileSystems.add(mounts.register(new SmallFileSystem(cluster, nodeId)));
-      }
-      destination.startMembers();
+      List<SmallFileSystem> fileSystems = mountSmallFileSystems(mounts);
       try (var _ = new WriteLoad(resources)) {
         // Suspended nodes meet ENOSPC before they next measure the free space.
         destination.forEachMember(cluster::suspendNode);
@@ -191,6 +188,37 @@ final class DiskFailureTest extends RecoveryTestBase {
         awaitCompleteReplicas(resource, destination);
       }
       assertThat(readLog(nodeId)).doesNotContain("Halting");
+    }
+  }
+
+  @Test
+  void readOfAChangeThatAFullLeaderCannotApplyIsRefused(@TempDir Path mountPoint)
+      throws IOException {
+    assumeTrue(SmallFileSystem.isSupported(mountPoint), "requires root and Linux 6.6 or later");
+    TestRepository repository = (TestRepository) createResource(Kind.REPOSITORY, destination, 4096);
+    TestResource idleRepository = createResource(Kind.REPOSITORY, destination, 4096);
+    try (Closer mounts = Closer.create()) {
+      List<SmallFileSystem> fileSystems = mountSmallFileSystems(mounts);
+      idleRepository.assertContent();
+      repository.completeWrite();
+      String leaderId = destination.awaitLeader();
+      destination.setFailpoint("storage.apply.WRITE", Action.BLOCK);
+      CompletableFuture<Boolean> write =
+          CompletableFuture.supplyAsync(repository::tryWrite, Thread::startVirtualThread);
+      awaitFailpoint(leaderId, "storage.apply.WRITE");
+      ParallelTasks.runAll(
+          fileSystems, fileSystems.size(), fileSystem -> fileSystem.reduceSpace(MEBIBYTE));
+      destination.forEachMember(id -> awaitLogMessage(id, "bytes of disk space are free"));
+      destination.clearFailpoint("storage.apply.WRITE");
+      var _ = write.join();
+
+      // A push starts with a read of the refs.
+      assertThat(repository.pushCommit(100).stderr()).contains("its node is out of disk space");
+      idleRepository.assertContent();
+
+      ParallelTasks.runAll(fileSystems, fileSystems.size(), SmallFileSystem::releaseSpace);
+      repository.completeWrite();
+      repository.assertContent();
     }
   }
 
@@ -246,6 +274,15 @@ final class DiskFailureTest extends RecoveryTestBase {
       fileSystem.releaseSpace();
       sweepOldCopy(moveResource(resource), "COMPLETED");
     }
+  }
+
+  private List<SmallFileSystem> mountSmallFileSystems(Closer mounts) throws IOException {
+    List<SmallFileSystem> fileSystems = new ArrayList<>();
+    for (String nodeId : destination.getMemberIds()) {
+      fileSystems.add(mounts.register(new SmallFileSystem(cluster, nodeId)));
+    }
+    destination.startMembers();
+    return fileSystems;
   }
 
   private static void assertWritesFail(List<TestResource> resources) throws IOException {

@@ -88,6 +88,7 @@ public final class ReadService {
   private void streamResponse(AccessResponse response, RpcExchange<AccessResponse> exchange)
       throws IOException {
     Replica replica = replicas.getReplica(response.getRecord().getId());
+    replica.checkSpaceForCatchUp();
     try (ReplicaLease lease = replica.acquireLease()) {
       Failpoints.reach("storage.read");
       lease.getStore().read(exchange.getRequestBody(), new ResponseBody(response, exchange));

@@ -106,6 +106,26 @@ final class ChangeApplier {
     }
   }
 
+  /**
+   * Throws with {@code reason} if the store lacks a change, or another thread may be applying one.
+   */
+  void checkCaughtUp(String reason) throws ReplicaUnavailableException {
+    CopyRecord record = latestRecord.get();
+    if (applyLock.tryLock()) {
+      try {
+        faults.checkUsable();
+        if (openOrCreateStore().getVersionedDigest().version() >= record.getVersion()) {
+          return;
+        }
+      } catch (IOException | RuntimeException e) {
+        throw faults.handleStoreFailure(e);
+      } finally {
+        applyLock.unlock();
+      }
+    }
+    throw new ReplicaUnavailableException(record.getId(), reason);
+  }
+
   /** Returns the open store at the version of the latest record, or a later one. */
   @CanIgnoreReturnValue
   CopyStore catchUpStore() throws ReplicaUnavailableException {

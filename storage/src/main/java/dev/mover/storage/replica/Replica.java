@@ -127,6 +127,18 @@ public final class Replica {
     return record;
   }
 
+  /** Throws if {@link #acquireLease} would wait for disk space, which a client must not do. */
+  public void checkSpaceForCatchUp() throws ReplicaUnavailableException {
+    if (!applier.hasDiskSpace()) {
+      lock.acquireShared();
+      try {
+        applier.checkCaughtUp("its node is out of disk space");
+      } finally {
+        lock.releaseShared();
+      }
+    }
+  }
+
   /** Opens the store and applies every change up to the current record. */
   public ReplicaLease acquireLease() throws ReplicaUnavailableException {
     lock.acquireShared();

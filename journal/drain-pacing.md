@@ -76,4 +76,34 @@ The runs behind those medians used the standard workload with seed 23. Each pace
 
 **Pacing does not protect a host that is short of CPU time.** At `41f4429`, on a machine that needed 3.8 ms of CPU time per push instead of 2.3, one standard
 drain was invalid (99.363% within 2 s), and one with TLS was far from valid (80.4%). They still made 64 and 84 moves a second. The pacer sees only the commit
-latency, and probably misses the time that requests wait in the gateways and the generator. A signal from the gateways has not been tried.
+latency, and probably misses the time that requests wait in the gateways and the generator.
+
+## A host that is short of CPU time
+
+Single runs at 4,000 pushes/s, draining 1,500 small repositories, beside builds at idle priority. Every run is overloaded on purpose, and invalid.
+
+**Wrong guess:** that the pacer only lacked the gateways' view. With that signal, gateways measured 70–180 ms while clients measured 8 s.
+`ss` showed where the rest was: up to 6,280 unread responses in the load generator's sockets. The kernel shares a saturated host equally between
+process sessions, which probably starves the generator first, as the largest consumer. No server can see that queue.
+
+| Generator on the servers' cores | Pushes within 2 s; never sent | With the gateways' latency |
+|---|---|---|
+| 22 cores | 75.6%; 4,336 | 71.2%; 3,666. With 8 selectors too: 74.2%; 3,899 |
+| 32 cores, TLS | 70.4%; 6,803 | 69.6%; 9,554. With four times the latency: 82.0%; 2,995 |
+
+With TLS, each waiting request also opens a connection, and handshakes then used more of a gateway's CPU time than its selectors.
+
+With the generator on 12 cores of its own and the servers on 18, up to 5,462 requests were unread at the gateways instead. Each had two selectors.
+
+| Selectors per gateway | Pacing by the gateways' latency | Pushes within 2 s | Never sent | Drain time |
+|---|---|---|---|---|
+| 2 | No | 75.2%, 73.8% | 4,998; 6,734 | 22, 24 s |
+| 2 | Less 50 ms | 73.2%, 70.3% | 5,971; 7,711 | 32, 27 s |
+| 5 | No | 82.6% | 2,598 | 23 s |
+| 5 (chosen: one per 4 cores) | Less 50 ms (chosen) | 90.3% | 0 | 23 s |
+| 8 | All of it | 95.2% | 0 | 35 s |
+
+The signal alone gains nothing, since it misses the time before a selector reads the request. Only both changes together ended the failures.
+More selectors raised the CPU time per push before the drain from 3.06–3.16 to 3.30–3.45 ms. The 50 ms keep the signal out of ordinary drains.
+
+Pacing by the host's CPU utilization was not built: unrelated work at a low priority would then hold every drain at 10 moves a second.

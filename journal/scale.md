@@ -120,6 +120,7 @@ copies have their own. What fences a delayed command is never pruned.
 |---|---|---|
 | `6a2d335`; idle at 2.81 cores | Four minutes into the drain, and again after seven, the host reached its limit of 32,768 threads, and 116 nodes halted. All 177 destinations checkpointed in the same minute, each with 256 flush threads that mostly waited for their pace, and with more for their fsyncs | One flush thread per 16 replicas, at least 16; 16 fsync threads per process; idle threads of bounded pools end after 1 s |
 | `9102a9b`; idle at 3.02 cores | Threads peaked at 27,500, no node halted, and all moves ended. A sweep reclaimed only 26 copies/s. After 15 minutes the heaps had displaced the page cache, and the kernel used 77% of the CPU time | None. The launcher's heap limit assumes a dozen storage nodes, and should depend on their number |
+| `41f4429`, beside builds; idle at 4.27 cores and 21 GiB | With smaller heaps, anonymous memory still grew from 53 to 76 GiB. In 7 minutes 16,431 moves ended (39/s), with hundreds of threads waiting for the one disk, and two sweeps timed out on the source. The run was stopped | The script now drains to three namespaces. A drain to 59 on one host has never been completed |
 
 In the first run, an RPC server's accepting thread ended when it could not start a thread. Its process kept running and accepted
-no connection. That is not fixed.
+no connection. It now closes that connection and keeps listening (`ThreadLimitTest`).

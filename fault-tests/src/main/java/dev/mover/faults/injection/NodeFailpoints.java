@@ -25,7 +25,7 @@ public record NodeFailpoints(Path directory) {
 
   /** Sets the action of {@code name} and resets {@link #isReached}. */
   public void setAction(String name, Action action) throws IOException {
-    Files.deleteIfExists(getMarkerFile(name));
+    resetReached(name);
     Path temporaryFile = Files.createTempFile(directory, "action", ".tmp");
     Files.writeString(temporaryFile, action.name().toLowerCase(Locale.ROOT));
     Files.move(temporaryFile, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
@@ -34,6 +34,10 @@ public record NodeFailpoints(Path directory) {
   /** Removes the action of {@code name}, which releases blocked threads. */
   public void clearAction(String name) throws IOException {
     Files.deleteIfExists(directory.resolve(name));
+  }
+
+  public void resetReached(String name) throws IOException {
+    Files.deleteIfExists(getMarkerFile(name));
   }
 
   public boolean isReached(String name) {

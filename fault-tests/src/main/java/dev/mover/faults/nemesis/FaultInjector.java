@@ -16,13 +16,16 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Injects faults into one group. Each method returns when it has removed its fault. */
 final class FaultInjector {
   private static final Duration FAILPOINT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration PREFERRED_FAILPOINT_TIMEOUT = Duration.ofSeconds(3);
   private static final int ARMED_FAILPOINT_COUNT = 8;
 
   /** Longer than a pause and than a gateway's hold. */
@@ -234,13 +237,7 @@ final class FaultInjector {
     List<String> names =
         candidates.subList(0, Math.min(ARMED_FAILPOINT_COUNT, Math.ceilDiv(candidates.size(), 2)));
     List<NodeFailpoints> nodes = nodeIds.stream().map(cluster::getFailpoints).toList();
-    for (NodeFailpoints node : nodes) {
-      for (String name : names) {
-        node.setAction(name, action);
-      }
-    }
-    Optional<String> reached =
-        NodeFailpoints.awaitAny(nodes, names, FAILPOINT_TIMEOUT).map(this::qualifyName);
+    Optional<String> reached = armFailpoints(nodes, names, action).map(this::qualifyName);
     if (reached.isPresent()) {
       Uninterruptibles.sleepUninterruptibly(duration);
     }
@@ -251,6 +248,37 @@ final class FaultInjector {
     return reached;
   }
 
+  /** Arms the failpoints without a halt so far first, because a frequent one would preempt them. */
+  private Optional<String> armFailpoints(
+      List<NodeFailpoints> nodes, List<String> names, Action action) throws IOException {
+    Map<Boolean, List<String>> namesByPreference =
+        names.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    name ->
+                        action == Action.HALT && !haltedFailpoints.contains(qualifyName(name))));
+    List<String> preferredNames = namesByPreference.getOrDefault(true, List.of());
+    if (!preferredNames.isEmpty()) {
+      setActions(nodes, preferredNames, action);
+      Optional<String> reached =
+          NodeFailpoints.awaitAny(nodes, preferredNames, PREFERRED_FAILPOINT_TIMEOUT);
+      if (reached.isPresent()) {
+        return reached;
+      }
+    }
+    setActions(nodes, namesByPreference.getOrDefault(false, List.of()), action);
+    return NodeFailpoints.awaitAny(nodes, names, FAILPOINT_TIMEOUT);
+  }
+
+  private static void setActions(List<NodeFailpoints> nodes, List<String> names, Action action)
+      throws IOException {
+    for (NodeFailpoints node : nodes) {
+      for (String name : names) {
+        node.setAction(name, action);
+      }
+    }
+  }
+
   private void disarmFailpoints(String nodeId, List<String> names, Action action)
       throws IOException {
     NodeFailpoints node = cluster.getFailpoints(nodeId);
@@ -259,6 +287,9 @@ final class FaultInjector {
     }
     if (action == Action.HALT && names.stream().anyMatch(node::isReached)) {
       cluster.killNode(nodeId);
+    }
+    for (String name : names) {
+      node.resetReached(name);
     }
   }
 
@@ -282,7 +313,7 @@ final class FaultInjector {
           Outcome.OK,
           reached.get());
     }
-    cluster.getFailpoints(nodeId).clearAction(names.getFirst());
+    disarmFailpoints(nodeId, names, Action.BLOCK);
   }
 
   private String qualifyName(String failpoint) {

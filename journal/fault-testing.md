@@ -140,8 +140,17 @@ With power loss, on three storage hosts that afterwards held identical refs and 
 
 ## The check at 41f4429
 
-[docs/guarantees.md](../docs/guarantees.md) has the figures. A limit on machine time made this check about a quarter of the size of
-the previous one, so it reached 114 failpoints instead of 140. No run failed or was repeated.
+A limit on machine time made this check about a quarter of the size of the previous one, so it reached 114 failpoints instead of 140.
+No run failed or was repeated, and simulator seeds 1 to 100,000 passed. Each random run had a virtual machine with 8 cores.
+
+| Options | Faults | Acknowledged writes | Completed moves |
+|---|---|---|---|
+| `--seed 501 --duration 5m --think-time 10ms --cold-resources 900` | 193 | 62,979 | 4,026 |
+| `--seed 502 --duration 5m --think-time 10ms --cold-resources 900` | 213 | 75,059 | 3,138 |
+| `--seed 503 --duration 5m --think-time 20ms --cold-resources 300 --faults LOSE_DISK_WHILE_PEER_LAGS,WIPE_DISK,SUSPEND` | 221 | 52,402 | 1,202 |
+| `--seed 504 --duration 5m --think-time 20ms --cold-resources 300 --faults FAILPOINT_HALT` | 211 | 37,230 | 919 |
+| Seed 505 on four machines, default log and pacing | 7 power losses, 3 partitions | 104,306 | 3,808 |
+| Seed 506 on four machines, early log truncation, no pacing | 8 power losses, 3 partitions | 72,619 | 3,216 |
 
 A model that had written none of them read the changes to the servers and the fault tests since `f8c60ba`. It found no safety
 defect and no changed test limit.
@@ -160,8 +169,13 @@ tests cover the merge of a damaged pack, a failed thread start, the gateway's TL
 
 The random run saturates 8 cores at about 250 writes/s, so no history had been checked with the batches and queues of 4,000 pushes/s.
 A model that had written none of the code ran `fault-run --url` beside `bench shard drain` and a loop of SIGKILL and SIGSTOP, at `41f4429`.
-[docs/guarantees.md](../docs/guarantees.md#faults-at-the-peak-rate) has the method and figures. Two trials at 100 pushes/s tested the scripts.
+[docs/guarantees.md](../docs/guarantees.md#faults-at-the-peak-rate) has the method. Two trials at 100 pushes/s tested the scripts.
 Two runs at the peak rate followed, with 30 faults, no violation and no lost write. Neither was repeated.
+
+| Seed | Pushes: offered; failed; over 2 s | Longest push | Writes read back | Writes in the history |
+|---|---|---|---|---|
+| 507 | 922,481; 25,075; 60,238 | 22.5 s | 967,077 | 33,086 |
+| 508 | 923,007; 0; 26,152 | 13.9 s | 986,031 | 35,096 |
 
 - **Availability suffered.** Seed 507 stopped three successive leaders of ns-3, shortly after a restarted member had repaired about 200 replicas.
   The committed rate fell to 1,900 pushes/s, and 2.7% of the run's pushes were never sent. It was above 4,000 again within 8 s of the third stop.
@@ -172,6 +186,62 @@ Two runs at the peak rate followed, with 30 faults, no violation and no lost wri
   `git fsck --full --strict` on each. All 3,100 and 3,102 repositories passed, after a restart and a flush. Volume replicas were not compared.
   In a trial, the script first reported differences because it had not flushed: after `cluster down`, recent writes may be only in the log.
   After a restart and a `show` request for each repository, the same cluster had none.
+
+## Pauses under random faults
+
+In the 838 faults at `41f4429`, no pause expired and no node halted inside one, because the write gate makes `Pause` a rare fallback.
+
+| Option | Verdict |
+|---|---|
+| Block every move at a coordinator's failpoint | Would stop the drains that the other faults need. Not built |
+| Block the steps of additional resources, each with its own operator | Chosen: 54 pauses and 28 roll-forwards in 3 minutes with 6 resources |
+| `--set move.maxPause=3s` | An option. We expected most stalled pauses to expire, but a new leader ends a pause at once: none of the 13 in seed 601 reached its timer. With 3 s and 16 resources, seed 604 had 14 expiries with a waiting write |
+| Keep a gateway's `Activate` failing, so that the source must send it | Only for seconds at a time: any gateway failpoint turns off the asynchronous request path, which would then go untested |
+
+Four trials (seeds 601 to 604; 491 faults, 247 pauses) had two reports:
+
+- **`BOUNDED_PAUSE`, seed 601: a mistake in the new check.** A pause lasted 25.7 s, during which its namespace lost a disk, restarted every member and
+  transferred state. The leader proposed `Resume` as soon as it answered again. The check had assumed that a group recovers within 5 s of a fault.
+  It now uses the time from which the namespace answered every read, with the same limit. A model that had not written the change reviewed it.
+- **`NO_UNEXPECTED_EXIT`, seed 603: a halt without its cause.** An injected exception failed parallel flushes, and the halt of one thread cut off the
+  stack trace of another. `Fatal.halt` now holds a lock. The check is unchanged.
+
+## The check at 63dabf0
+
+Four runs, two at a time at idle CPU priority on a shared host with the data in memory, had no violation and halted a node at 139 failpoints.
+Simulator seeds 1 to 100,000 passed; a first attempt beside the runs, with a 1 GiB heap, was stopped after 18 minutes without a result.
+
+| Seed | Minutes | `--faults`; `move.maxPause` | Faults | Acknowledged writes | Completed moves | Pauses; expiries with a waiting write; roll-forwards |
+|---|---|---|---|---|---|---|
+| 701 | 4 | All; 20 s | 168 | 20,536 | 779 | 56; 3; 19 |
+| 702 | 12 | `FAILPOINT_HALT`; 3 s | 443 | 58,041 | 1,177 | 394; 63; 107 |
+| 703 | 4 | `LOSE_DISK_WHILE_PEER_LAGS,WIPE_DISK,SUSPEND`; 3 s | 167 | 12,047 | 365 | 57; 4; 31 |
+| 704 | 6 | `CLOCK_STEP,RESET_CONNECTIONS,FAILPOINT_THROW`; 20 s | 297 | 173,895 | 971 | 406; 25; 197 |
+
+`DiskFailureTest` then found what the random run cannot, since it fills no disk: with every member full, a read waited for a write that
+the leader could not apply. `20600e1` refuses that read.
+
+## Two starved runs at 20600e1
+
+**Seeds 801 and 803 failed**, after 44 and 80 faults. Each reported `RECOVERY` for all four groups, and nothing in its history.
+They ran at idle CPU priority when the test suite and a benchmark took every core; the load average reached 870. The acknowledged writes of seed 803
+fell from about 100/s to under 2/s within ten seconds and stayed there for five minutes, while leaders kept losing their terms.
+We followed one of its groups in the logs: it completed its recovery unaided when the load fell. We therefore attribute both failures to starvation.
+Neither reached its final checks. Seed 804, which followed, had 146 faults and no violation, and simulator seeds 1 to 100,000 passed.
+
+To test that diagnosis, both seeds ran once more with the same build and options at normal priority, and had no violation in 258 and 148 faults.
+A seed does not replay exactly, so this supports the diagnosis without proving it.
+
+## The check at 20600e1
+
+[docs/guarantees.md](../docs/guarantees.md) has the figures.
+
+A halt armed eight failpoints at once, so a frequent one preempted the rare ones: 306 halts of seed 702 reached 138 failpoints, and none at a gateway's `Activate`.
+Failpoints without a halt so far are now armed up to 3 s before the others. With that change, which seeds 805 and 806 had, 262 halts of seed 805
+reached 150. These are single runs with different options.
+
+At the peak rate, 6.8% of the pushes failed, against 2.7% and none at `41f4429`. This run had 24 cores instead of 32 and other faults, so it neither
+shows nor excludes a regression.
 
 ## Defects
 

@@ -107,3 +107,35 @@ The signal alone gains nothing, since it misses the time before a selector reads
 More selectors raised the CPU time per push before the drain from 3.06–3.16 to 3.30–3.45 ms. The 50 ms keep the signal out of ordinary drains.
 
 Pacing by the host's CPU utilization was not built: unrelated work at a low priority would then hold every drain at 10 moves a second.
+
+### What the two changes cost
+
+On a freshly started machine, `20600e1` drained the standard workload in 65.2 (invalid), 66.0 and 58.1 s. On another, `41f4429` had taken 56.5, 48.8 and 46.7 s.
+Those sets did not alternate, and the later drains each followed a push benchmark. Three alternating pairs on the slower machine, all valid, did not separate the builds:
+
+| `20600e1`, seed 41 | Drain time, s | Push p99, ms | Cutover p50, ms | Gateway cores in the drain |
+|---|---|---|---|---|
+| Without the two changes | 59.1, 76.7, 53.7 | 642, 299, 386 | 83, 87, 80 | 3.2 |
+| With them | 56.3, 63.0, 68.5 | 360, 522, 250 | 85, 117, 99 | 4.0–4.1 |
+
+The median is 7% longer, well within the spread. At 8,000 pushes/s, alternating with `41f4429`, the p99 was 57, 34 and 28 ms against 171, 58 and 28, at the same CPU time per push.
+Losing one of two gateways left no push unsent, in one run, against 6,517 and 6,270 before. The single run of `small-repositories` was slower than before (111 against 152 moves/s) and invalid;
+its push p50 was already 40 ms before the drain. It was not compared alternately, so **a regression there is not excluded**.
+
+The results at `41f4429`, where † marks the slower machine:
+
+| Measure | Target | Measured | Result |
+|---|---|---|---|
+| Standard drain at 4,000 pushes/s | Valid; 2× as fast as rsync, 10× as fast as lock-and-clone | 56.5, 48.8 and 46.7 s, all valid; 75.4 s and invalid †. Without traffic, rsync takes 20.7 s and lock-and-clone 33.7 s † | Missed |
+| Small repositories at peak | 300 moves/s | 152/s † | Missed |
+| Large repositories at peak | 70% of the raw 3-way rate | 100 and 217 MiB/s until the last switch: 27% and 60% of the 363 MiB/s measured between them † | Missed |
+| Cutover delay at peak, p50 / p99 / max | 15 / 50 / 1,000 ms | p50 38–56 ms; p99 and max 137–314 ms, but 1,902 ms † | Missed; the maximum is met on the faster machines |
+| Other traffic's p99 during a drain | 1.25× that without | 2.0–9.4× | Missed |
+| Push capacity with p99 ≤ 50 ms | 8,000/s | p99 42, 55 and 65 ms at 8,000/s, with no failure | Met in one run of three |
+| Server CPU per push | 3 ms | 1.8 ms at 8,000/s | Met |
+| One hot repository | 1,000 pushes/s, no decay after 100,000 | 1,000/s for 140,000 pushes. In four steps, p50 was 6.3, 5.0, 4.1 and 4.2 ms, and p99 20, 11, 9 and 121 ms † | Rate met |
+| Clone and fetch | No slower than `git http-backend` | Fetch rate 11×; clones 1.7× and 1.2× as fast † | Met |
+| Durable 4 KiB volume writes, depth 32 | 10,000/s | 4,682/s; `qemu-nbd` makes 7,158/s † | Missed |
+| Sequential volume writes | 40% of the raw 3-way rate | 187 MiB/s: 52% † | Met in a run of 5 s |
+| Leader SIGKILL at peak | Writes stall ≤ 1 s; no client error | 1.27 s at the source, 1.01 s at a destination; no client error † | Stall missed |
+| Silent leader failure at peak | Writes stall ≤ 3 s | 2.82 s; no client error † | Met |

@@ -9,7 +9,6 @@ import dev.mover.protocol.Receipt;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.namespace.Copies;
-import dev.mover.storage.payload.PayloadStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,13 +33,7 @@ final class ReplicaConcurrencyTest {
   private final ReplicaSet replicas;
 
   ReplicaConcurrencyTest(@TempDir Path directory) throws IOException {
-    replicas =
-        new ReplicaSet(
-            new ReplicaLayout(directory),
-            List.of(format),
-            new PayloadStore(directory),
-            new DiskSpace(directory, 0),
-            () -> true);
+    replicas = TestReplicas.createReplicaSet(directory, format);
   }
 
   @AfterEach

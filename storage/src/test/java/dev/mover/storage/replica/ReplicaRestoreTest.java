@@ -8,7 +8,6 @@ import dev.mover.protocol.CopyState;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.namespace.Copies;
-import dev.mover.storage.payload.PayloadStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -53,12 +52,6 @@ final class ReplicaRestoreTest {
             .setSpec(ResourceSpec.newBuilder().setKind(ResourceKind.VOLUME))
             .setState(CopyState.STAGING)
             .build();
-    return new ReplicaSet(
-            new ReplicaLayout(directory),
-            List.of(format),
-            new PayloadStore(directory),
-            new DiskSpace(directory, 0),
-            () -> true)
-        .advanceReplica(record, List.of());
+    return TestReplicas.createReplicaSet(directory, format).advanceReplica(record, List.of());
   }
 }

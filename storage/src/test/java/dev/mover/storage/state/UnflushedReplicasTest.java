@@ -5,16 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.runtime.Conditions;
-import dev.mover.storage.payload.PayloadStore;
 import dev.mover.storage.peer.NamespaceGroup;
-import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.replica.Replica;
-import dev.mover.storage.replica.ReplicaLayout;
-import dev.mover.storage.replica.ReplicaSet;
+import dev.mover.storage.replica.TestReplicas;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,12 +37,7 @@ final class UnflushedReplicasTest {
   }
 
   private Replica createReplica() throws IOException {
-    return new ReplicaSet(
-            new ReplicaLayout(directory),
-            List.of(),
-            new PayloadStore(directory),
-            new DiskSpace(directory, 0),
-            () -> true)
+    return TestReplicas.createReplicaSet(directory)
         .getOrAddReplica(CopyRecord.newBuilder().setId(Copies.createId("0".repeat(32), 1)).build());
   }
 }

@@ -14,15 +14,12 @@ import dev.mover.rpc.ClusterSecret;
 import dev.mover.rpc.GroupClient;
 import dev.mover.rpc.RpcClient;
 import dev.mover.rpc.RpcServer;
-import dev.mover.storage.payload.PayloadStore;
 import dev.mover.storage.peer.GetChangesResponse;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
-import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.replica.FakeResourceStore;
 import dev.mover.storage.replica.Replica;
-import dev.mover.storage.replica.ReplicaLayout;
-import dev.mover.storage.replica.ReplicaSet;
+import dev.mover.storage.replica.TestReplicas;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -76,12 +73,6 @@ final class CatchUpRoundTest {
             .setVersion(VERSION)
             .setDigest(Digest.EMPTY.toBytes())
             .build();
-    return new ReplicaSet(
-            new ReplicaLayout(directory),
-            List.of(format),
-            new PayloadStore(directory),
-            new DiskSpace(directory, 0),
-            () -> true)
-        .advanceReplica(record, List.of());
+    return TestReplicas.createReplicaSet(directory, format).advanceReplica(record, List.of());
   }
 }

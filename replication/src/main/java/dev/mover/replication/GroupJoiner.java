@@ -1,6 +1,7 @@
 package dev.mover.replication;
 
 import com.google.protobuf.Empty;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.replication.proto.JoinRequest;
 import dev.mover.rpc.GroupClient;
@@ -36,6 +37,7 @@ final class GroupJoiner {
               JoinRequest.newBuilder()
                   .setGroupId(context.getGroupId())
                   .setMember(context.getLocalMember())
+                  .setSupportedFeatureLevel(FeatureLevel.CURRENT)
                   .build(),
               TIMEOUT);
     }

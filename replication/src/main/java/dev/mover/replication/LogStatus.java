@@ -13,6 +13,7 @@ import java.util.Set;
  * @param voterIds the node ids of the voters
  * @param membershipIndex the log index of this membership
  * @param firstRetainedIndex entries below it will not be applied again here or sent to any member
+ * @param featureLevel the {@link dev.mover.protocol.FeatureLevel} that every member supports
  */
 public record LogStatus(
     boolean ready,
@@ -22,4 +23,5 @@ public record LogStatus(
     Set<String> voterIds,
     long membershipIndex,
     long appliedIndex,
-    long firstRetainedIndex) {}
+    long firstRetainedIndex,
+    int featureLevel) {}

@@ -1,5 +1,6 @@
 package dev.mover.replication;
 
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.replication.proto.Member;
 import dev.mover.replication.store.LogStore;
 import dev.mover.rpc.RpcClient;
@@ -22,6 +23,10 @@ record MemberContext(RaftOptions options, LogStore store, Lifecycle lifecycle, R
 
   String getGroupId() {
     return store.getState().getGroupId();
+  }
+
+  int getFeatureLevel() {
+    return FeatureLevel.fromField(store.getState().getFeatureLevel());
   }
 
   <T> T getSetting(Setting<T> setting) {

@@ -2,6 +2,7 @@ package dev.mover.replication;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.ReplaceMemberRequest;
@@ -57,6 +58,7 @@ final class MembershipManager {
     if (Memberships.findMember(membership, joiner.getDiskId()).isPresent()) {
       return;
     }
+    checkFeatureLevel(joiner.getNodeId(), request.getSupportedFeatureLevel());
     List<Member> previous = Memberships.findByNodeId(membership, joiner.getNodeId());
     checkRequest(
         !previous.isEmpty(),
@@ -251,7 +253,14 @@ final class MembershipManager {
     checkRequest(
         reply.getGroupId().equals(context.getGroupId()),
         "node " + node.getNodeId() + " belongs to another group");
+    checkFeatureLevel(node.getNodeId(), reply.getSupportedFeatureLevel());
     return Memberships.createMember(reply.getNode(), reply.getDiskId());
+  }
+
+  private void checkFeatureLevel(String nodeId, int supportedLevel) throws RpcException {
+    checkRequest(
+        FeatureLevel.fromField(supportedLevel) >= context.getFeatureLevel(),
+        "node %s runs an older version than its group; upgrade it first".formatted(nodeId));
   }
 
   private boolean isCaughtUp(Member candidate) {

@@ -1,5 +1,6 @@
 package dev.mover.replication;
 
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.replication.proto.LogPosition;
 import dev.mover.replication.proto.MemberState;
@@ -51,6 +52,8 @@ final class Prober {
             .setInitialMembership(state.getInitialMembership())
             .setCommittedMembership(store.getCommittedMembership())
             .setLatestMembership(store.getLatestMembership())
+            .setFeatureLevel(context.getFeatureLevel())
+            .setSupportedFeatureLevel(FeatureLevel.CURRENT)
             .build();
     context.flushLog(); // No candidate could reach a reported position that a crash then erased.
     return response;
@@ -58,22 +61,34 @@ final class Prober {
 
   /** Probes the other nodes among {@code nodes} concurrently and returns the valid replies. */
   List<ProbeResponse> probeNodes(Stream<NodeAddress> nodes) {
+    return probeNodes(nodes, context.getDiskId());
+  }
+
+  /** Like {@link #probeNodes}, but the receivers keep their Raft streams to this member. */
+  List<ProbeResponse> probeRunningNodes(Stream<NodeAddress> nodes) {
+    return probeNodes(nodes, "");
+  }
+
+  private List<ProbeResponse> probeNodes(Stream<NodeAddress> nodes, String startingDiskId) {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       List<CompletableFuture<Optional<ProbeResponse>>> replies =
           nodes
               .distinct()
               .filter(node -> !node.getNodeId().equals(context.getNodeId()))
-              .map(node -> CompletableFuture.supplyAsync(() -> probeNode(node), executor))
+              .map(
+                  node ->
+                      CompletableFuture.supplyAsync(
+                          () -> probeNode(node, startingDiskId), executor))
               .toList();
       return replies.stream().flatMap(reply -> reply.join().stream()).toList();
     }
   }
 
-  private Optional<ProbeResponse> probeNode(NodeAddress node) {
+  private Optional<ProbeResponse> probeNode(NodeAddress node, String startingDiskId) {
     ProbeRequest request =
         ProbeRequest.newBuilder()
             .setNonce(UUID.randomUUID().toString())
-            .setStartingDiskId(context.getDiskId())
+            .setStartingDiskId(startingDiskId)
             .build();
     try {
       return Optional.of(context.client().call(node.getAddress(), PROBE, request, TIMEOUT))

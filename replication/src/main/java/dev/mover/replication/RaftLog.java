@@ -3,6 +3,7 @@ package dev.mover.replication;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.replication.proto.Member;
 import dev.mover.replication.proto.Membership;
@@ -178,6 +179,12 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
           "it starts after index %d, but the checkpoint is at index %d"
               .formatted(store.getBaseIndex(), durableIndex));
     }
+    if (store.getState().getFeatureLevel() > FeatureLevel.CURRENT) {
+      throw new IOException(
+          "%s is at feature level %d, and this version supports only %d; run a newer version"
+              .formatted(
+                  options.directory(), store.getState().getFeatureLevel(), FeatureLevel.CURRENT));
+    }
     Membership membership = store.getLatestMembership();
     String address = options.localNode().getAddress();
     String knownAddress =
@@ -209,6 +216,8 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
 
   private void startMember() throws IOException {
     status.setMembership(recoveryGate.getCommittedMembership());
+    FeatureNegotiator features = new FeatureNegotiator(context, prober);
+    features.raiseLevelIfSupported();
     LogRetention retention = new LogRetention(context, applier::getDurableIndex);
     RaftMember member =
         new RaftMember(
@@ -231,6 +240,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
             MAINTENANCE_INTERVAL,
             () -> {
               joiner.joinIfNeeded();
+              features.raiseLevelIfSupported();
               membership.advanceReplacements();
             });
     applier.start();
@@ -242,7 +252,9 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
   private void adjustIntervals(List<PeriodicTask> tasks) {
     LogStatus current = status.getStatus();
     boolean hasPendingWork =
-        !current.ready() || current.members().size() > current.voterIds().size();
+        !current.ready()
+            || current.members().size() > current.voterIds().size()
+            || current.featureLevel() < FeatureLevel.CURRENT;
     Duration minInterval =
         idleBackoff.computeMinInterval(current.appliedIndex(), hasPendingWork, System.nanoTime());
     tasks.forEach(task -> task.setMinInterval(minInterval));

@@ -1,5 +1,6 @@
 package dev.mover.replication;
 
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.GroupMember;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.NodeAddress;
@@ -110,7 +111,8 @@ final class StatusTracker {
         currentMembers.voterIds(),
         currentMembers.membership().getIndex(),
         appliedIndex,
-        context.store().getFirstRetainedIndex());
+        context.store().getFirstRetainedIndex(),
+        context.getFeatureLevel());
   }
 
   GroupStatus describeGroup(RecoveryGate gate) {
@@ -135,6 +137,8 @@ final class StatusTracker {
         .setAppliedIndex(applier.getAppliedIndex())
         .setCommitIndex(store.getCommitIndex())
         .setLastIndex(store.getLastIndex())
+        .setFeatureLevel(context.getFeatureLevel())
+        .setSupportedFeatureLevel(FeatureLevel.CURRENT)
         .setLogSizeBytes(store.getSizeBytes(0, Long.MAX_VALUE))
         .build();
   }

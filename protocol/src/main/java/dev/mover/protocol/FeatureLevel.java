@@ -1,0 +1,27 @@
+package dev.mover.protocol;
+
+import java.util.Collection;
+
+/**
+ * The log entries, fields and calls that a build understands. A member halts on an unknown entry,
+ * so a group uses those of a level only after all of its members have reported that level.
+ */
+public final class FeatureLevel {
+  /** Version 0.1.0, which reports no level. */
+  public static final int BASELINE = 1;
+
+  /** The highest level that this build supports. */
+  public static final int CURRENT = 2;
+
+  private FeatureLevel() {}
+
+  /** Returns the level that a stored or received field stands for; 0 means that it is unset. */
+  public static int fromField(int value) {
+    return Math.max(value, BASELINE);
+  }
+
+  /** Returns the level that a group can use, given one supported level for each of its members. */
+  public static int findCommonLevel(Collection<Integer> supportedLevels) {
+    return supportedLevels.stream().map(FeatureLevel::fromField).reduce(CURRENT, Math::min);
+  }
+}

@@ -58,6 +58,12 @@ public interface CopyStore extends Closeable {
    */
   void read(InputStream request, OutputStream response) throws IOException;
 
+  /** Like {@link #read}, but may use {@code fallback} to finish a response that has started. */
+  default void read(InputStream request, OutputStream response, ReadFallback fallback)
+      throws IOException {
+    read(request, response);
+  }
+
   /**
    * Returns what {@link #read} would write, or empty if that could need the disk, a contended lock
    * or much CPU time, if it would fail, or if the store has not reached {@code minimumVersion}.

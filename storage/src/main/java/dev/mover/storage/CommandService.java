@@ -16,8 +16,8 @@ import dev.mover.rpc.RpcException;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.reclaim.ReportCollector;
 import dev.mover.storage.replica.Replica;
+import dev.mover.storage.replica.ReplicaHandle;
 import dev.mover.storage.replica.ReplicaLayout;
-import dev.mover.storage.replica.ReplicaLease;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.spi.VersionedDigest;
 import java.io.IOException;
@@ -124,8 +124,8 @@ final class CommandService {
     if (replica.isEmpty()) {
       return ByteString.EMPTY;
     }
-    try (ReplicaLease lease = replica.get().acquireLease()) {
-      VersionedDigest state = lease.getStore().getVersionedDigest();
+    try (ReplicaHandle handle = replica.get().acquireHandle()) {
+      VersionedDigest state = handle.getStore().getVersionedDigest();
       return state.version() == version ? state.digest().toBytes() : ByteString.EMPTY;
     }
   }

@@ -9,7 +9,7 @@ import dev.mover.runtime.Conditions;
 import dev.mover.runtime.Failpoints;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.Replica;
-import dev.mover.storage.replica.ReplicaLease;
+import dev.mover.storage.replica.ReplicaHandle;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.ReplicaUnavailableException;
 import dev.mover.storage.spi.CorruptCopyException;
@@ -21,7 +21,7 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Serves linearizable reads on the leader. A read's lease holds off the deletion of its replica.
+ * Serves linearizable reads on the leader. A read's handle holds off the deletion of its replica.
  */
 public final class ReadService {
   private final NamespaceGroup group;
@@ -89,9 +89,9 @@ public final class ReadService {
       throws IOException {
     Replica replica = replicas.getReplica(response.getRecord().getId());
     replica.checkSpaceForCatchUp();
-    try (ReplicaLease lease = replica.acquireLease()) {
+    try (ReplicaHandle handle = replica.acquireHandle()) {
       Failpoints.reach("storage.read");
-      lease.getStore().read(exchange.getRequestBody(), new ResponseBody(response, exchange));
+      handle.getStore().read(exchange.getRequestBody(), new ResponseBody(response, exchange));
     } catch (IOException e) {
       throw replica.reportReadFailure(e);
     }

@@ -17,7 +17,7 @@ import dev.mover.storage.payload.PayloadStore;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.replica.Replica;
-import dev.mover.storage.replica.ReplicaLease;
+import dev.mover.storage.replica.ReplicaHandle;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.ReplicaUnavailableException;
 import dev.mover.storage.spi.CorruptCopyException;
@@ -171,8 +171,8 @@ public final class WriteService {
   private AccessResponse writeContent(
       Replica replica, WriteQueue queue, PendingWrite write, InputStream body)
       throws IOException, InterruptedException {
-    try (ReplicaLease lease = replica.acquireLease();
-        PreparedWrite content = prepareContent(lease, body)) {
+    try (ReplicaHandle handle = replica.acquireHandle();
+        PreparedWrite content = prepareContent(handle, body)) {
       preparedBytes.addAndGet(content.getMaxBodyBytes());
       List<Payload> files = content.getPayloads();
       payloads.holdPayloads(files);
@@ -199,10 +199,10 @@ public final class WriteService {
   }
 
   /** A body that a deposed leader finds invalid may be valid against the current state. */
-  private PreparedWrite prepareContent(ReplicaLease lease, InputStream body) throws IOException {
+  private PreparedWrite prepareContent(ReplicaHandle handle, InputStream body) throws IOException {
     long term = group.getStatus().term();
     try {
-      return lease.getStore().prepareWrite(body, payloads);
+      return handle.getStore().prepareWrite(body, payloads);
     } catch (InvalidRequestException e) {
       group.getLog().awaitReadIndex();
       if (group.getStatus().term() != term) {

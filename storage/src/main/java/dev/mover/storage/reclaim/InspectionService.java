@@ -12,7 +12,7 @@ import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.ReplicaReports;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaFault;
-import dev.mover.storage.replica.ReplicaLease;
+import dev.mover.storage.replica.ReplicaHandle;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.ReplicaUnavailableException;
 import dev.mover.storage.spi.CopyStore;
@@ -85,8 +85,8 @@ public final class InspectionService {
   private static void readReplica(
       Replica replica, InspectRequest.Depth depth, ReplicaReport.Builder report)
       throws IOException {
-    try (ReplicaLease lease = replica.acquireLease()) {
-      CopyStore store = lease.getStore();
+    try (ReplicaHandle handle = replica.acquireHandle()) {
+      CopyStore store = handle.getStore();
       VersionedDigest storeState = store.getVersionedDigest();
       if (depth == InspectRequest.Depth.LOCATION || !canVerifyUnflushed(replica)) {
         replica.flush();

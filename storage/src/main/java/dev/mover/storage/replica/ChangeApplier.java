@@ -96,7 +96,7 @@ final class ChangeApplier {
       throws IOException {
     applyLock.lock();
     try {
-      // The lease of each prepared write keeps the store open.
+      // The handle of each prepared write keeps the store open.
       CopyStore store = catchUpStore();
       return store.getVersionedDigest().version() == version
           ? Optional.of(store.decideWrites(writes))

@@ -70,7 +70,7 @@ public final class Replica {
     applier = new ChangeApplier(context, this::getRecord, files, faults);
   }
 
-  /** Returns the latest record. A lease acquired afterwards sees its version or a later one. */
+  /** Returns the latest record. A handle acquired afterwards sees its version or a later one. */
   public CopyRecord getRecord() {
     return record;
   }
@@ -127,7 +127,7 @@ public final class Replica {
     return record;
   }
 
-  /** Throws if {@link #acquireLease} would wait for disk space, which a client must not do. */
+  /** Throws if {@link #acquireHandle} would wait for disk space, which a client must not do. */
   public void checkSpaceForCatchUp() throws ReplicaUnavailableException {
     if (!applier.hasDiskSpace()) {
       lock.acquireShared();
@@ -140,11 +140,11 @@ public final class Replica {
   }
 
   /** Opens the store and applies every change up to the current record. */
-  public ReplicaLease acquireLease() throws ReplicaUnavailableException {
+  public ReplicaHandle acquireHandle() throws ReplicaUnavailableException {
     lock.acquireShared();
     try {
       lastUseNanos = System.nanoTime();
-      return new ReplicaLease(applier.catchUpStore(), lock::releaseShared);
+      return new ReplicaHandle(applier.catchUpStore(), lock::releaseShared);
     } catch (ReplicaUnavailableException e) {
       lock.releaseShared();
       throw e;
@@ -178,8 +178,8 @@ public final class Replica {
 
   /** Makes every change up to the current record durable. */
   public void flush() throws ReplicaUnavailableException {
-    try (ReplicaLease lease = acquireLease()) {
-      files.flushStore(lease.getStore());
+    try (ReplicaHandle handle = acquireHandle()) {
+      files.flushStore(handle.getStore());
     }
   }
 
@@ -189,8 +189,8 @@ public final class Replica {
     if (!files.isOpen() && (closedSizeBytes >= 0 || record.getVersion() == 0)) {
       return Math.max(closedSizeBytes, 0);
     }
-    try (ReplicaLease lease = acquireLease()) {
-      return lease.getStore().getSizeBytes();
+    try (ReplicaHandle handle = acquireHandle()) {
+      return handle.getStore().getSizeBytes();
     } catch (ReplicaUnavailableException e) {
       return 0;
     }

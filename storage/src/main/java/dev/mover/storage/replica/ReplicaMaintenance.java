@@ -103,10 +103,10 @@ public final class ReplicaMaintenance {
   }
 
   private void compactReplica(Replica replica) {
-    try (ReplicaLease lease = replica.acquireLease()) {
+    try (ReplicaHandle handle = replica.acquireHandle()) {
       CopyRecord record = replica.getRecord();
       if ((Copies.isCurrent(record) || Copies.isVerified(record)) && replica.getFault().isEmpty()) {
-        lease.getStore().runMaintenance(record.getPinEpoch() != 0 || Copies.isVerified(record));
+        handle.getStore().runMaintenance(record.getPinEpoch() != 0 || Copies.isVerified(record));
       }
     } catch (CorruptCopyException e) {
       replica.reportDamage(e);

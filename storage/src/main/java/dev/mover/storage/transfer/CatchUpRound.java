@@ -14,7 +14,7 @@ import dev.mover.storage.peer.GetChangesResponse;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.RestoreProgress;
 import dev.mover.storage.replica.Replica;
-import dev.mover.storage.replica.ReplicaLease;
+import dev.mover.storage.replica.ReplicaHandle;
 import dev.mover.storage.spi.VersionedDigest;
 import java.io.IOException;
 import java.util.Map;
@@ -182,8 +182,8 @@ final class CatchUpRound implements Runnable {
     if (replica.getFlushedVersion() < 0 || replica.getFault().isPresent()) {
       return null;
     }
-    try (ReplicaLease lease = replica.acquireLease()) {
-      return lease.getStore().getVersionedDigest();
+    try (ReplicaHandle handle = replica.acquireHandle()) {
+      return handle.getStore().getVersionedDigest();
     }
   }
 

@@ -11,7 +11,7 @@ import dev.mover.storage.peer.GetChangesResponse;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.ChangeBuffer;
 import dev.mover.storage.replica.Replica;
-import dev.mover.storage.replica.ReplicaLease;
+import dev.mover.storage.replica.ReplicaHandle;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.storage.state.NamespaceState;
@@ -93,17 +93,17 @@ public final class ChangeFeed {
   private GetChangesResponse readChanges(GetChangesRequest request, Replica replica)
       throws IOException {
     CopyRecord record = replica.getRecord();
-    try (ReplicaLease lease = replica.acquireLease()) {
+    try (ReplicaHandle handle = replica.acquireHandle()) {
       GetChangesResponse.Builder response =
           GetChangesResponse.newBuilder()
               .setVersion(record.getVersion())
-              .setSizeBytes(lease.getStore().getSizeBytes());
+              .setSizeBytes(handle.getStore().getSizeBytes());
       if (request.getBaseVersion() >= 0) {
         addRange(
             response,
             replica,
             record,
-            lease.getStore().getVersionedDigest(),
+            handle.getStore().getVersionedDigest(),
             request.getBaseVersion());
       }
       if (response.hasRange() && request.getIncludeReceipts()) {

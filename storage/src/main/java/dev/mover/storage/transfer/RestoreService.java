@@ -15,7 +15,7 @@ import dev.mover.storage.peer.RestoreProgress;
 import dev.mover.storage.peer.RestoreRequest;
 import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.replica.Replica;
-import dev.mover.storage.replica.ReplicaLease;
+import dev.mover.storage.replica.ReplicaHandle;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.ReplicaUnavailableException;
 import dev.mover.storage.spi.VersionedDigest;
@@ -185,8 +185,8 @@ public final class RestoreService {
       if (replica.getFault().isPresent() || Files.notExists(replica.getPath())) {
         return false;
       }
-      try (ReplicaLease lease = replica.acquireLease()) {
-        VersionedDigest state = lease.getStore().getVersionedDigest();
+      try (ReplicaHandle handle = replica.acquireHandle()) {
+        VersionedDigest state = handle.getStore().getVersionedDigest();
         if (!isRetained(state.version())) {
           return false;
         }

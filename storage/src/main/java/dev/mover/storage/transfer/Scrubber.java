@@ -5,7 +5,7 @@ import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.Replica;
-import dev.mover.storage.replica.ReplicaLease;
+import dev.mover.storage.replica.ReplicaHandle;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.ReplicaUnavailableException;
 import java.io.IOException;
@@ -53,9 +53,9 @@ public final class Scrubber {
   }
 
   static void verifyReplica(Replica replica) {
-    try (ReplicaLease lease = replica.acquireLease()) {
+    try (ReplicaHandle handle = replica.acquireHandle()) {
       replica.flush();
-      lease.getStore().verify(true);
+      handle.getStore().verify(true);
     } catch (ReplicaUnavailableException e) {
       LOG.debug("Verification is skipped", e);
     } catch (IOException e) {

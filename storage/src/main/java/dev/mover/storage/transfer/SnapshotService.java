@@ -15,7 +15,7 @@ import dev.mover.storage.peer.OpenSnapshotResponse;
 import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaFault;
-import dev.mover.storage.replica.ReplicaLease;
+import dev.mover.storage.replica.ReplicaHandle;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.ReplicaUnavailableException;
 import dev.mover.storage.spi.CopySnapshot;
@@ -43,7 +43,7 @@ public final class SnapshotService {
   /** Fetches hold the read lock; closing takes the write lock and never releases it. */
   private record Session(
       Replica replica,
-      ReplicaLease lease,
+      ReplicaHandle handle,
       long version,
       CopySnapshot snapshot,
       StampedLock lock,
@@ -84,7 +84,7 @@ public final class SnapshotService {
       response.setVersion(session.version()).setRecord(session.replica().getRecord());
       Optional<ByteString> soleRequest =
           request.getAcceptsInline()
-                  && session.lease().getStore().getSizeBytes() <= MAX_INLINE_BYTES
+                  && session.handle().getStore().getSizeBytes() <= MAX_INLINE_BYTES
               ? session.snapshot().findSoleRequest()
               : Optional.empty();
       if (soleRequest.isPresent()) {
@@ -148,23 +148,23 @@ public final class SnapshotService {
   }
 
   private static boolean needsRedo(Replica replica) throws ReplicaUnavailableException {
-    try (ReplicaLease lease = replica.acquireLease()) {
-      return lease.getStore().needsRedo();
+    try (ReplicaHandle handle = replica.acquireHandle()) {
+      return handle.getStore().needsRedo();
     }
   }
 
   private static Session createSession(Replica replica) throws IOException {
-    ReplicaLease lease = replica.acquireLease();
+    ReplicaHandle handle = replica.acquireHandle();
     try {
       return new Session(
           replica,
-          lease,
-          lease.getStore().getVersionedDigest().version(),
-          lease.getStore().openSnapshot(),
+          handle,
+          handle.getStore().getVersionedDigest().version(),
+          handle.getStore().openSnapshot(),
           new StampedLock(),
           new AtomicLong(System.nanoTime()));
     } catch (IOException | RuntimeException e) {
-      lease.close();
+      handle.close();
       throw e;
     }
   }
@@ -201,7 +201,7 @@ public final class SnapshotService {
     if (session != null) {
       session.lock().asWriteLock().lock();
       session.snapshot().close();
-      session.lease().close();
+      session.handle().close();
     }
   }
 

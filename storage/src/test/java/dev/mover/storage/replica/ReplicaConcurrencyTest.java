@@ -48,7 +48,7 @@ final class ReplicaConcurrencyTest {
     Thread closer = Thread.startVirtualThread(() -> replica.closeIfIdle(replica.getLastUseNanos()));
     startedOperations.acquire();
 
-    replica.acquireLease().close();
+    replica.acquireHandle().close();
     resumeDisk();
     closer.join();
 
@@ -117,7 +117,7 @@ final class ReplicaConcurrencyTest {
 
   private Replica openReplica(int index) throws IOException {
     Replica replica = replicas.advanceReplica(createRecord(index, CopyState.ACTIVE, 0), List.of());
-    replica.acquireLease().close();
+    replica.acquireHandle().close();
     return replica;
   }
 

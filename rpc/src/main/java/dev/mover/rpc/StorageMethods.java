@@ -13,6 +13,8 @@ import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.ListCopiesRequest;
 import dev.mover.protocol.ListCopiesResponse;
 import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.ReadBackupRequest;
+import dev.mover.protocol.ReadBackupResponse;
 import dev.mover.protocol.ReadRequest;
 import dev.mover.protocol.ReconcileRequest;
 import dev.mover.protocol.ReconcileResponse;
@@ -33,6 +35,12 @@ public final class StorageMethods {
   public static final RpcMethod<ListCopiesRequest, ListCopiesResponse> LIST_COPIES =
       new RpcMethod<>(
           "storage.listCopies", ListCopiesRequest.parser(), ListCopiesResponse.parser());
+
+  /** Reads the namespace's backup of the directory linearizably. */
+  public static final RpcMethod<ReadBackupRequest, ReadBackupResponse> READ_BACKUP =
+      new RpcMethod<>(
+          "storage.readBackup", ReadBackupRequest.parser(), ReadBackupResponse.parser());
+
   public static final RpcMethod<CatchUpRequest, CatchUpResponse> CATCH_UP =
       new RpcMethod<>("storage.catchUp", CatchUpRequest.parser(), CatchUpResponse.parser());
   public static final RpcMethod<InspectRequest, InspectResponse> INSPECT =

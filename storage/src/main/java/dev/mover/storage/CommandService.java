@@ -5,6 +5,7 @@ import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.Digest;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.NamespaceCommand;
@@ -44,10 +45,11 @@ final class CommandService {
   private CommandResult executeCommand(NamespaceCommand request) throws IOException {
     CopyId id = request.getCopy();
     checkValid(
-        ReplicaLayout.parseName(Copies.formatId(id)).isPresent(),
+        request.hasStoreBackup() || ReplicaLayout.parseName(Copies.formatId(id)).isPresent(),
         "malformed copy id " + Copies.formatId(id));
     group.checkLeader();
-    NamespaceCommand.Builder command = request.toBuilder();
+    int featureLevel = group.getStatus().featureLevel();
+    NamespaceCommand.Builder command = request.toBuilder().setFeatureLevel(featureLevel);
     switch (request.getOperationCase()) {
       case CREATE -> checkSpec(request.getCreate().getSpec());
       case STAGE -> checkSpec(request.getStage().getSpec());
@@ -64,6 +66,10 @@ final class CommandService {
               .getResolveBuilder()
               .clearCurrentReports()
               .addAllCurrentReports(inspectCopy(id).getReportsList());
+      case SET_NAME, STORE_BACKUP ->
+          checkValid(
+              featureLevel > FeatureLevel.BASELINE,
+              request.getOperationCase() + " needs every member of the namespace to be upgraded");
       case PIN, PAUSE, RESUME, RETIRE, ABORT, DISCARD, QUARANTINE, PURGE -> {}
       case WRITE, RESTAGE, VERIFY, APPEND, OPERATION_NOT_SET ->
           checkValid(false, "only the leader proposes " + request.getOperationCase());

@@ -7,6 +7,10 @@ import dev.mover.protocol.CopyRecords;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.ListCopiesRequest;
 import dev.mover.protocol.ListCopiesResponse;
+import dev.mover.protocol.ReadBackupRequest;
+import dev.mover.protocol.ReadBackupResponse;
+import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.namespace.NamespaceStateMachine;
 import dev.mover.runtime.ParallelTasks;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.ReplicaSet;
@@ -47,6 +51,7 @@ final class RecordQueries {
             .filter(
                 record ->
                     record.getState() != CopyState.DELETED
+                        && (!request.getExcludeNamed() || Copies.needsName(record))
                         && !(request.getExcludeIdle() && isIdle(record)))
             .limit(limit + 1L)
             .toList();
@@ -65,6 +70,17 @@ final class RecordQueries {
       page.forEach(record -> response.addSizeBytes(sizes.getOrDefault(record.getId(), 0L)));
     }
     return response.build();
+  }
+
+  ReadBackupResponse readBackup(ReadBackupRequest request) throws IOException {
+    group.getLog().awaitReadIndex();
+    NamespaceStateMachine records = state.getRecords();
+    return ReadBackupResponse.newBuilder()
+        .setBackup(records.getBackup().readPage(request.getAfterTokenId(), MAX_PAGE_SIZE))
+        .setHighestEpoch(
+            records.getRecords().stream().mapToLong(Copies::getHighestEpoch).max().orElse(0))
+        .setFeatureLevel(group.getStatus().featureLevel())
+        .build();
   }
 
   private static boolean isIdle(CopyRecord record) {

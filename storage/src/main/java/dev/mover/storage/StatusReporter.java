@@ -52,6 +52,7 @@ final class StatusReporter {
         .setCapacityBytes(diskSpace.getCapacityBytes())
         .setCopyCount(replicas.getReplicas().size())
         .setWritesPerSecond(sampleWriteRate())
+        .setBackup(state.getRecords().describeBackup(status.featureLevel()))
         .setRepairBacklog(repairer.getBacklogCount())
         .build();
   }

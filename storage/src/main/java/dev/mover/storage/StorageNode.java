@@ -184,6 +184,7 @@ public final class StorageNode implements Closeable {
         StorageMethods.EXECUTE, new CommandService(group, replicas, reports)::handleCommand);
     server.register(StorageMethods.GET_COPIES, queries::getCopies);
     server.register(StorageMethods.LIST_COPIES, queries::listCopies);
+    server.register(StorageMethods.READ_BACKUP, queries::readBackup);
     server.register(
         StorageMethods.CATCH_UP,
         new CatchUpService(group, state, replicas, namespaces, diskSpace)::handleCatchUp);

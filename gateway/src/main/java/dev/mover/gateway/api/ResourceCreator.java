@@ -126,7 +126,10 @@ final class ResourceCreator {
                 CopyId.newBuilder()
                     .setResourceId(resource.getId())
                     .setEpoch(resource.getRoute().getEpoch()))
-            .setCreate(NamespaceCommand.Create.newBuilder().setSpec(resource.getSpec()))
+            .setCreate(
+                NamespaceCommand.Create.newBuilder()
+                    .setSpec(resource.getSpec())
+                    .setName(resource.getName()))
             .build();
     try {
       CommandResult result =

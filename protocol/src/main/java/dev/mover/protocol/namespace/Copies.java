@@ -40,6 +40,20 @@ public final class Copies {
     return isCurrent(copy) || copy.hasSuccessor() || copy.getPurged();
   }
 
+  /** Returns whether the copy has data but no name, so that a rebuild could not name it. */
+  public static boolean needsName(CopyRecord copy) {
+    return copy.getState() != CopyState.ABSENT
+        && copy.getState() != CopyState.DELETED
+        && copy.getAttributes().getName().isEmpty();
+  }
+
+  /** Returns the highest epoch that the record refers to. */
+  public static long getHighestEpoch(CopyRecord copy) {
+    return Math.max(
+        Math.max(copy.getId().getEpoch(), copy.getSuccessor().getEpoch()),
+        Math.max(copy.getPinEpoch(), copy.getAbortedEpoch()));
+  }
+
   /** Returns whether a majority durably holds this STAGING copy at its recorded version. */
   public static boolean isVerified(CopyRecord copy) {
     return copy.getState() == CopyState.STAGING && !copy.getDigest().isEmpty();

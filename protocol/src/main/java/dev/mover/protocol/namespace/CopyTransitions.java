@@ -10,11 +10,13 @@ import static dev.mover.protocol.CopyState.RETIRED;
 import static dev.mover.protocol.CopyState.SEALED;
 import static dev.mover.protocol.CopyState.STAGING;
 
+import dev.mover.protocol.Attributes;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.ChangeRange;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.ReplicaReport;
 import java.util.List;
@@ -45,10 +47,10 @@ final class CopyTransitions {
 
   CommandResult applyCommand(NamespaceCommand command) {
     return switch (command.getOperationCase()) {
-      case CREATE -> applyCreate(command.getCreate());
+      case CREATE -> applyCreate(dropUnsupportedFields(command).getCreate());
       case WRITE -> applyWrite(command.getWrite());
       case PIN -> applyPin(command.getPin().getMoveEpoch());
-      case STAGE -> applyStage(command.getStage());
+      case STAGE -> applyStage(dropUnsupportedFields(command).getStage());
       case RESTAGE -> applyRestage(command.getRestage().getSourceVersion());
       case VERIFY -> applyVerify(command.getVerify());
       case APPEND -> applyAppend(command.getAppend());
@@ -63,17 +65,39 @@ final class CopyTransitions {
       case RECLAIM -> applyReclaim(command.getReclaim());
       case PURGE -> applyPurge(command.getPurge(), command.getTimeMillis());
       case RESOLVE -> applyResolve(command.getResolve());
-      case OPERATION_NOT_SET ->
+      case SET_NAME -> applySetName(command.getSetName().getName());
+      case STORE_BACKUP, OPERATION_NOT_SET ->
           throw new IllegalArgumentException(
               "unknown operation for copy " + Copies.formatId(copy.getId()));
     };
+  }
+
+  /** A member of feature level 1 ignores these fields, and all members must agree. */
+  private static NamespaceCommand dropUnsupportedFields(NamespaceCommand command) {
+    if (command.getFeatureLevel() > FeatureLevel.BASELINE) {
+      return command;
+    }
+    NamespaceCommand.Builder supported = command.toBuilder();
+    if (command.hasCreate()) {
+      supported.getCreateBuilder().clearName();
+    } else {
+      supported.getStageBuilder().clearName().clearOrigin();
+    }
+    return supported.build();
+  }
+
+  private CommandResult applySetName(String name) {
+    return applyIf(
+        Copies.needsName(copy) && !name.isEmpty(),
+        "SetName needs a name, and an existing copy that has none",
+        setName(copy.toBuilder(), name));
   }
 
   private CommandResult applyCreate(NamespaceCommand.Create create) {
     return applyIf(
         hasState(ABSENT),
         "Create needs a copy with no record",
-        enterState(ACTIVE).setSpec(create.getSpec()));
+        setName(enterState(ACTIVE).setSpec(create.getSpec()), create.getName()));
   }
 
   private CommandResult applyWrite(NamespaceCommand.Write write) {
@@ -81,7 +105,7 @@ final class CopyTransitions {
         copy.toBuilder().setVersion(copy.getVersion() + write.getChangesCount());
     for (Change change : write.getChangesList()) {
       if (change.hasAttributes()) {
-        next.setAttributes(change.getAttributes());
+        next = replaceAttributes(next, change.getAttributes());
       }
     }
     return applyIf(
@@ -99,10 +123,13 @@ final class CopyTransitions {
   }
 
   private CommandResult applyStage(NamespaceCommand.Stage stage) {
+    CopyRecord.Builder next =
+        enterState(STAGING).setSpec(stage.getSpec()).setPredecessor(stage.getSource());
+    if (stage.hasOrigin()) {
+      next.setOrigin(stage.getOrigin());
+    }
     return applyIf(
-        hasState(ABSENT),
-        "Stage needs a copy with no record",
-        enterState(STAGING).setSpec(stage.getSpec()).setPredecessor(stage.getSource()));
+        hasState(ABSENT), "Stage needs a copy with no record", setName(next, stage.getName()));
   }
 
   /** A source that is ahead of the copy cannot be sealed for it, so no Activate is outstanding. */
@@ -269,10 +296,22 @@ final class CopyTransitions {
   }
 
   private CopyRecord.Builder advanceTo(ChangeRange range) {
-    return copy.toBuilder()
+    return replaceAttributes(copy.toBuilder(), range.getAttributes())
         .setVersion(range.getBaseVersion() + range.getChangesCount())
-        .setDigest(range.getDigest())
-        .setAttributes(range.getAttributes());
+        .setDigest(range.getDigest());
+  }
+
+  /** Attributes without a name were read before SetName, or from a source that has none. */
+  private static CopyRecord.Builder replaceAttributes(
+      CopyRecord.Builder next, Attributes attributes) {
+    String name = (attributes.getName().isEmpty() ? next.getAttributes() : attributes).getName();
+    return setName(next.setAttributes(attributes), name);
+  }
+
+  private static CopyRecord.Builder setName(CopyRecord.Builder next, String name) {
+    return name.isEmpty()
+        ? next
+        : next.setAttributes(next.getAttributes().toBuilder().setName(name));
   }
 
   private CommandResult applyIf(boolean guard, String requirement, CopyRecord.Builder next) {

@@ -1,5 +1,6 @@
 package dev.mover.protocol.namespace;
 
+import dev.mover.protocol.BackupStatus;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyCheckpoint;
 import dev.mover.protocol.CopyId;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
@@ -24,12 +26,14 @@ public final class NamespaceStateMachine {
   private final ConcurrentSkipListMap<CopyId, CopyRecord> records =
       new ConcurrentSkipListMap<>(Copies.ID_ORDER);
   private final Map<CopyId, ReceiptLog> receiptLogs = new ConcurrentHashMap<>();
+  private final BackupState backup = new BackupState();
+  private final AtomicLong unnamedCopyCount = new AtomicLong();
 
   /** Returns the state that {@link #createCheckpoint} captured. */
   public static NamespaceStateMachine fromCheckpoint(List<CopyCheckpoint> copies) {
     NamespaceStateMachine state = new NamespaceStateMachine();
     for (CopyCheckpoint copy : copies) {
-      state.records.put(copy.getRecord().getId(), copy.getRecord());
+      state.putRecord(copy.getRecord());
       if (copy.hasReceipts()) {
         state.receiptLogs.put(copy.getRecord().getId(), new ReceiptLog(copy.getReceipts()));
       }
@@ -38,13 +42,34 @@ public final class NamespaceStateMachine {
   }
 
   public CommandResult apply(NamespaceCommand command) {
-    CommandResult result = new CopyTransitions(getRecord(command.getCopy())).applyCommand(command);
+    if (command.hasStoreBackup()) {
+      return backup.storeBackup(command.getStoreBackup());
+    }
+    CopyRecord copy = getRecord(command.getCopy());
+    CommandResult result =
+        backup
+            .findEpochViolation(command)
+            .map(reason -> CommandResult.newBuilder().setRecord(copy).setRejection(reason).build())
+            .orElseGet(() -> new CopyTransitions(copy).applyCommand(command));
     if (result.getRejection().isEmpty()) {
       // Receipts first: a reader that sees a version must find the receipts up to it.
       updateReceipts(command, result.getRecord());
-      records.put(result.getRecord().getId(), result.getRecord());
+      putRecord(result.getRecord());
     }
     return result;
+  }
+
+  public BackupState getBackup() {
+    return backup;
+  }
+
+  public BackupStatus describeBackup(int featureLevel) {
+    return BackupStatus.newBuilder()
+        .setFeatureLevel(featureLevel)
+        .setUnnamedCopyCount(unnamedCopyCount.get())
+        .setConfigurationFingerprint(BackupState.computeFingerprint(backup.getConfiguration()))
+        .setRevocationFingerprint(backup.getRevocationFingerprint())
+        .build();
   }
 
   /** Returns the copy's record, whose state is ABSENT if the namespace has none. */
@@ -97,6 +122,14 @@ public final class NamespaceStateMachine {
           });
     }
     return () -> copies.stream().map(Supplier::get).toList();
+  }
+
+  private void putRecord(CopyRecord record) {
+    CopyRecord previous = records.put(record.getId(), record);
+    boolean wasUnnamed = previous != null && Copies.needsName(previous);
+    if (wasUnnamed != Copies.needsName(record)) {
+      unnamedCopyCount.addAndGet(wasUnnamed ? -1 : 1);
+    }
   }
 
   private void updateReceipts(NamespaceCommand command, CopyRecord record) {

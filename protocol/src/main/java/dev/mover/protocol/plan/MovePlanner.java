@@ -6,6 +6,7 @@ import dev.mover.protocol.DirectoryCommand.AbortMove;
 import dev.mover.protocol.DirectoryCommand.CommitMove;
 import dev.mover.protocol.DirectoryCommand.RecordRetired;
 import dev.mover.protocol.DirectoryCommand.UpdateMove;
+import dev.mover.protocol.MoveOrigin;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceCommand.Abort;
 import dev.mover.protocol.NamespaceCommand.Pause;
@@ -92,7 +93,16 @@ final class MovePlanner {
       steps.add(source.createStep(command -> command.setPin(Pin.newBuilder().setMoveEpoch(epoch))));
     }
     if (view.destination().getState() == CopyState.ABSENT) {
-      Stage.Builder stage = Stage.newBuilder().setSpec(move.getSpec()).setSource(move.getSource());
+      Stage.Builder stage =
+          Stage.newBuilder()
+              .setSpec(move.getSpec())
+              .setSource(move.getSource())
+              .setName(move.getResourceName())
+              .setOrigin(
+                  MoveOrigin.newBuilder()
+                      .setMoveId(move.getId())
+                      .setHold(move.getHold())
+                      .setDrainId(move.getDrainId()));
       steps.add(destination.createStep(command -> command.setStage(stage)));
     }
     if (move.getState() == MoveRecord.State.QUEUED) {

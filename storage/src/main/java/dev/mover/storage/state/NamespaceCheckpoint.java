@@ -3,6 +3,7 @@ package dev.mover.storage.state;
 import com.google.common.hash.Hashing;
 import dev.mover.protocol.CopyCheckpoint;
 import dev.mover.protocol.CopyId;
+import dev.mover.protocol.DirectoryBackup;
 import dev.mover.storage.peer.CheckpointHeader;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -22,7 +23,11 @@ import java.util.zip.CheckedOutputStream;
  * The records of a namespace at one log index. The stored and wire form is a length-delimited
  * header, the length-delimited copies, and the CRC32C of both.
  */
-record NamespaceCheckpoint(long index, List<CopyCheckpoint> copies, List<CopyId> faultyReplicas) {
+record NamespaceCheckpoint(
+    long index,
+    List<CopyCheckpoint> copies,
+    List<CopyId> faultyReplicas,
+    DirectoryBackup directoryBackup) {
   private static final int FORMAT_VERSION = 1;
 
   static Optional<NamespaceCheckpoint> load(Path file) throws IOException {
@@ -55,7 +60,8 @@ record NamespaceCheckpoint(long index, List<CopyCheckpoint> copies, List<CopyId>
       }
       copies.add(copy);
     }
-    return new NamespaceCheckpoint(header.getIndex(), copies, header.getFaultyReplicasList());
+    return new NamespaceCheckpoint(
+        header.getIndex(), copies, header.getFaultyReplicasList(), header.getDirectoryBackup());
   }
 
   byte[] toBytes() throws IOException {
@@ -66,6 +72,7 @@ record NamespaceCheckpoint(long index, List<CopyCheckpoint> copies, List<CopyId>
         .setIndex(index)
         .setCopyCount(copies.size())
         .addAllFaultyReplicas(faultyReplicas)
+        .setDirectoryBackup(directoryBackup)
         .build()
         .writeDelimitedTo(output);
     for (CopyCheckpoint copy : copies) {

@@ -10,6 +10,7 @@ import dev.mover.protocol.CopyCheckpoint;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.DirectoryBackup;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.Payload;
@@ -142,7 +143,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     changes.forEach(
         change -> change.getPayloadsList().forEach(payload -> retainPayload(payload, index)));
     CommandResult result = records.apply(command);
-    if (result.getRejection().isEmpty()) {
+    if (result.getRejection().isEmpty() && result.hasRecord()) {
       Replica replica = publishRecord(result.getRecord(), changes);
       if (!changes.isEmpty() || command.hasVerify()) {
         unflushedReplicas.addReplica(replica, bytes.size());
@@ -175,10 +176,11 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   public Checkpoint beginCheckpoint(long index) {
     payloadBytesSinceCheckpoint = 0;
     Supplier<List<CopyCheckpoint>> copies = records.captureCheckpoint();
+    DirectoryBackup backup = records.getBackup().createCheckpoint();
     Map<Replica, Long> versions = unflushedReplicas.captureVersions();
     return () -> {
       if (unflushedReplicas.flushReplicas(versions)) {
-        writeCheckpoint(index, copies.get());
+        writeCheckpoint(index, copies.get(), backup);
       }
     };
   }
@@ -210,7 +212,8 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     repairer.catchUpReplicas(
         checkpoint.copies().stream().map(CopyCheckpoint::getRecord).toList(), peer);
     Failpoints.reach("storage.installCheckpoint");
-    installCheckpoint(writeCheckpoint(checkpoint.index(), checkpoint.copies()));
+    installCheckpoint(
+        writeCheckpoint(checkpoint.index(), checkpoint.copies(), checkpoint.directoryBackup()));
   }
 
   /** The bodies of a large write share the entry's memory. Its receipts, which are kept, do not. */
@@ -234,11 +237,14 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   }
 
   @CanIgnoreReturnValue
-  private NamespaceCheckpoint writeCheckpoint(long index, List<CopyCheckpoint> copies)
-      throws IOException {
+  private NamespaceCheckpoint writeCheckpoint(
+      long index, List<CopyCheckpoint> copies, DirectoryBackup backup) throws IOException {
     NamespaceCheckpoint checkpoint =
         new NamespaceCheckpoint(
-            index, copies, replicas.getFaultyReplicas().stream().map(Replica::getId).toList());
+            index,
+            copies,
+            replicas.getFaultyReplicas().stream().map(Replica::getId).toList(),
+            backup);
     diskSpace.refresh();
     diskSpace.awaitWritable();
     Failpoints.reach("storage.writeCheckpoint");
@@ -256,7 +262,9 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   }
 
   private void installCheckpoint(NamespaceCheckpoint checkpoint) {
-    records = NamespaceStateMachine.fromCheckpoint(checkpoint.copies());
+    NamespaceStateMachine installed = NamespaceStateMachine.fromCheckpoint(checkpoint.copies());
+    installed.getBackup().restoreCheckpoint(checkpoint.directoryBackup());
+    records = installed;
     durableIndex = checkpoint.index();
     records.getRecords().forEach(record -> publishRecord(record, List.of()));
     repairer.scheduleChecks(checkpoint.faultyReplicas());

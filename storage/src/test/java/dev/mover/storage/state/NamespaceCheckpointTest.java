@@ -9,6 +9,7 @@ import com.google.common.primitives.Ints;
 import dev.mover.protocol.CopyCheckpoint;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.DirectoryBackup;
 import dev.mover.protocol.ReceiptHistory;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.storage.peer.CheckpointHeader;
@@ -24,7 +25,10 @@ import org.junit.jupiter.api.Test;
 final class NamespaceCheckpointTest {
   private static final NamespaceCheckpoint CHECKPOINT =
       new NamespaceCheckpoint(
-          42, List.of(createCopy(1), createCopy(2)), List.of(createCopy(2).getRecord().getId()));
+          42,
+          List.of(createCopy(1), createCopy(2)),
+          List.of(createCopy(2).getRecord().getId()),
+          DirectoryBackup.newBuilder().addRevokedTokenIds("token").build());
 
   @Test
   void roundTripPreservesContent() throws IOException {

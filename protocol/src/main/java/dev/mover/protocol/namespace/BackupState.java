@@ -1,0 +1,124 @@
+package dev.mover.protocol.namespace;
+
+import com.google.protobuf.ByteString;
+import dev.mover.protocol.CommandResult;
+import dev.mover.protocol.DirectoryBackup;
+import dev.mover.protocol.DirectoryBackup.Configuration;
+import dev.mover.protocol.NamespaceCommand;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Collection;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListSet;
+
+/**
+ * A namespace's backup of the directory, and the fence against an erased one. One thread writes;
+ * any thread may read.
+ *
+ * <p>Revocations are only added. The configuration is replaced by a later one of the same
+ * directory, or by one with a higher epoch floor, which only a rebuild sends. So an empty directory
+ * cannot overwrite it.
+ */
+public final class BackupState {
+  private final NavigableSet<String> revokedTokenIds = new ConcurrentSkipListSet<>();
+  private volatile Configuration configuration = Configuration.getDefaultInstance();
+  private volatile long revocationFingerprint;
+
+  BackupState() {}
+
+  /** Returns a hash of everything but the log index. */
+  public static long computeFingerprint(Configuration configuration) {
+    return computeHash(configuration.toBuilder().clearLogIndex().build().toByteString());
+  }
+
+  /** Returns an order-independent hash of distinct ids. */
+  public static long computeFingerprint(Collection<String> tokenIds) {
+    return tokenIds.stream().mapToLong(id -> computeHash(ByteString.copyFromUtf8(id))).sum();
+  }
+
+  /** Returns the configuration and at most {@code limit} token ids above {@code afterTokenId}. */
+  public DirectoryBackup readPage(String afterTokenId, int limit) {
+    return DirectoryBackup.newBuilder()
+        .setConfiguration(configuration)
+        .addAllRevokedTokenIds(
+            revokedTokenIds.tailSet(afterTokenId, false).stream().limit(limit).toList())
+        .build();
+  }
+
+  public DirectoryBackup createCheckpoint() {
+    return readPage("", Integer.MAX_VALUE);
+  }
+
+  public void restoreCheckpoint(DirectoryBackup checkpoint) {
+    configuration = checkpoint.getConfiguration();
+    addRevocations(checkpoint);
+  }
+
+  Configuration getConfiguration() {
+    return configuration;
+  }
+
+  long getRevocationFingerprint() {
+    return revocationFingerprint;
+  }
+
+  CommandResult storeBackup(DirectoryBackup backup) {
+    if (backup.hasConfiguration()) {
+      Configuration next = backup.getConfiguration();
+      boolean isSameDirectory = next.getDirectoryId().equals(configuration.getDirectoryId());
+      if (configuration.getDirectoryId().isEmpty()
+          || next.getEpochFloor() > configuration.getEpochFloor()
+          || (isSameDirectory
+              && next.getEpochFloor() == configuration.getEpochFloor()
+              && next.getLogIndex() >= configuration.getLogIndex())) {
+        configuration = next;
+      } else if (!isSameDirectory) {
+        return CommandResult.newBuilder()
+            .setRejection(
+                "StoreBackup needs directory %s or an epoch floor above %d"
+                    .formatted(configuration.getDirectoryId(), configuration.getEpochFloor()))
+            .build();
+      }
+    }
+    addRevocations(backup);
+    return CommandResult.getDefaultInstance();
+  }
+
+  /**
+   * Returns a rejection if {@code command} would begin to use an epoch of an erased directory. Once
+   * every namespace has the floor, no copy or pin can appear that a rebuild has not seen.
+   */
+  Optional<String> findEpochViolation(NamespaceCommand command) {
+    long floor = configuration.getEpochFloor();
+    if (floor == 0 || !(command.hasCreate() || command.hasStage() || command.hasPin())) {
+      return Optional.empty();
+    }
+    long epoch = command.hasPin() ? command.getPin().getMoveEpoch() : command.getCopy().getEpoch();
+    return epoch > floor
+        ? Optional.empty()
+        : Optional.of(
+            "epoch %d is from before the directory's rebuild, whose epoch floor is %d"
+                .formatted(epoch, floor));
+  }
+
+  private void addRevocations(DirectoryBackup backup) {
+    long fingerprint = revocationFingerprint;
+    for (String id : backup.getRevokedTokenIdsList()) {
+      if (revokedTokenIds.add(id)) {
+        fingerprint += computeHash(ByteString.copyFromUtf8(id));
+      }
+    }
+    revocationFingerprint = fingerprint;
+  }
+
+  private static long computeHash(ByteString bytes) {
+    try {
+      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes.toByteArray()))
+          .getLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("the JDK lacks SHA-256", e);
+    }
+  }
+}

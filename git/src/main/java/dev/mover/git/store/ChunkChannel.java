@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -64,6 +65,17 @@ final class ChunkChannel implements Closeable {
     } catch (NoSuchFileException e) {
       throw new CorruptCopyException(chunk.file().name() + " is missing", e);
     }
+  }
+
+  /** Returns whether the file holds the chunk, and ends with it if it is the last. */
+  static boolean isStored(Path path, Chunk chunk) throws IOException {
+    try {
+      verifyChunk(path, chunk);
+    } catch (CorruptCopyException e) {
+      return false;
+    }
+    long endOffset = chunk.getOffset() + chunk.getSizeBytes();
+    return endOffset < chunk.file().getSizeBytes() || Files.size(path) == endOffset;
   }
 
   /** Copies exactly the chunk from {@code input}, without an fsync, and verifies its checksum. */

@@ -42,6 +42,16 @@ record ChunkedFile(String name, FileChecksums checksums, ByteSource content) {
           });
     }
 
+    /** Copies a range of the chunk from the retained {@code content}, without verification. */
+    void copyRange(int offsetBytes, int lengthBytes, OutputStream output) throws IOException {
+      byte[] buffer = allocateCopyBuffer();
+      for (int position = 0; position < lengthBytes; position += buffer.length) {
+        int length = Math.min(buffer.length, lengthBytes - position);
+        file.content.readFully(getOffset() + offsetBytes + position, buffer, length);
+        output.write(buffer, 0, length);
+      }
+    }
+
     /** Runs {@code copier} for each part that fits {@code buffer}, then verifies the checksum. */
     void copyParts(byte[] buffer, PartCopier copier) throws IOException {
       CRC32C checksum = new CRC32C();
@@ -55,6 +65,12 @@ record ChunkedFile(String name, FileChecksums checksums, ByteSource content) {
 
     byte[] allocateCopyBuffer() {
       return new byte[Math.min(COPY_BUFFER_BYTES, getSizeBytes())];
+    }
+
+    boolean matchesChecksum(byte[] content) {
+      CRC32C checksum = new CRC32C();
+      checksum.update(content);
+      return (int) checksum.getValue() == file.checksums.getChunkCrc32C(index);
     }
 
     void verifyChecksum(CRC32C actual) throws CorruptCopyException {

@@ -5,6 +5,7 @@ import dev.mover.git.pack.MemoryReservation;
 import dev.mover.git.pack.PackWriter;
 import dev.mover.git.refs.RefUpdate;
 import dev.mover.runtime.DurableFiles;
+import dev.mover.storage.spi.SnapshotSource;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
@@ -72,6 +73,25 @@ final class Flusher {
         if (unlistedPacksPossible && !commitOutcomeUnknown) {
           applied.deleteUnlistedPacks();
           unlistedPacksPossible = false;
+        }
+      }
+    } finally {
+      mergeLock.unlock();
+    }
+  }
+
+  /** A patched pack is opened again, so that new readers use nothing cached from its damage. */
+  void patchPacks(List<SnapshotSource> peers) throws IOException {
+    mergeLock.lock();
+    try {
+      for (StoredPack pack : flushed.packs()) {
+        if (new PackPatcher(packs, peers).patchPack(pack)) {
+          PackMerge reopened =
+              new PackMerge(List.of(packs.openPack(pack.record())), List.of(pack), 0);
+          synchronized (fileLock) {
+            flushed = flushed.withMerge(reopened);
+            applied.finishMerge(reopened);
+          }
         }
       }
     } finally {

@@ -14,6 +14,7 @@ import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.PreparedWrite;
+import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.storage.spi.WriteDecision;
 import java.io.BufferedInputStream;
@@ -115,6 +116,11 @@ final class GitCopyStore implements BufferingCopyStore {
     return mismatch == null && state.versionedDigest().version() >= minimumVersion
         ? ReadService.tryAdvertiseFromMemory(state.refState(), request)
         : Optional.empty();
+  }
+
+  @Override
+  public void patchDamage(List<SnapshotSource> peers) throws IOException {
+    flusher.patchPacks(peers);
   }
 
   @Override

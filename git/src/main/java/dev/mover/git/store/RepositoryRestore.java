@@ -25,8 +25,6 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -156,21 +154,11 @@ final class RepositoryRestore {
         chunks,
         PackDirectory.CHUNK_CONCURRENCY,
         chunk -> {
-          if (!partialFiles.contains(chunk.file()) || !isStored(chunk)) {
+          if (!partialFiles.contains(chunk.file())
+              || !ChunkChannel.isStored(packs.getPath(chunk.file()), chunk)) {
             fetchChunk(chunk);
           }
         });
-  }
-
-  private boolean isStored(Chunk chunk) throws IOException {
-    Path path = packs.getPath(chunk.file());
-    try {
-      ChunkChannel.verifyChunk(path, chunk);
-    } catch (CorruptCopyException e) {
-      return false;
-    }
-    long endOffset = chunk.getOffset() + chunk.getSizeBytes();
-    return endOffset < chunk.file().getSizeBytes() || Files.size(path) == endOffset;
   }
 
   private void fetchChunk(Chunk chunk) throws IOException {

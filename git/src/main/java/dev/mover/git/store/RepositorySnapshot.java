@@ -1,5 +1,7 @@
 package dev.mover.git.store;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.mover.git.pack.ByteSource;
@@ -18,9 +20,12 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.eclipse.jgit.lib.ObjectId;
 
 /**
@@ -34,6 +39,10 @@ final class RepositorySnapshot implements CopySnapshot {
 
   private final AppliedState.View view;
   private final RepositoryState state;
+
+  /** Each file by its name and by its content id. */
+  private final Supplier<Map<ByteString, ChunkedFile>> files = Suppliers.memoize(this::indexFiles);
+
   private boolean closed;
 
   private RepositorySnapshot(AppliedState.View view, RepositoryState state) {
@@ -63,7 +72,7 @@ final class RepositorySnapshot implements CopySnapshot {
     try (ObjectReader _ = retainPacks()) {
       switch (request.getRequestCase()) {
         case OVERVIEW -> serveOverview(request.getOverview(), response);
-        case CHUNK -> findChunk(request.getChunk()).copyTo(response);
+        case CHUNK -> serveChunk(request.getChunk(), response);
         case REQUEST_NOT_SET -> throw new InvalidRequestException("unknown snapshot request");
       }
     }
@@ -74,6 +83,20 @@ final class RepositorySnapshot implements CopySnapshot {
     return selectInlinePacks(Set.of()).size() == state.packs().size()
         ? Optional.of(encodeOverviewRequest(Set.of()))
         : Optional.empty();
+  }
+
+  static ByteString encodeRangeRequest(
+      StoredPack pack, ChunkedFile.Chunk chunk, int offsetBytes, int lengthBytes) {
+    return SnapshotRequest.newBuilder()
+        .setChunk(
+            SnapshotRequest.Chunk.newBuilder()
+                .setFileName(chunk.file().name())
+                .setContentId(pack.computeContentId(chunk.file()))
+                .setChunkIndex(chunk.index())
+                .setOffsetBytes(offsetBytes)
+                .setLengthBytes(lengthBytes))
+        .build()
+        .toByteString();
   }
 
   static ByteString encodeOverviewRequest(Set<String> heldPackIds) {
@@ -148,16 +171,36 @@ final class RepositorySnapshot implements CopySnapshot {
     return selected;
   }
 
-  private ChunkedFile.Chunk findChunk(SnapshotRequest.Chunk request) throws IOException {
+  private void serveChunk(SnapshotRequest.Chunk request, OutputStream response) throws IOException {
+    ChunkedFile file =
+        files
+            .get()
+            .get(
+                request.getContentId().isEmpty()
+                    ? request.getFileNameBytes()
+                    : request.getContentId());
     int index = request.getChunkIndex();
-    for (ChunkedFile file : PackDirectory.listFiles(state.packs())) {
-      if (file.name().equals(request.getFileName())
-          && index >= 0
-          && index < file.checksums().getChunkCrc32CCount()) {
-        return new ChunkedFile.Chunk(file, index);
+    if (file == null || index < 0 || index >= file.checksums().getChunkCrc32CCount()) {
+      throw new InvalidRequestException(
+          "snapshot has no chunk " + index + " of " + request.getFileName());
+    }
+    ChunkedFile.Chunk chunk = new ChunkedFile.Chunk(file, index);
+    if (request.getLengthBytes() == 0) {
+      chunk.copyTo(response);
+    } else {
+      chunk.copyRange(request.getOffsetBytes(), request.getLengthBytes(), response);
+    }
+  }
+
+  /** Includes the small packs that were merged, which another member may hold unmerged. */
+  private Map<ByteString, ChunkedFile> indexFiles() {
+    Map<ByteString, ChunkedFile> index = new HashMap<>();
+    for (StoredPack pack : Iterables.concat(view.state().packs(), state.packs())) {
+      for (ChunkedFile file : pack.getFiles()) {
+        index.put(ByteString.copyFromUtf8(file.name()), file);
+        index.put(pack.computeContentId(file), file);
       }
     }
-    throw new InvalidRequestException(
-        "snapshot has no chunk " + index + " of " + request.getFileName());
+    return index;
   }
 }

@@ -1,5 +1,7 @@
 package dev.mover.git.store;
 
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import dev.mover.git.pack.Pack;
 import dev.mover.git.pack.PackMerger;
 import dev.mover.git.proto.FileChecksums;
@@ -48,6 +50,18 @@ record StoredPack(PackRecord record, Pack pack) {
     return List.of(
         new ChunkedFile(getDataFileName(record.getId()), record.getData(), pack.getData()),
         new ChunkedFile(getIndexFileName(record.getId()), record.getIndex(), pack.getIndex()));
+  }
+
+  /** Returns an id that {@code file} of this pack shares with that of an equal pack of any name. */
+  ByteString computeContentId(ChunkedFile file) {
+    return ByteString.copyFrom(
+        Hashing.sha256()
+            .newHasher()
+            .putBytes(record.getData().toByteArray())
+            .putBytes(record.getIndex().toByteArray())
+            .putBoolean(file.name().equals(getIndexFileName(record.getId())))
+            .hash()
+            .asBytes());
   }
 
   long getSizeBytes() {

@@ -72,6 +72,13 @@ public interface CopyStore extends Closeable {
     return Optional.empty();
   }
 
+  /**
+   * Rewrites in place, durably, the damaged data that {@code peers} can supply, while the store
+   * serves requests. A peer may itself be damaged, or at another version. {@link #verify} tells
+   * whether damage remains.
+   */
+  default void patchDamage(List<SnapshotSource> peers) throws IOException {}
+
   /** Opens the source side of {@link ResourceStore#restore}. Changes may be applied meanwhile. */
   CopySnapshot openSnapshot() throws IOException;
 

@@ -1,41 +1,28 @@
 package dev.mover.storage.transfer;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.Empty;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.NodeAddress;
-import dev.mover.rpc.RpcCall;
 import dev.mover.rpc.RpcClient;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.Failpoints;
-import dev.mover.runtime.PeriodicTask;
-import dev.mover.storage.peer.CloseSnapshotRequest;
-import dev.mover.storage.peer.FetchSnapshotRequest;
-import dev.mover.storage.peer.InlineFetch;
-import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.OpenSnapshotRequest;
 import dev.mover.storage.peer.OpenSnapshotResponse;
-import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.replica.Replica;
+import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
-import dev.mover.storage.spi.SnapshotSource;
-import java.io.FilterInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
-import java.time.Duration;
-import java.util.UUID;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongPredicate;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The client side of a {@link SnapshotService} session. */
-final class RemoteSnapshot implements SnapshotSource {
+/** Restores or patches a replica from the snapshots of other nodes. */
+final class RemoteSnapshot {
   private static final Logger LOG = LoggerFactory.getLogger(RemoteSnapshot.class);
-  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(3);
 
   /** The member answered that it has no complete replica. */
   static final class NoReplicaException extends IOException {
@@ -46,17 +33,7 @@ final class RemoteSnapshot implements SnapshotSource {
     }
   }
 
-  private final RpcClient client;
-  private final String address;
-  private final TransferObserver observer;
-  private final String sessionId = UUID.randomUUID().toString();
-  private @Nullable InlineFetch inlineFetch;
-
-  private RemoteSnapshot(RpcClient client, String address, TransferObserver observer) {
-    this.client = client;
-    this.address = address;
-    this.observer = observer;
-  }
+  private RemoteSnapshot() {}
 
   /**
    * Restores {@code replica} from the replica of {@code sourceCopy} on {@code member}. The local
@@ -73,30 +50,14 @@ final class RemoteSnapshot implements SnapshotSource {
       LongPredicate isSufficient,
       TransferObserver observer)
       throws IOException {
-    RemoteSnapshot snapshot = new RemoteSnapshot(client, member.getAddress(), observer);
-    OpenSnapshotResponse response =
-        snapshot.sendOpen(
-            OpenSnapshotRequest.newBuilder()
-                .setCopy(sourceCopy)
-                .setMinimumVersion(minimumVersion)
-                .setAcceptsInline(!observer.limitsBandwidth() && !Files.exists(replica.getPath())));
-    OpenSnapshotResponse.Status status = response.getStatus();
-    if (status == OpenSnapshotResponse.Status.DAMAGED) {
-      throw new CorruptCopyException("the replica on node " + member.getNodeId() + " is damaged");
-    }
-    if (status != OpenSnapshotResponse.Status.OPEN) {
-      throw new NoReplicaException(member.getNodeId());
-    }
-    snapshot.inlineFetch = response.hasInline() ? response.getInline() : null;
-    boolean isSuspect = false;
-    try (var _ =
-        response.hasInline()
-            ? null
-            : PeriodicTask.start(
-                "snapshot-renewal",
-                RENEWAL_INTERVAL,
-                RENEWAL_INTERVAL,
-                () -> snapshot.sendOpen(OpenSnapshotRequest.newBuilder().setRenewal(true)))) {
+    OpenSnapshotRequest.Builder request =
+        OpenSnapshotRequest.newBuilder()
+            .setCopy(sourceCopy)
+            .setMinimumVersion(minimumVersion)
+            .setAcceptsInline(!observer.limitsBandwidth() && !Files.exists(replica.getPath()));
+    SnapshotSession session = SnapshotSession.open(client, member, request, observer);
+    try {
+      OpenSnapshotResponse response = session.getResponse();
       boolean isSameCopy = sourceCopy.equals(replica.getId());
       if (detectDivergence(replica, isSameCopy ? response.getRecord() : replica.getRecord())) {
         throw new RpcException(
@@ -107,16 +68,47 @@ final class RemoteSnapshot implements SnapshotSource {
           isSufficient,
           response.getVersion(),
           (format, directory, recheckExisting) ->
-              format.restore(directory, replica.getRecord().getSpec(), snapshot, recheckExisting));
+              format.restore(directory, replica.getRecord().getSpec(), session, recheckExisting));
     } catch (CorruptCopyException e) {
-      isSuspect = true;
+      session.markSuspect();
       throw e;
     } finally {
-      if (isSuspect) {
-        snapshot.sendClose(CloseSnapshotRequest.newBuilder().setSuspectCopy(sourceCopy));
-      } else if (!response.hasInline()) {
-        snapshot.sendClose(CloseSnapshotRequest.newBuilder());
+      session.close();
+    }
+  }
+
+  /**
+   * Rewrites the damaged parts of {@code store} in place from {@code members}, which may be damaged
+   * in other parts. The caller holds the store open and verifies it afterwards.
+   *
+   * @param isPermitted takes a member's record, which may show that the copy is sealed
+   */
+  static void patchStore(
+      RpcClient client,
+      CopyStore store,
+      CopyId copy,
+      List<NodeAddress> members,
+      Predicate<CopyRecord> isPermitted,
+      TransferObserver observer)
+      throws IOException {
+    List<SnapshotSession> sessions = new ArrayList<>();
+    try {
+      for (NodeAddress member : members) {
+        OpenSnapshotRequest.Builder request =
+            OpenSnapshotRequest.newBuilder().setCopy(copy).setAcceptsDamage(true);
+        try {
+          sessions.add(SnapshotSession.open(client, member, request, observer));
+        } catch (IOException e) {
+          LOG.debug("Node {} cannot supply a patch", member.getNodeId(), e);
+        }
       }
+      if (!sessions.isEmpty()
+          && sessions.stream()
+              .allMatch(session -> isPermitted.test(session.getResponse().getRecord()))) {
+        store.patchDamage(List.copyOf(sessions));
+      }
+    } finally {
+      sessions.forEach(SnapshotSession::close);
     }
   }
 
@@ -138,60 +130,5 @@ final class RemoteSnapshot implements SnapshotSource {
     return failure instanceof CorruptCopyException
         || (failure instanceof RpcException error
             && error.getStatus() == RpcException.Status.CORRUPT);
-  }
-
-  @Override
-  public InputStream fetch(ByteString request) throws IOException {
-    if (inlineFetch != null && inlineFetch.getRequest().equals(request)) {
-      observer.recordReceivedBytes(inlineFetch.getResponse().size());
-      return inlineFetch.getResponse().newInput();
-    }
-    RpcCall<Empty> call =
-        client.open(
-            address,
-            PeerMethods.FETCH_SNAPSHOT,
-            FetchSnapshotRequest.newBuilder().setSessionId(sessionId).setRequest(request).build(),
-            NamespaceGroup.BULK_CALL_TIMEOUT);
-    return new FilterInputStream(call.getResponseBody()) {
-      @Override
-      public int read(byte[] target, int offset, int length) throws IOException {
-        int byteCount = in.read(target, offset, length);
-        if (byteCount > 0) {
-          observer.recordReceivedBytes(byteCount);
-        }
-        return byteCount;
-      }
-
-      @Override
-      public void close() {
-        call.close();
-      }
-    };
-  }
-
-  @Override
-  public void reportRemainder(long remainingBytes) {
-    observer.recordRemainder(remainingBytes);
-  }
-
-  @CanIgnoreReturnValue
-  private OpenSnapshotResponse sendOpen(OpenSnapshotRequest.Builder request) throws RpcException {
-    return client.call(
-        address,
-        PeerMethods.OPEN_SNAPSHOT,
-        request.setSessionId(sessionId).build(),
-        NamespaceGroup.BULK_CALL_TIMEOUT);
-  }
-
-  private void sendClose(CloseSnapshotRequest.Builder request) {
-    try {
-      client.call(
-          address,
-          PeerMethods.CLOSE_SNAPSHOT,
-          request.setSessionId(sessionId).build(),
-          NamespaceGroup.BULK_CALL_TIMEOUT);
-    } catch (RpcException e) {
-      LOG.debug("Snapshot session {} is left to expire", sessionId, e);
-    }
   }
 }

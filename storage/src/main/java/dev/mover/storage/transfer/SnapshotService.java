@@ -133,7 +133,8 @@ public final class SnapshotService {
           RpcException.Status.UNAVAILABLE, "the replica has not reached version " + minimumVersion);
     }
     try {
-      if (replica.getFault().isEmpty() && (isReady || !needsRedo(replica))) {
+      if ((replica.getFault().isEmpty() || request.getAcceptsDamage())
+          && (isReady || !needsRedo(replica))) {
         sessions.put(request.getSessionId(), createSession(replica));
         return OpenSnapshotResponse.Status.OPEN;
       }

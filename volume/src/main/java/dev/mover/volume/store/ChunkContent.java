@@ -75,6 +75,29 @@ final class ChunkContent {
     }
   }
 
+  byte[] getHashes() {
+    return hashes;
+  }
+
+  ByteString getData() {
+    return data;
+  }
+
+  /** Returns the content of {@code part}, which lies within this range. */
+  ChunkContent getSlice(ChunkRange part) {
+    return new ChunkContent(
+        part,
+        getSlice(UnsafeByteOperations.unsafeWrap(hashes), part, ChunkHashes.HASH_BYTES)
+            .toByteArray(),
+        getSlice(data, part, CHUNK_BYTES));
+  }
+
+  /** Returns the chunks whose data has the expected hash. */
+  List<ChunkRange> findMatches(ChunkHasher hasher) {
+    byte[] actualHashes = hasher.computeHashes(range.start(), data);
+    return range.selectChunks(index -> !ChunkHashes.differsAt(hashes, actualHashes, index));
+  }
+
   /** Returns content that expects the same hashes of {@code otherData}. */
   ChunkContent withData(ByteString otherData) {
     return new ChunkContent(range, hashes, otherData);

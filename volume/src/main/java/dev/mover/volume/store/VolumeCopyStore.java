@@ -15,6 +15,7 @@ import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.PreparedWrite;
+import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.storage.spi.WriteDecision;
 import dev.mover.volume.BlockRead;
@@ -137,6 +138,11 @@ final class VolumeCopyStore implements CopyStore {
     verifySumsOnce();
     new ReplicaReader(replica)
         .serveReads(BlockRead.readBatch(request, files.getGeometry()), response);
+  }
+
+  @Override
+  public void patchDamage(List<SnapshotSource> peers) throws IOException {
+    new VolumePatcher(replica, peers).patchGroups();
   }
 
   @Override

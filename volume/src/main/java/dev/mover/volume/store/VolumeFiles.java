@@ -213,6 +213,25 @@ final class VolumeFiles implements Closeable {
             group, readBytes(hashes, (long) group * PAGE_BYTES, PAGE_BYTES)));
   }
 
+  /**
+   * Makes a group's hashes and sum agree, if two of them and {@code otherPage} agree. Returns
+   * whether they do afterwards.
+   */
+  boolean patchHashPage(int group, byte[] otherPage) throws IOException {
+    byte[] page = readBytes(hashes, (long) group * PAGE_BYTES, PAGE_BYTES);
+    Digest sum = Digest.fromHash(readBytes(sums, (long) group * HASH_BYTES, HASH_BYTES), 0);
+    if (Digest.fromHashes(page).equals(sum)) {
+      return true;
+    } else if (Digest.fromHashes(otherPage).equals(sum)) {
+      hashes.write((long) group * PAGE_BYTES, ByteString.copyFrom(otherPage));
+      return true;
+    } else if (Arrays.equals(page, otherPage)) {
+      recomputeSum(group);
+      return true;
+    }
+    return false;
+  }
+
   /** Derives all hashes and sums from the data. Only a restore, which checks them, does this. */
   void recomputeHashes() throws IOException {
     hashes.clearRange(0, hashes.getSizeBytes());

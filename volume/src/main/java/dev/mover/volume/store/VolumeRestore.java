@@ -131,8 +131,7 @@ final class VolumeRestore {
 
   private void fetchChunks(List<ChunkRange> ranges) throws IOException {
     try (DataInputStream response =
-        sendRequest(
-            createRequest(SnapshotRequest.Type.CHUNKS).setRanges(ChunkRange.encodeAll(ranges)))) {
+        new DataInputStream(source.fetch(encodeChunksRequest(ranges)))) {
       receiveChunks(ranges, response);
       requireEnd(response);
     }
@@ -157,6 +156,13 @@ final class VolumeRestore {
 
   private DataInputStream sendRequest(SnapshotRequest.Builder request) throws IOException {
     return new DataInputStream(source.fetch(request.build().toByteString()));
+  }
+
+  static ByteString encodeChunksRequest(List<ChunkRange> ranges) {
+    return createRequest(SnapshotRequest.Type.CHUNKS)
+        .setRanges(ChunkRange.encodeAll(ranges))
+        .build()
+        .toByteString();
   }
 
   private static SnapshotRequest.Builder createRequest(SnapshotRequest.Type type) {
@@ -200,7 +206,7 @@ final class VolumeRestore {
     return page;
   }
 
-  private static void requireEnd(InputStream response) throws IOException {
+  static void requireEnd(InputStream response) throws IOException {
     if (response.read() >= 0) {
       throw new IOException("the snapshot's response has trailing bytes");
     }

@@ -20,6 +20,7 @@ import dev.mover.volume.TestVolume;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -186,10 +187,50 @@ class VolumeRestoreTest extends TemporaryDirectoryTest {
     }
   }
 
+  @Example
+  void patchMergesPeersThatAreDamagedElsewhere() throws IOException {
+    VolumeResourceStore store = new VolumeResourceStore();
+    try (TestVolume local = createFilledVolume(store, "local");
+        TestVolume first = createFilledVolume(store, "first");
+        TestVolume second = createFilledVolume(store, "second");
+        TestVolume expected = createFilledSource(store)) {
+      byte[] damage = createBytes(32, 99);
+      overwriteBytes(directory.resolve("local/data"), 0, damage);
+      overwriteBytes(directory.resolve("local/data"), CHUNK_BYTES, damage);
+      overwriteBytes(directory.resolve("local/hashes"), ChunkHashes.PAGE_BYTES, damage);
+      overwriteBytes(directory.resolve("local/sums"), 2 * ChunkHashes.HASH_BYTES, damage);
+      overwriteBytes(directory.resolve("first/data"), 0, damage);
+      overwriteBytes(directory.resolve("first/hashes"), ChunkHashes.PAGE_BYTES + 64, damage);
+      overwriteBytes(directory.resolve("second/data"), CHUNK_BYTES, damage);
+
+      local.getStore().patchDamage(List.of(new LocalSource(first), new LocalSource(second)));
+
+      assertSameContent(local, expected);
+    }
+  }
+
+  @Example
+  void patchIgnoresChunksOfAnotherVersion() throws IOException {
+    VolumeResourceStore store = new VolumeResourceStore();
+    try (TestVolume local = createFilledVolume(store, "local");
+        TestVolume newer = createFilledVolume(store, "newer")) {
+      newer.write(createWrite(0, CHUNK_BYTES, 50));
+      overwriteBytes(directory.resolve("local/data"), 0, createBytes(32, 99));
+      byte[] expected = Files.readAllBytes(directory.resolve("local/data"));
+
+      local.getStore().patchDamage(List.of(new LocalSource(newer)));
+
+      assertThat(Files.readAllBytes(directory.resolve("local/data"))).isEqualTo(expected);
+    }
+  }
+
   private TestVolume createFilledSource(VolumeResourceStore store) throws IOException {
+    return createFilledVolume(store, "source");
+  }
+
+  private TestVolume createFilledVolume(VolumeResourceStore store, String name) throws IOException {
     TestVolume source =
-        new TestVolume(
-            store.create(directory.resolve("source"), TestVolume.createSpec(SIZE_BYTES)));
+        new TestVolume(store.create(directory.resolve(name), TestVolume.createSpec(SIZE_BYTES)));
     for (int index = 0; index < 10; index++) {
       source.write(createWrite(index * 4L * MIB, 4 * MIB, index + 1));
     }

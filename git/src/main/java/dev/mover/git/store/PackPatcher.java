@@ -1,0 +1,101 @@
+package dev.mover.git.store;
+
+import com.google.common.io.ByteStreams;
+import dev.mover.git.store.ChunkedFile.Chunk;
+import dev.mover.runtime.DurableFiles;
+import dev.mover.storage.spi.SnapshotSource;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Rewrites the damaged chunks of a pack in place, with those of other replicas that hold an equal
+ * pack. It writes only what passes the pack's own checksums, so an interruption leaves no more
+ * damage than there was.
+ */
+final class PackPatcher {
+  private static final Logger LOG = LoggerFactory.getLogger(PackPatcher.class);
+
+  private final PackDirectory packs;
+  private final List<SnapshotSource> peers;
+
+  PackPatcher(PackDirectory packs, List<SnapshotSource> peers) {
+    this.packs = packs;
+    this.peers = peers;
+  }
+
+  /** Returns whether a file of {@code pack} was modified. */
+  boolean patchPack(StoredPack pack) throws IOException {
+    boolean isModified = false;
+    for (Chunk chunk : PackDirectory.listChunks(List.of(pack))) {
+      Path path = packs.getPath(chunk.file());
+      if (!ChunkChannel.isStored(path, chunk)) {
+        Optional<byte[]> content = recoverChunk(pack, chunk, path);
+        if (content.isPresent()) {
+          writeChunk(path, chunk, content.get());
+          isModified = true;
+        }
+      }
+    }
+    return isModified;
+  }
+
+  private Optional<byte[]> recoverChunk(StoredPack pack, Chunk chunk, Path path) {
+    List<byte[]> damagedCopies = new ArrayList<>();
+    for (SnapshotSource peer : peers) {
+      byte[] content = new byte[chunk.getSizeBytes()];
+      try (InputStream response =
+          peer.fetch(RepositorySnapshot.encodeRangeRequest(pack, chunk, 0, content.length))) {
+        ByteStreams.readFully(response, content);
+        ByteStreams.exhaust(response);
+      } catch (IOException e) {
+        LOG.debug("A peer cannot supply chunk {} of {}", chunk.index(), path, e);
+        continue;
+      }
+      if (chunk.matchesChecksum(content)) {
+        return Optional.of(content);
+      }
+      damagedCopies.add(content);
+    }
+    return damagedCopies.size() < 2
+        ? Optional.empty()
+        : readChunk(path, chunk)
+            .map(local -> computeMajority(local, damagedCopies.get(0), damagedCopies.get(1)))
+            .filter(chunk::matchesChecksum);
+  }
+
+  /** Most packs are one chunk, so three damaged replicas usually differ within the same chunk. */
+  private static byte[] computeMajority(byte[] first, byte[] second, byte[] third) {
+    for (int index = 0; index < first.length; index++) {
+      first[index] = second[index] == third[index] ? second[index] : first[index];
+    }
+    return first;
+  }
+
+  private static Optional<byte[]> readChunk(Path path, Chunk chunk) {
+    byte[] content = new byte[chunk.getSizeBytes()];
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+      file.seek(chunk.getOffset());
+      file.readFully(content);
+      return Optional.of(content);
+    } catch (IOException e) {
+      LOG.debug("Cannot read chunk {} of {}", chunk.index(), path, e);
+      return Optional.empty();
+    }
+  }
+
+  private void writeChunk(Path path, Chunk chunk, byte[] content) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.seek(chunk.getOffset());
+      file.write(content);
+      file.setLength(chunk.file().getSizeBytes());
+    }
+    DurableFiles.sync(List.of(path, packs.getDirectory()));
+  }
+}

@@ -1,0 +1,47 @@
+package dev.mover.runtime.memory;
+
+/**
+ * Every consumer of a process's memory, with its guaranteed and its maximum percentage of the heap.
+ *
+ * <p>The guarantees add up to less than the {@linkplain #CAPACITY_PERCENT capacity}. The pools
+ * compete for the remainder, so their maximums are never reached together.
+ *
+ * <p>A thread that holds a reservation may wait only for a pool that is declared later.
+ */
+public enum MemoryPool {
+  HTTP_BODIES(1, 25, "request bodies of git clients"),
+  NBD_PAYLOADS(1, 28, "payloads of NBD requests and replies"),
+  RPC_QUEUES(1, 8, "calls that wait for a handler thread"),
+  TRANSFER_BUFFERS(2, 12, "buffers of copies between nodes"),
+  RESPONSES(2, 16, "fetch responses that clients are reading"),
+  PREPARED_WRITES(2, 12, "validated writes that wait for their commit"),
+  /** Its holders wait for no client and no other node, so its queue always advances. */
+  WORK(4, 54, "validation of pushes, enumeration of fetches, large ref updates and pack merges"),
+  LOG(4, 20, "log entries"),
+  PENDING_CHANGES(2, 12, "committed changes that replicas have not applied"),
+  MOVE_JOURNALS(1, 12, "recent changes of copies that are moving"),
+  UNFLUSHED_CHANGES(5, 36, "applied changes that wait for a checkpoint"),
+  VOLUME_WRITEBACK(1, 7, "volume data that is being written to disk"),
+  OPEN_REPLICAS(2, 12, "open replicas"),
+  RECEIPTS(1, 8, "receipts of recent writes"),
+  BLOCK_CACHE(6, 6, "cached blocks of pack files"),
+  /** The entries of {@link MemoryCache}, which are evicted when another pool needs the space. */
+  CACHE(3, 30, "cached refs and pack indexes");
+
+  /** The rest of the heap is for the garbage collector, copy records, routes and connections. */
+  static final int CAPACITY_PERCENT = 85;
+
+  final int guaranteedPercent;
+  final int maxPercent;
+  private final String description;
+
+  MemoryPool(int guaranteedPercent, int maxPercent, String description) {
+    this.guaranteedPercent = guaranteedPercent;
+    this.maxPercent = maxPercent;
+    this.description = description;
+  }
+
+  public String getDescription() {
+    return description;
+  }
+}

@@ -68,6 +68,7 @@ paths:
               properties:
                 name: {type: string}
                 branch: {type: string}
+                force: {type: boolean}
       responses:
         '200':
           description: Success

@@ -3,6 +3,7 @@ package dev.mover.git;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Preconditions;
+import com.google.common.io.CountingOutputStream;
 import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -16,9 +17,11 @@ import dev.mover.protocol.Receipt;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.storage.spi.CopyStore;
+import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.PreparedWrite;
+import dev.mover.storage.spi.ReadFallback;
 import dev.mover.storage.spi.ResourceAccess.RequestBody;
 import dev.mover.storage.spi.WriteDecision;
 import java.io.ByteArrayInputStream;
@@ -48,6 +51,7 @@ final class TestRepository implements PayloadFiles, AutoCloseable {
   final List<Change> changes = new ArrayList<>();
   final String url;
   volatile CopyStore store;
+  volatile ReadFallback fallback = ReadFallback.NONE;
   private final HttpServer server;
 
   TestRepository(Path parentDirectory) throws IOException {
@@ -79,7 +83,7 @@ final class TestRepository implements PayloadFiles, AutoCloseable {
   }
 
   void setHead(String branch) throws IOException {
-    commitWrite(store.prepareWrite(openBody(GitRequests.encodeSetHead(branch)), this));
+    commitWrite(store.prepareWrite(openBody(GitRequests.encodeSetHead(branch, true)), this));
   }
 
   byte[] readResponse(RequestBody body) throws IOException {
@@ -189,13 +193,26 @@ final class TestRepository implements PayloadFiles, AutoCloseable {
       } else if (advertisement) {
         store.read(openBody(GitRequests.encodeUploadPackAdvertisement(version)), response);
       } else {
-        store.read(
-            openBody(GitRequests.encodeUploadPack(version, output -> output.write(request))),
-            response);
+        serveUploadPack(version, request, response);
       }
     } catch (IOException | RuntimeException e) {
       LoggerFactory.getLogger(TestRepository.class).error("request failed", e);
       throw e;
+    }
+  }
+
+  /** Falls back like a storage node: with the whole request if no byte has been written. */
+  private void serveUploadPack(int version, byte[] request, OutputStream response)
+      throws IOException {
+    RequestBody body = GitRequests.encodeUploadPack(version, output -> output.write(request));
+    CountingOutputStream counted = new CountingOutputStream(response);
+    try {
+      store.read(openBody(body), counted, fallback);
+    } catch (CorruptCopyException e) {
+      if (counted.getCount() > 0) {
+        throw e;
+      }
+      fallback.readFromPeer(e, ByteString.readFrom(openBody(body)), response);
     }
   }
 
@@ -207,7 +224,7 @@ final class TestRepository implements PayloadFiles, AutoCloseable {
         PushReport.writeOutcome(request, commitPush(body), response);
       }
     } catch (InvalidRequestException e) {
-      PushReport.writeRefusal(request, e.getMessage(), response);
+      PushReport.writeUnpackError(request, e.getMessage(), response);
     }
   }
 }

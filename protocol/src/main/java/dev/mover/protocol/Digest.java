@@ -11,8 +11,8 @@ import java.util.HexFormat;
  * An order-independent hash of a set: the sum, modulo 2^256, of the SHA-256 hashes of its elements.
  * Adding or removing an element takes constant time. {@code word0} is the most significant word.
  *
- * <p>Whoever can compute the hashes of chosen elements can find sets with equal sums, so volumes
- * key theirs.
+ * <p>Whoever can compute the hashes of chosen elements can find sets with equal sums in about a
+ * minute, so volumes key theirs. An unkeyed digest detects accidents only.
  */
 public record Digest(long word0, long word1, long word2, long word3) {
   public static final Digest EMPTY = new Digest(0, 0, 0, 0);

@@ -1,8 +1,10 @@
 package dev.mover.runtime;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 
 /** Durations as text, such as {@code 250ms}, {@code 90s}, {@code 1h30m} or {@code 7d}. */
 public final class Durations {
@@ -22,22 +24,32 @@ public final class Durations {
 
   private Durations() {}
 
-  /** Parses a non-negative duration. Only {@code 0} may omit the unit. */
+  /**
+   * Parses a non-negative duration. Only {@code 0} may omit the unit. Text in which {@code m} could
+   * mean months is refused: {@code 1M}, and {@code 1m7d}, whose units do not decrease.
+   */
   public static Duration parse(String text) {
     Duration total = Duration.ZERO;
     if (text.strip().equals("0")) {
       return total;
     }
+    long previousUnitNanos = Long.MAX_VALUE;
     for (String term : TERMS.split(text)) {
-      total =
-          total.plusNanos(
-              Quantities.parse(term, NANOS_BY_UNIT)
-                  .orElseThrow(
-                      () ->
-                          new IllegalArgumentException(
-                              "'"
-                                  + text
-                                  + "' is not a duration; expected a value such as 250ms, 90s, 15m, 1h or 7d")));
+      long nanos =
+          Quantities.parse(term, NANOS_BY_UNIT)
+              .orElseThrow(
+                  () -> createError(text, "expected a value such as 250ms, 90s, 15m, 1h or 7d"));
+      String unit = Quantities.getUnit(term);
+      if (unit.equals("M")) {
+        throw createError(
+            text, "M could mean minutes or months; write m for minutes, or days such as 30d");
+      }
+      long unitNanos = Objects.requireNonNull(NANOS_BY_UNIT.get(Ascii.toLowerCase(unit)));
+      if (unitNanos >= previousUnitNanos) {
+        throw createError(text, "units must decrease, as in 1h30m; m means minutes");
+      }
+      previousUnitNanos = unitNanos;
+      total = total.plusNanos(nanos);
     }
     return total;
   }
@@ -60,5 +72,9 @@ public final class Durations {
 
   private static String formatTerms(String majorTerm, int minorCount, String minorUnit) {
     return minorCount == 0 ? majorTerm : majorTerm + minorCount + minorUnit;
+  }
+
+  private static IllegalArgumentException createError(String text, String reason) {
+    return new IllegalArgumentException("'" + text + "' is not a duration; " + reason);
   }
 }

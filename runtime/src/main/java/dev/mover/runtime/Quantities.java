@@ -29,6 +29,11 @@ final class Quantities {
         : OptionalLong.empty();
   }
 
+  /** Returns the unit, as it is written, of {@code text} that {@link #parse} accepts. */
+  static String getUnit(String text) {
+    return text.replaceAll("[^A-Za-z]", "");
+  }
+
   /** Formats {@code value} with at most one decimal digit. */
   static String format(double value) {
     String text = String.format(Locale.ROOT, "%.1f", value);

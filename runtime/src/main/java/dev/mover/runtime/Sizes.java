@@ -1,5 +1,6 @@
 package dev.mover.runtime;
 
+import com.google.common.base.Ascii;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -11,13 +12,22 @@ public final class Sizes {
 
   private Sizes() {}
 
-  /** Parses a size. {@code KiB} and {@code K} are powers of 1024; {@code KB} is a power of 1000. */
+  /**
+   * Parses a size. {@code KiB} and {@code K} are powers of 1024; {@code KB} is a power of 1000. A
+   * unit of bits such as {@code Mb}, and a fraction of a byte such as {@code 1.500}, are refused.
+   */
   public static long parse(String text) {
-    return Quantities.parse(text, BYTES_BY_UNIT)
-        .orElseThrow(
-            () ->
-                new IllegalArgumentException(
-                    "'" + text + "' is not a size; expected a value such as 4096, 100MB or 8GiB"));
+    long sizeBytes =
+        Quantities.parse(text, BYTES_BY_UNIT)
+            .orElseThrow(() -> createError(text, "expected a value such as 4096, 100MB or 8GiB"));
+    String unit = Quantities.getUnit(text);
+    if (unit.endsWith("b") && Character.isUpperCase(unit.charAt(0))) {
+      throw createError(text, unit + " is a unit of bits; write bytes, such as 100MB or 8GiB");
+    }
+    if (text.contains(".") && (unit.isEmpty() || Ascii.equalsIgnoreCase(unit, "B"))) {
+      throw createError(text, "a number of bytes must be an integer; add a unit, as in 1.5GiB");
+    }
+    return sizeBytes;
   }
 
   /** Formats a size for display, rounded to one decimal digit of a binary unit. */
@@ -45,5 +55,9 @@ public final class Sizes {
       units.put(prefix + "b", decimal);
     }
     return Map.copyOf(units);
+  }
+
+  private static IllegalArgumentException createError(String text, String reason) {
+    return new IllegalArgumentException("'" + text + "' is not a size; " + reason);
   }
 }

@@ -31,6 +31,24 @@ final class QuantitiesTest {
     assertThatThrownBy(() -> Durations.parse(text)).hasMessageContaining("is not a duration");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "1M,months",
+    "6 M,months",
+    "1M15d,months",
+    "1m7d,must decrease",
+    "1h1h,must decrease"
+  })
+  void rejectsAmbiguousDurations(String text, String expectedReason) {
+    assertThatThrownBy(() -> Durations.parse(text)).hasMessageContaining(expectedReason);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100Mb,bits", "1 Gib,bits", "1.500,integer", "0.5B,integer"})
+  void rejectsAmbiguousSizes(String text, String expectedReason) {
+    assertThatThrownBy(() -> Sizes.parse(text)).hasMessageContaining(expectedReason);
+  }
+
   @Property(seed = "1", tries = 300)
   void formattedSizeParsesWithinFivePercent(@ForAll @LongRange(max = 1L << 60) long sizeBytes) {
     assertThat(Math.abs(Sizes.parse(Sizes.format(sizeBytes)) - sizeBytes))

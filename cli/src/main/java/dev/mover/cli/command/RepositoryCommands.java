@@ -3,7 +3,6 @@ package dev.mover.cli.command;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.cli.api.RequestFields;
 import java.io.IOException;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -41,11 +40,18 @@ final class RepositoryCommands extends ResourceCommands {
   @Command(name = "set-head", description = "Set the default branch.")
   void setHead(
       @Parameters(paramLabel = "NAME") String name,
-      @Parameters(paramLabel = "BRANCH") String branch)
+      @Parameters(paramLabel = "BRANCH") String branch,
+      @Option(names = "--force", description = "Accept a branch that does not exist yet.")
+          boolean force)
       throws IOException {
+    RequestFields fields =
+        new RequestFields()
+            .add("name", name)
+            .add("branch", branch)
+            .add("force", force ? true : null);
     getOutput()
         .printResult(
-            connect().post("/repositories/set-head", Map.of("name", name, "branch", branch)),
+            connect().post("/repositories/set-head", fields.toMap()),
             "HEAD of " + name + " now points to " + branch + ".");
   }
 

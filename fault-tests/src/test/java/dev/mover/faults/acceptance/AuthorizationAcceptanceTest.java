@@ -54,7 +54,8 @@ class AuthorizationAcceptanceTest extends ClusterTestBase {
     for (JsonNode route : gateway.getJson("/routes").get("items")) {
       String path = "/api/v1" + route.get("path").asText().replaceAll("\\{\\w+}", "ns-1");
       String name = path.contains("/volumes") ? VOLUME : REPOSITORY;
-      String branchField = path.endsWith("/set-head") ? ", \"branch\": \"other\"" : "";
+      String branchField =
+          path.endsWith("/set-head") ? ", \"branch\": \"other\", \"force\": true" : "";
       endpoints.add(
           new Endpoint(
               route.get("method").asText(),

@@ -42,7 +42,7 @@ final class ResourceWriteRoutes {
 
   List<ApiRoute> getRoutes() {
     return List.of(
-        ApiRoute.forPost("/repositories/set-head", this::setHead, "name", "branch")
+        ApiRoute.forPost("/repositories/set-head", this::setHead, "name", "branch", "force")
             .withResourceScope(Scope.WRITE),
         createCloseRoute("/repositories/delete", ResourceKind.REPOSITORY, /* closed= */ true),
         createCloseRoute("/repositories/restore", ResourceKind.REPOSITORY, /* closed= */ false),
@@ -61,10 +61,13 @@ final class ResourceWriteRoutes {
 
   private ResourceView setHead(ApiRequest request) throws IOException {
     String branch = request.parameters().getString("branch");
+    boolean force = request.parameters().getBooleanOrDefault("force", false);
     ResourceRoute repository = resolveName(request, ResourceKind.REPOSITORY);
     ResourceRecord resource = DirectoryCalls.getResource(directory, repository.getName());
     router.write(
-        repository.getId(), WriterFence.getDefaultInstance(), GitRequests.encodeSetHead(branch));
+        repository.getId(),
+        WriterFence.getDefaultInstance(),
+        GitRequests.encodeSetHead(branch, force));
     DirectoryCalls.recordCompletedAction(
         directory, request, "repository.set-head", repository.getName(), branch);
     return ResourceView.from(resource);

@@ -126,7 +126,7 @@ public final class PushHandler implements Closeable {
     if (!request.expectsReport()) {
       throw refusal;
     }
-    PushReport.writeRefusal(request, refusal.getMessage(), report);
+    PushReport.writeUnpackError(request, refusal.getMessage(), report);
   }
 
   private void forwardPush(Exchange exchange, String resourceId, Spool spool, OutputStream report)
@@ -202,7 +202,11 @@ public final class PushHandler implements Closeable {
       LOGGER.warn("{} resource_id={} failed: {}", exchange.describeForLog(), resourceId, message);
       message += "; request_id=" + exchange.getRequestId();
     }
-    PushReport.writeRefusal(request, message, report);
+    if (failure.getReason() == AccessException.Reason.INVALID) {
+      PushReport.writeUnpackError(request, message, report);
+    } else {
+      PushReport.writeRefusal(request, message, report);
+    }
   }
 
   private static Duration computeTransferAllowance(long sizeBytes) {

@@ -3,8 +3,10 @@ package dev.mover.git.fetch;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.primitives.Longs;
+import dev.mover.git.wire.PacketLines;
 import dev.mover.storage.spi.InvalidRequestException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -39,6 +41,9 @@ final class FetchRequest {
 
   private final Set<String> options = new HashSet<>();
 
+  /** The lines that limit the depth or filter the objects. */
+  private final List<String> limitLines = new ArrayList<>();
+
   private FetchRequest() {}
 
   static FetchRequest parseVersion0(RequestLines lines) throws IOException {
@@ -59,6 +64,32 @@ final class FetchRequest {
     request.options.add("side-band-64k");
     request.parseSection(lines);
     return request;
+  }
+
+  /** Parses the output of {@link #writeArguments}. */
+  static FetchRequest parseArguments(RequestLines lines) throws IOException {
+    FetchRequest request = new FetchRequest();
+    request.parseSection(lines);
+    return request;
+  }
+
+  /** Writes everything that determines the pack and its framing. */
+  void writeArguments(OutputStream output) throws IOException {
+    String suffix = options.isEmpty() ? "" : " " + String.join(" ", options);
+    for (ObjectId id : wants) {
+      PacketLines.writeLine(output, "want " + id.name() + suffix);
+      suffix = "";
+    }
+    for (ObjectId id : haves) {
+      PacketLines.writeLine(output, "have " + id.name());
+    }
+    for (ObjectId id : clientShallows) {
+      PacketLines.writeLine(output, "shallow " + id.name());
+    }
+    for (String line : limitLines) {
+      PacketLines.writeLine(output, line);
+    }
+    PacketLines.writeFlush(output);
   }
 
   /** Returns whether the client sent a capability or an argument without a value. */
@@ -83,7 +114,11 @@ final class FetchRequest {
       return;
     }
     String value = line.substring(space + 1);
-    switch (line.substring(0, Math.max(space, 0))) {
+    String keyword = line.substring(0, Math.max(space, 0));
+    if (keyword.startsWith("deepen") || keyword.equals("filter")) {
+      limitLines.add(line);
+    }
+    switch (keyword) {
       case "want" -> {
         List<String> words = Splitter.on(' ').splitToList(value);
         wants.add(parseId(words.getFirst(), line));

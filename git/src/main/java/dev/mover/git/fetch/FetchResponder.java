@@ -4,6 +4,7 @@ import dev.mover.git.fetch.CommitGraph.Node;
 import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.PackWriter;
 import dev.mover.git.refs.RefState;
+import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -32,26 +33,45 @@ final class FetchResponder {
   private final RefState state;
   private final ObjectReader reader;
   private final PacketOutput output;
+  private final PeerContinuation peers;
   private final CommitGraph graph;
   private final Set<ObjectId> peeledWants = new LinkedHashSet<>();
   private final List<Node> requestedCommits;
+
+  /** The haves that are stored, and the commits that they are or that they tag. */
+  private final List<ObjectId> commonIds = new ArrayList<>();
+
   private final List<Node> commonCommits;
 
-  FetchResponder(FetchRequest request, RefState state, ObjectReader reader, PacketOutput output)
+  FetchResponder(
+      FetchRequest request,
+      RefState state,
+      ObjectReader reader,
+      PacketOutput output,
+      PeerContinuation peers)
       throws IOException {
     this.request = request;
     this.state = state;
     this.reader = reader;
     this.output = output;
+    this.peers = peers;
     this.graph = new CommitGraph(reader);
     for (ObjectId want : request.wants) {
       if (reader.findObject(want) == null) {
+        reader.verifyIndexes();
         throw new FetchRefusedException("not our ref " + want.name());
       }
       peeledWants.add(reader.peelTags(want));
     }
     this.requestedCommits = graph.findCommits(peeledWants);
-    this.commonCommits = graph.findCommits(request.haves);
+    Set<ObjectId> peeledHaves = new LinkedHashSet<>();
+    for (ObjectId have : request.haves) {
+      if (reader.findObject(have) != null) {
+        commonIds.add(have);
+        peeledHaves.add(reader.peelTags(have));
+      }
+    }
+    this.commonCommits = graph.findCommits(peeledHaves);
   }
 
   void respondVersion0() throws IOException {
@@ -87,22 +107,27 @@ final class FetchResponder {
     sendPack(shallowUpdate);
   }
 
+  /** Answers {@link PeerContinuation#copyPack}. */
+  void respondWithPackOnly() throws IOException {
+    sendPack(computeShallowUpdate());
+  }
+
   /** Returns whether the pack follows. */
   private boolean acknowledgeVersion0() throws IOException {
     boolean detailed = request.hasOption("multi_ack_detailed");
     boolean done = request.hasOption("done");
-    if (commonCommits.isEmpty()) {
+    if (commonIds.isEmpty()) {
       output.writeLine("NAK");
       return done;
     }
     if (!detailed && !request.hasOption("multi_ack")) {
-      output.writeLine("ACK " + commonCommits.getFirst().name());
+      output.writeLine("ACK " + commonIds.getFirst().name());
       return done;
     }
-    for (Node commit : commonCommits) {
-      output.writeLine("ACK " + commit.name() + (detailed ? " common" : " continue"));
+    for (ObjectId id : commonIds) {
+      output.writeLine("ACK " + id.name() + (detailed ? " common" : " continue"));
     }
-    String lastAcknowledgment = "ACK " + commonCommits.getLast().name();
+    String lastAcknowledgment = "ACK " + commonIds.getLast().name();
     if (!done) {
       boolean ready = detailed && Negotiation.isReady(graph, requestedCommits, commonCommits);
       if (ready) {
@@ -121,11 +146,11 @@ final class FetchResponder {
   private boolean acknowledgeVersion2(boolean waitForDone) throws IOException {
     boolean ready = !waitForDone && Negotiation.isReady(graph, requestedCommits, commonCommits);
     output.writeLine("acknowledgments");
-    if (commonCommits.isEmpty()) {
+    if (commonIds.isEmpty()) {
       output.writeLine("NAK");
     }
-    for (Node commit : commonCommits) {
-      output.writeLine("ACK " + commit.name());
+    for (ObjectId id : commonIds) {
+      output.writeLine("ACK " + id.name());
     }
     if (ready) {
       output.writeLine("ready");
@@ -144,7 +169,16 @@ final class FetchResponder {
     boolean largePackets = request.hasOption("side-band-64k");
     boolean sideband = largePackets || request.hasOption("side-band");
     try {
-      PackWriter writer = selectObjects(shallowUpdate, new Keepalive(output, sideband));
+      PackWriter writer;
+      try {
+        writer = selectObjects(shallowUpdate, new Keepalive(output, sideband));
+      } catch (CorruptCopyException e) {
+        if (!output.hasStarted()) {
+          throw e;
+        }
+        peers.copyPack(e, request, output.drainBuffer());
+        return;
+      }
       if (sideband && !request.hasOption("no-progress")) {
         String message = "Enumerating objects: " + writer.getObjectCount() + ", done.\n";
         output.writeBandMessage(PacketOutput.PROGRESS_BAND, message);
@@ -159,7 +193,7 @@ final class FetchResponder {
           sideband
               ? new SideBandOutputStream(PacketOutput.DATA_BAND, packetBytes, output.drainBuffer())
               : new BufferedOutputStream(output.drainBuffer());
-      writer.writePack(pack);
+      writer.writePack(pack, peers.createEntryFallback(request.hasOption("ofs-delta")));
       pack.flush();
     } catch (InvalidRequestException e) {
       // The memory budget is exhausted, and part of the response may have been sent.

@@ -21,6 +21,7 @@ final class PacketOutput {
   private final OutputStream output;
   private byte[] buffer = new byte[1024];
   private int length;
+  private boolean started;
 
   PacketOutput(OutputStream output) {
     this.output = output;
@@ -30,6 +31,11 @@ final class PacketOutput {
     beginPacket(line.length() + 1);
     appendString(line);
     buffer[length++] = '\n';
+  }
+
+  void writeLineWithoutLineFeed(String line) throws IOException {
+    beginPacket(line.length());
+    appendString(line);
   }
 
   /** Writes "ID NAME" followed by {@code suffix}, without allocating. */
@@ -73,7 +79,13 @@ final class PacketOutput {
   OutputStream drainBuffer() throws IOException {
     output.write(buffer, 0, length);
     length = 0;
+    started = true;
     return output;
+  }
+
+  /** Returns whether the client may have received part of the response. */
+  boolean hasStarted() {
+    return started;
   }
 
   private void beginPacket(int payloadBytes) throws IOException {

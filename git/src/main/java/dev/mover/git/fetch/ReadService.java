@@ -10,6 +10,7 @@ import dev.mover.git.refs.TagPeeler;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
+import dev.mover.storage.spi.ReadFallback;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,10 +29,13 @@ public final class ReadService {
 
   private final RefState state;
   private final ObjectReader reader;
+  private final PeerContinuation peers;
 
-  public ReadService(RefState state, ObjectReader reader) {
+  public ReadService(RefState state, ObjectReader reader, ReadFallback fallback) {
     this.state = state;
     this.reader = reader;
+    this.peers = new PeerContinuation(fallback);
+    reader.enableEntryVerification();
   }
 
   /** Answers a request that {@link dev.mover.git.wire.GitRequests} encoded. */
@@ -45,6 +49,12 @@ public final class ReadService {
       case ADVERTISE_RECEIVE_PACK, ADVERTISE_UPLOAD_PACK -> writeAdvertisement(header, advertiser);
       case UPLOAD_PACK -> serveUploadPack(version2, input, advertiser, output);
       case GET_HEAD -> response.write(state.headTarget().getBytes(ISO_8859_1));
+      case SEND_PACK ->
+          createResponder(
+                  FetchRequest.parseArguments(new RequestLines(input, reader.getMemory())), output)
+              .respondWithPackOnly();
+      case SEND_PACK_ENTRIES ->
+          peers.serveEntries(header.getOffsetDeltas(), input, reader, response);
       case OPERATION_UNSPECIFIED, UNRECOGNIZED ->
           throw new InvalidRequestException("unknown read operation " + header.getOperationValue());
     }
@@ -90,8 +100,7 @@ public final class ReadService {
     RequestLines lines = new RequestLines(input, reader.getMemory());
     try {
       if (!version2) {
-        new FetchResponder(FetchRequest.parseVersion0(lines), state, reader, output)
-            .respondVersion0();
+        createResponder(FetchRequest.parseVersion0(lines), output).respondVersion0();
         return;
       }
       String command = lines.readCommand();
@@ -99,8 +108,7 @@ public final class ReadService {
         case "" -> {}
         case "ls-refs" -> advertiser.listRefs(lines);
         case "fetch" ->
-            new FetchResponder(FetchRequest.parseVersion2(lines), state, reader, output)
-                .respondVersion2();
+            createResponder(FetchRequest.parseVersion2(lines), output).respondVersion2();
         default -> throw RequestLines.createUnexpectedLineError("command=" + command);
       }
     } catch (FetchRefusedException e) {
@@ -108,5 +116,10 @@ public final class ReadService {
     } catch (CorruptObjectException e) {
       throw new CorruptCopyException("a stored object is malformed: " + e.getMessage(), e);
     }
+  }
+
+  private FetchResponder createResponder(FetchRequest request, PacketOutput output)
+      throws IOException {
+    return new FetchResponder(request, state, reader, output, peers);
   }
 }

@@ -6,7 +6,9 @@ import dev.mover.git.refs.RefRange;
 import dev.mover.git.refs.RefState;
 import dev.mover.git.refs.TagPeeler;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -58,6 +60,7 @@ final class RefAdvertiser {
   }
 
   void advertiseUploadPack() throws IOException {
+    peelRefs("");
     output.writeLine("# service=git-upload-pack");
     output.writeFlushPacket();
     Ref head = state.refs().findRef(state.headTarget());
@@ -84,17 +87,35 @@ final class RefAdvertiser {
     if (prefixes.isEmpty()) {
       prefixes.add("");
     }
+    List<String> distinctPrefixes = new ArrayList<>();
+    for (String prefix : prefixes) {
+      if (distinctPrefixes.isEmpty() || !prefix.startsWith(distinctPrefixes.getLast())) {
+        distinctPrefixes.add(prefix);
+      }
+    }
+    if (options.contains("peel")) {
+      for (String prefix : distinctPrefixes) {
+        peelRefs(prefix);
+      }
+    }
     if (prefixes.stream().anyMatch(Constants.HEAD::startsWith)) {
       listHead(options);
     }
-    String listedPrefix = null;
-    for (String prefix : prefixes) {
-      if (listedPrefix == null || !prefix.startsWith(listedPrefix)) {
-        writeRefs(prefix, "", options.contains("peel") ? Peeling.ATTRIBUTE : Peeling.NONE);
-        listedPrefix = prefix;
-      }
+    for (String prefix : distinctPrefixes) {
+      writeRefs(prefix, "", options.contains("peel") ? Peeling.ATTRIBUTE : Peeling.NONE);
     }
     output.writeFlushPacket();
+  }
+
+  /** Memoizes tag targets, so that a damaged object fails the request before its first byte. */
+  private void peelRefs(String prefix) throws IOException {
+    for (RefRange range : state.refs().selectPrefix(prefix)) {
+      if (range.hasAnnotatedTags(peeler)) {
+        for (int index = 0; index < range.getRefCount(); index++) {
+          range.findTagTarget(index, peeler);
+        }
+      }
+    }
   }
 
   private void listHead(Set<String> options) throws IOException {

@@ -58,12 +58,13 @@ record ShallowUpdate(List<Node> shallow, List<Node> unshallow) {
     return limitByDepth(request, currentBoundary, request.depth + 1, graph);
   }
 
+  /** Git sends these lines without a line feed, and libgit2 accepts no other form. */
   void writeTo(PacketOutput output) throws IOException {
     for (Node commit : shallow) {
-      output.writeLine("shallow " + commit.name());
+      output.writeLineWithoutLineFeed("shallow " + commit.name());
     }
     for (Node commit : unshallow) {
-      output.writeLine("unshallow " + commit.name());
+      output.writeLineWithoutLineFeed("unshallow " + commit.name());
     }
   }
 

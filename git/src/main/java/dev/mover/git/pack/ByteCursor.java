@@ -2,6 +2,7 @@ package dev.mover.git.pack;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.zip.CRC32;
 import java.util.zip.DataFormatException;
 import java.util.zip.Inflater;
 import org.eclipse.jgit.lib.Constants;
@@ -87,6 +88,28 @@ public final class ByteCursor {
       output.write(window, index, length);
       index += length;
     }
+  }
+
+  /**
+   * Returns the CRC-32 of the bytes up to {@code endPosition}. If they fit in one window, a seek
+   * back to their start needs no second read.
+   */
+  int computeChecksum(long endPosition) throws IOException {
+    if (sequentialFillCount > BLOCKS_BEFORE_READ_AHEAD
+        && endPosition > windowStart + limit
+        && endPosition - getPosition() <= READ_AHEAD_BYTES) {
+      limit = index;
+    }
+    CRC32 checksum = new CRC32();
+    while (getPosition() < endPosition) {
+      if (index == limit) {
+        fillWindow();
+      }
+      int length = (int) Math.min(limit - index, endPosition - getPosition());
+      checksum.update(window, index, length);
+      index += length;
+    }
+    return (int) checksum.getValue();
   }
 
   /** Inflates {@code length} bytes, or fewer if the zlib stream ends, and returns their count. */

@@ -47,6 +47,15 @@ public final class ByteSource {
     return new ByteSource(null, path, sizeBytes, false);
   }
 
+  /** Returns the retained content of a file that another process may replace at any time. */
+  public static ByteSource openFile(Path path) throws IOException {
+    FileChannel file = FileChannel.open(path);
+    ByteSource source = wrapFile(path, file.size());
+    source.channel = file;
+    source.retain();
+    return source;
+  }
+
   /** Returns the first {@code prefixBytes}, with format errors attributed to the client. */
   ByteSource asClientInput(long prefixBytes) {
     return new ByteSource(array, path, prefixBytes, true);

@@ -32,6 +32,8 @@ public final class ObjectReader implements AutoCloseable {
   private @Nullable Inflater inflater;
   private long largestObjectBytes;
   private long decodedBytes;
+  private boolean verifiesEntries;
+  private boolean indexesVerified;
 
   private record EntryKey(long sourceId, long offset) {}
 
@@ -45,6 +47,24 @@ public final class ObjectReader implements AutoCloseable {
   /** Returns the reservation of the operation that uses this reader. */
   public MemoryReservation getMemory() {
     return memory;
+  }
+
+  /**
+   * Makes the reader, and any {@link PackWriter} that uses it, check each entry before its use.
+   * This needs the reverse index of each pack that is read.
+   */
+  public void enableEntryVerification() {
+    verifiesEntries = true;
+  }
+
+  /** Rules out a damaged index as the reason why an object was not found. */
+  public void verifyIndexes() throws IOException {
+    if (!indexesVerified) {
+      for (Pack pack : packs) {
+        pack.verifyIndex();
+      }
+      indexesVerified = true;
+    }
   }
 
   public @Nullable ObjectLocation findObject(AnyObjectId id) throws IOException {
@@ -77,7 +97,7 @@ public final class ObjectReader implements AutoCloseable {
     Pack pack = location.pack();
     long offset = getOffset(location);
     for (int depth = 0; depth < MAX_CHAIN_LENGTH; depth++) {
-      EntryHeader header = readHeader(pack, offset);
+      EntryHeader header = readHeader(pack, offset, dataCursor);
       if (!header.isDelta()) {
         return header.type();
       }
@@ -86,8 +106,10 @@ public final class ObjectReader implements AutoCloseable {
     throw dataCursor.createFormatError("delta chain is cyclic");
   }
 
+  /** Never verifies the entry, because a size filter would then read the blobs that it omits. */
   public long readSizeBytes(ObjectLocation location) throws IOException {
-    EntryHeader header = readHeader(location.pack(), getOffset(location));
+    EntryHeader header =
+        EntryHeader.read(dataCursor, location.pack().getData(), getOffset(location));
     if (!header.isDelta()) {
       return header.sizeBytes();
     }
@@ -138,7 +160,7 @@ public final class ObjectReader implements AutoCloseable {
     long offset = entryOffset;
     GitObject object;
     while ((object = cache.get(new EntryKey(sourceId, offset))) == null) {
-      EntryHeader header = readHeader(pack, offset);
+      EntryHeader header = readHeader(pack, offset, dataCursor);
       if (!header.isDelta()) {
         object = new GitObject(header.type(), inflateEntry(pack, header, dataCursor));
         if (header.type() != OBJ_COMMIT || !deltas.isEmpty()) {
@@ -196,8 +218,12 @@ public final class ObjectReader implements AutoCloseable {
     return inflater;
   }
 
-  private EntryHeader readHeader(PackData pack, long offset) throws IOException {
-    return EntryHeader.read(dataCursor, pack.getData(), offset);
+  /** Reads the header of an entry, and leaves {@code cursor} at its compressed data. */
+  EntryHeader readHeader(PackData pack, long offset, ByteCursor cursor) throws IOException {
+    if (verifiesEntries && pack instanceof Pack indexed) {
+      indexed.verifyEntry(offset, cursor, indexCursor);
+    }
+    return EntryHeader.read(cursor, pack.getData(), offset);
   }
 
   private void reserveObject(PackData pack, long sizeBytes) throws IOException {

@@ -1,7 +1,10 @@
 package dev.mover.git.pack;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.ref.SoftReference;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.eclipse.jgit.lib.AnyObjectId;
@@ -156,6 +159,42 @@ public final class Pack implements PackData {
     long largeOffsetTableStart = offsetTableStart + (long) objectCount * Integer.BYTES;
     cursor.seek(index, largeOffsetTableStart + (long) (offset & Integer.MAX_VALUE) * Long.BYTES);
     return ((long) cursor.readInt() << 32) | Integer.toUnsignedLong(cursor.readInt());
+  }
+
+  /** Checks the entry at {@code offset} against the CRC-32 that the index records for it. */
+  void verifyEntry(long offset, ByteCursor dataCursor, ByteCursor indexCursor) throws IOException {
+    if (!hasGitIndex()) {
+      return;
+    }
+    ReverseIndex order = getReverseIndex();
+    int rank = order.findRank(offset);
+    long checksumTableStart = idTableStart + (long) objectCount * ID_BYTES;
+    indexCursor.seek(index, checksumTableStart + (long) order.getPosition(rank) * Integer.BYTES);
+    dataCursor.seek(data, offset);
+    if (dataCursor.computeChecksum(order.getOffset(rank + 1)) != indexCursor.readInt()) {
+      throw data.createFormatError("checksum mismatch in the entry at offset " + offset);
+    }
+  }
+
+  /** Checks the whole index against its SHA-1 trailer. */
+  void verifyIndex() throws IOException {
+    if (!hasGitIndex()) {
+      return;
+    }
+    MessageDigest checksum = Constants.newMessageDigest();
+    ByteCursor cursor = new ByteCursor();
+    cursor.seek(index, 0);
+    cursor.copyTo(
+        new DigestOutputStream(OutputStream.nullOutputStream(), checksum),
+        index.getSizeBytes() - TRAILER_BYTES);
+    if (!Arrays.equals(checksum.digest(), cursor.readRawId())) {
+      throw index.createFormatError("checksum mismatch");
+    }
+  }
+
+  /** A compact index, which exists only in memory, has no checksums. */
+  private boolean hasGitIndex() {
+    return idTableStart != 0;
   }
 
   ReverseIndex getReverseIndex() throws IOException {

@@ -152,6 +152,7 @@ final class PackIndexer implements PackData {
     }
     if (!deltasByBaseId.isEmpty()) {
       ObjectId baseId = deltasByBaseId.keySet().iterator().next();
+      repository.verifyIndexes();
       throw new InvalidRequestException("missing necessary objects: delta base " + baseId.name());
     }
     if (!deltasByBaseOffset.isEmpty()) {

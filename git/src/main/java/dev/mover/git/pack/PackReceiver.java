@@ -79,6 +79,9 @@ public final class PackReceiver implements Closeable {
       return OptionalInt.of(entry.getType());
     }
     ObjectLocation location = repository.findObject(id);
+    if (location == null) {
+      repository.verifyIndexes();
+    }
     return location == null ? OptionalInt.empty() : OptionalInt.of(repository.readType(location));
   }
 

@@ -3,6 +3,7 @@ package dev.mover.git.pack;
 import static org.eclipse.jgit.lib.Constants.OBJ_OFS_DELTA;
 import static org.eclipse.jgit.lib.Constants.OBJ_REF_DELTA;
 
+import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.security.DigestOutputStream;
@@ -45,6 +46,20 @@ public final class PackWriter {
     }
   }
 
+  /** Supplies the rest of a pack after a stored entry has turned out to be damaged. */
+  @FunctionalInterface
+  public interface EntryFallback {
+    EntryFallback NONE =
+        (damage, _, _) -> {
+          throw damage;
+        };
+
+    /** Writes what {@link #writeEntries} writes for {@code ids} from an intact replica. */
+    void writeEntries(
+        CorruptCopyException damage, List<? extends ObjectId> ids, OutputStream output)
+        throws IOException;
+  }
+
   private final ObjectReader reader;
   private final boolean offsetDeltas;
   private final Predicate<ObjectId> receiverHas;
@@ -52,6 +67,9 @@ public final class PackWriter {
   private final List<Entry> entries = new ArrayList<>();
   private final ByteCursor dataCursor = new ByteCursor();
   private final ByteCursor indexCursor = new ByteCursor();
+
+  /** The output ends with part of an entry, so nothing can continue it. */
+  private boolean insideEntry;
 
   /**
    * Creates a writer for an empty pack.
@@ -86,10 +104,24 @@ public final class PackWriter {
 
   /** Writes the pack and returns its SHA-1 trailer. */
   public byte[] writePack(OutputStream output) throws IOException {
+    return writePack(output, EntryFallback.NONE);
+  }
+
+  /** Like {@link #writePack(OutputStream)}, with a source for what follows a damaged entry. */
+  public byte[] writePack(OutputStream output, EntryFallback fallback) throws IOException {
     MessageDigest checksum = Constants.newMessageDigest();
+    OutputStream content = new DigestOutputStream(output, checksum);
+    content.write(PackEncoder.encodePackHeader(entries.size()));
+    writeEntries(content, fallback);
+    byte[] trailer = checksum.digest();
+    output.write(trailer);
+    return trailer;
+  }
+
+  /** Writes only the entries. Delta offsets are relative, so they are valid anywhere in a pack. */
+  public void writeEntries(OutputStream output, EntryFallback fallback) throws IOException {
     entries.sort(SOURCE_ORDER);
-    try (PackEncoder encoder = new PackEncoder(new DigestOutputStream(output, checksum), 0)) {
-      encoder.write(PackEncoder.encodePackHeader(entries.size()));
+    try (PackEncoder encoder = new PackEncoder(output, PackData.HEADER_BYTES)) {
       Deque<Entry> chain = new ArrayDeque<>();
       for (Entry entry : entries) {
         if (entry.getOffset() == 0) {
@@ -97,10 +129,13 @@ public final class PackWriter {
           writeChain(chain, encoder);
         }
       }
+    } catch (CorruptCopyException e) {
+      if (insideEntry) {
+        throw e;
+      }
+      fallback.writeEntries(
+          e, entries.stream().filter(entry -> entry.getOffset() == 0).toList(), output);
     }
-    byte[] trailer = checksum.digest();
-    output.write(trailer);
-    return trailer;
   }
 
   void writeIndex(byte[] packChecksum, OutputStream output) throws IOException {
@@ -132,7 +167,7 @@ public final class PackWriter {
   /** Writes {@code entry} and returns null, or returns the base that has to be written first. */
   private @Nullable Entry tryWriteEntry(Entry entry, PackEncoder encoder) throws IOException {
     Pack.ReverseIndex order = entry.pack.getReverseIndex();
-    EntryHeader header = EntryHeader.read(dataCursor, entry.pack.getData(), entry.sourceOffset);
+    EntryHeader header = reader.readHeader(entry.pack, entry.sourceOffset, dataCursor);
     ObjectId baseId = header.baseId();
     if (header.baseOffset() >= 0) {
       int basePosition = order.getPosition(order.findRank(header.baseOffset()));
@@ -142,9 +177,12 @@ public final class PackWriter {
     if (base != null && base.getOffset() == 0) {
       return base;
     }
+    boolean baseUnavailable = baseId != null && base == null && !receiverHas.test(baseId);
+    GitObject whole = baseUnavailable ? reader.readEntry(entry.pack, entry.sourceOffset) : null;
     entry.setOffset(encoder.getPosition());
-    if (baseId != null && base == null && !receiverHas.test(baseId)) {
-      encoder.writeWholeObject(reader.readEntry(entry.pack, entry.sourceOffset));
+    insideEntry = true;
+    if (whole != null) {
+      encoder.writeWholeObject(whole);
     } else {
       if (baseId == null) {
         encoder.beginEntry(header.type(), header.sizeBytes());
@@ -157,6 +195,7 @@ public final class PackWriter {
       }
       dataCursor.copyTo(encoder, order.getOffset(order.findRank(entry.sourceOffset) + 1));
     }
+    insideEntry = false;
     entry.setCRC(encoder.getEntryChecksum());
     return null;
   }

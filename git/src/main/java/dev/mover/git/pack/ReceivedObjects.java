@@ -85,6 +85,7 @@ final class ReceivedObjects {
       if (entry.getOffset() == 0 && !entry.thinBase) {
         ObjectLocation location = repository.findObject(entry);
         if (location == null) {
+          repository.verifyIndexes();
           throw new InvalidRequestException(
               "missing necessary objects: "
                   + Constants.typeString(entry.getType())

@@ -63,8 +63,10 @@ final class PackedRefsFile {
 
   /** Returns the value of {@code name}, or the zero id, by binary search. */
   ObjectId findValue(String name) throws IOException {
-    ByteSource source = ByteSource.wrapFile(path, Files.exists(path) ? Files.size(path) : 0);
-    source.retain();
+    if (!Files.exists(path)) {
+      return ObjectId.zeroId();
+    }
+    ByteSource source = ByteSource.openFile(path);
     try {
       ByteCursor cursor = new ByteCursor();
       long low = 0;

@@ -7,9 +7,12 @@ import dev.mover.runtime.DurableFiles;
 import dev.mover.runtime.Failpoints;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every write is conditional on the value that the file currently holds. A value that the store
  * did not write stays as it is, as evidence for verification. Writes are idempotent but not atomic:
- * the caller records them durably first, and repeats them through {@link #recoverUpdates}.
+ * the caller records them durably first, and repeats them through {@link #recoverUpdates}. {@link
+ * RefLocks} coordinates them with stock git.
  */
 public final class RefFiles {
   private static final String SYMBOLIC_PREFIX = "ref: ";
@@ -132,26 +136,28 @@ public final class RefFiles {
 
   /** Durably writes {@code updates} to a repository that has about {@code refCount} refs. */
   public void writeUpdates(List<RefUpdate> updates, int refCount) throws IOException {
-    if (updates.size() >= MIN_UPDATES_FOR_REWRITE + refCount / PACKED_REFS_PER_LOOSE_REF) {
+    if (updates.size() >= MIN_UPDATES_FOR_REWRITE + refCount / PACKED_REFS_PER_LOOSE_REF
+        || !tryWriteLooseRefs(updates)) {
       rewritePackedRefs(updates, false);
-      return;
     }
-    Set<Path> modifiedPaths = new HashSet<>();
-    for (RefUpdate update : updates) {
-      if (!tryWriteLooseRef(update, modifiedPaths)) {
-        // The rewrite does not know of a loose ref that was deleted above.
-        DurableFiles.sync(modifiedPaths);
-        rewritePackedRefs(updates, false);
-        return;
-      }
-    }
-    DurableFiles.sync(modifiedPaths);
   }
 
   /** Completes an interrupted {@link #writeUpdates}, which may have left torn loose refs. */
   public void recoverUpdates(List<RefUpdate> updates) throws IOException {
+    for (RefUpdate update : updates) {
+      if (LooseRefs.isPortableName(update.name())) {
+        RefLocks.removeAbandonedLock(directory.resolve(update.name()));
+      }
+    }
     if (!updates.isEmpty()) {
       rewritePackedRefs(updates, true);
+    }
+  }
+
+  /** Removes what an earlier write left that would make {@code git pack-refs} fail. */
+  public void removeLockLeftovers() throws IOException {
+    try (RefLocks locks = new RefLocks(directory)) {
+      locks.removePackedRefsLeftovers();
     }
   }
 
@@ -162,16 +168,48 @@ public final class RefFiles {
     }
   }
 
-  /** Returns false if {@code update} requires a rewrite of packed-refs. */
-  private boolean tryWriteLooseRef(RefUpdate update, Set<Path> modifiedPaths) throws IOException {
+  /**
+   * Returns false if an update requires a rewrite of packed-refs. What was written until then is
+   * synced too, because the rewrite does not know of a deleted file. The locks are held during the
+   * sync, so that git removes none of its paths.
+   */
+  private boolean tryWriteLooseRefs(List<RefUpdate> updates) throws IOException {
+    try (RefLocks locks = new RefLocks(directory)) {
+      Set<Path> modifiedPaths = new HashSet<>();
+      boolean written = true;
+      for (RefUpdate update : updates) {
+        written = written && tryWriteLooseRef(update, locks, modifiedPaths);
+      }
+      DurableFiles.sync(modifiedPaths);
+      return written;
+    }
+  }
+
+  private boolean tryWriteLooseRef(RefUpdate update, RefLocks locks, Set<Path> modifiedPaths)
+      throws IOException {
     if (!LooseRefs.isPortableName(update.name())) {
       return false;
     }
     Path file = directory.resolve(update.name());
+    List<Path> modifiedDirectories = new ArrayList<>();
+    boolean hasDirectory =
+        update.isDeletion()
+            ? Files.isRegularFile(file)
+            : tryCreateDirectory(DurableFiles.getParent(file), modifiedDirectories);
+    if (!hasDirectory || !locks.tryLockRef(file)) {
+      return false;
+    }
+    modifiedPaths.addAll(modifiedDirectories);
     if (!Files.isRegularFile(file)) {
-      return !update.isDeletion()
-          && update.expectsValue(packedRefs.findValue(update.name()))
-          && tryCreateLooseRef(file, update.newId(), modifiedPaths);
+      if (update.isDeletion()
+          || Files.exists(file)
+          || !update.expectsValue(packedRefs.findValue(update.name()))) {
+        return false;
+      }
+      LooseRefs.writeContent(file, update.newId().name());
+      Collections.addAll(modifiedPaths, file, DurableFiles.getParent(file));
+      looseRefCount++;
+      return true;
     }
     ObjectId storedId = LooseRefs.parseValue(LooseRefs.readContent(file));
     if (storedId == null || !update.expectsValue(storedId)) {
@@ -182,6 +220,8 @@ public final class RefFiles {
       modifiedPaths.add(file);
       return true;
     }
+    // Git may have read the file already, and be about to pack it.
+    locks.lockPackedRefs();
     if (!packedRefs.findValue(update.name()).equals(ObjectId.zeroId())) {
       return false;
     }
@@ -191,28 +231,34 @@ public final class RefFiles {
     return true;
   }
 
-  private boolean tryCreateLooseRef(Path file, ObjectId id, Set<Path> modifiedPaths)
-      throws IOException {
-    Path existingAncestor = file;
-    for (;
-        !Files.exists(existingAncestor);
-        existingAncestor = DurableFiles.getParent(existingAncestor)) {
-      modifiedPaths.add(existingAncestor);
+  /** Returns false if a ref has the name of an ancestor, or git removes one meanwhile. */
+  private boolean tryCreateDirectory(Path path, List<Path> modifiedDirectories) throws IOException {
+    if (Files.exists(path)) {
+      return Files.isDirectory(path);
     }
-    if (existingAncestor.equals(file) || !Files.isDirectory(existingAncestor)) {
+    Path parent = DurableFiles.getParent(path);
+    try {
+      if (path.equals(directory) || !tryCreateDirectory(parent, modifiedDirectories)) {
+        return false;
+      }
+      Files.createDirectory(path);
+    } catch (NoSuchFileException | FileAlreadyExistsException e) {
       return false;
     }
-    modifiedPaths.add(existingAncestor);
-    if (!existingAncestor.equals(DurableFiles.getParent(file))) {
-      Files.createDirectories(DurableFiles.getParent(file));
-    }
-    LooseRefs.writeContent(file, id.name());
-    looseRefCount++;
+    modifiedDirectories.add(parent);
     return true;
   }
 
-  /** Packs all loose refs, with {@code updates} applied, and then unlinks their files. */
   private void rewritePackedRefs(List<RefUpdate> updates, boolean recovering) throws IOException {
+    try (RefLocks locks = new RefLocks(directory)) {
+      locks.lockPackedRefs();
+      rewriteLockedPackedRefs(updates, recovering);
+    }
+  }
+
+  /** Packs all loose refs, with {@code updates} applied, and then unlinks their files. */
+  private void rewriteLockedPackedRefs(List<RefUpdate> updates, boolean recovering)
+      throws IOException {
     SortedMap<String, UnaryOperator<ObjectId>> edits = new TreeMap<>();
     LooseRefs.Listing loose = LooseRefs.listRefs(directory);
     List<LooseRefs.LooseRef> obsoleteFiles = new ArrayList<>();
@@ -237,13 +283,25 @@ public final class RefFiles {
     Failpoints.reach("git.refs.packed");
     for (LooseRefs.LooseRef file : obsoleteFiles) {
       if (file.content().equals(LooseRefs.readContent(file.path()))) {
-        Files.delete(file.path());
+        Files.deleteIfExists(file.path());
       }
     }
     if (recovering || !obsoleteFiles.isEmpty() || loose.directories().size() > 1) {
-      DurableFiles.sync(deleteEmptyDirectories(loose.directories()));
+      syncDirectories(deleteEmptyDirectories(loose.directories()));
     }
     looseRefCount = 0;
+  }
+
+  /** A {@code git pack-refs} that is unlinking loose refs removes directories that become empty. */
+  private static void syncDirectories(List<Path> directories) throws IOException {
+    try {
+      DurableFiles.sync(directories);
+    } catch (NoSuchFileException e) {
+      if (!Files.isDirectory(directories.getLast())) {
+        throw e;
+      }
+      syncDirectories(directories.stream().filter(Files::isDirectory).toList());
+    }
   }
 
   private static boolean isTorn(String content) {

@@ -72,6 +72,8 @@ final class Flusher {
         files.packLooseRefs(flushed.refState().refs().getRefCount());
         if (unlistedPacksPossible && !commitOutcomeUnknown) {
           applied.deleteUnlistedPacks();
+          // A crash can lose a .keep file, and version 0.1.0 wrote none.
+          packs.markKept(flushed.packs());
           unlistedPacksPossible = false;
         }
       }

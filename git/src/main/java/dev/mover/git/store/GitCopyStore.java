@@ -14,6 +14,7 @@ import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.PreparedWrite;
+import dev.mover.storage.spi.ReadFallback;
 import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.storage.spi.WriteDecision;
@@ -82,10 +83,13 @@ final class GitCopyStore implements BufferingCopyStore {
     return switch (header.getOperationCase()) {
       case PUSH -> {
         try (AppliedState.View view = openView()) {
-          yield PreparedPush.receive(input, view.reader(), payloads);
+          yield PreparedPush.receive(input, view, payloads);
         }
       }
-      case HEAD_TARGET -> PreparedHeadUpdate.parse(header.getHeadTarget());
+      case HEAD_TARGET -> {
+        checkIntact();
+        yield PreparedHeadUpdate.parse(header, applied.getState().refState().refs());
+      }
       case OPERATION_NOT_SET -> throw new InvalidRequestException("unknown write operation");
     };
   }
@@ -105,8 +109,15 @@ final class GitCopyStore implements BufferingCopyStore {
 
   @Override
   public void read(InputStream request, OutputStream response) throws IOException {
+    read(request, response, ReadFallback.NONE);
+  }
+
+  @Override
+  public void read(InputStream request, OutputStream response, ReadFallback fallback)
+      throws IOException {
     try (AppliedState.View view = openView()) {
-      new ReadService(view.state().refState(), view.reader()).serveRead(request, response);
+      new ReadService(view.state().refState(), view.reader(), fallback)
+          .serveRead(request, response);
     }
   }
 

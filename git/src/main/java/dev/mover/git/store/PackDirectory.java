@@ -24,7 +24,8 @@ import java.util.regex.Pattern;
 final class PackDirectory {
   static final int CHUNK_CONCURRENCY = 4;
 
-  private static final Pattern OWN_FILE_NAME = Pattern.compile("pack-([0-9a-f]{32})\\.(pack|idx)");
+  private static final Pattern OWN_FILE_NAME =
+      Pattern.compile("pack-([0-9a-f]{32})\\.(pack|idx|keep)");
 
   private final Path directory;
 
@@ -73,6 +74,7 @@ final class PackDirectory {
     createDirectories();
     StoredPack pack = openPack(record);
     deletePack(pack);
+    markKept(record.getId());
     Files.createLink(getPath(pack.getFiles().getFirst()), dataPayload);
     Files.createLink(getPath(pack.getFiles().getLast()), indexPayload);
     return pack;
@@ -87,11 +89,13 @@ final class PackDirectory {
     ByteArrayOutputStream index = new ByteArrayOutputStream();
     try (OutputStream data = Files.newOutputStream(dataFile)) {
       PackRecord record = StoredPack.writeMerged(id, inputs, data, index);
+      markKept(id);
       Files.write(indexFile, index.toByteArray());
       return openPack(record);
     } catch (IOException e) {
       Files.deleteIfExists(indexFile);
       Files.deleteIfExists(dataFile);
+      Files.deleteIfExists(getKeepFile(id));
       throw e;
     }
   }
@@ -100,6 +104,24 @@ final class PackDirectory {
     for (ChunkedFile file : pack.getFiles().reversed()) {
       file.content().deleteFile();
     }
+    Files.deleteIfExists(getKeepFile(pack.record().getId()));
+  }
+
+  /** `git multi-pack-index expire` ignores preciousObjects, but spares a pack with a .keep file. */
+  void markKept(List<StoredPack> packs) throws IOException {
+    for (StoredPack pack : packs) {
+      markKept(pack.record().getId());
+    }
+  }
+
+  private void markKept(String packId) throws IOException {
+    if (!Files.exists(getKeepFile(packId))) {
+      Files.write(getKeepFile(packId), new byte[0]);
+    }
+  }
+
+  private Path getKeepFile(String packId) {
+    return directory.resolve("pack-" + packId + ".keep");
   }
 
   /** Returns the ids of the packs that this store wrote, complete or not. */

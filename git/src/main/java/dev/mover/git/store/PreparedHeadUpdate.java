@@ -5,19 +5,29 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import dev.mover.git.proto.RepositoryChange;
+import dev.mover.git.proto.WriteHeader;
 import dev.mover.git.refs.RefNames;
 import dev.mover.git.refs.RefState;
+import dev.mover.git.refs.RefTable;
 import dev.mover.protocol.Payload;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.WriteDecision;
 import java.util.List;
+import org.eclipse.jgit.lib.Constants;
 
-/** Points HEAD at a branch, which need not exist. */
+/** Points HEAD at a ref. It must exist, unless the request says otherwise or there is no branch. */
 record PreparedHeadUpdate(String target) implements RepositoryWrite {
-  static PreparedHeadUpdate parse(ByteString encodedTarget) throws InvalidRequestException {
+  static PreparedHeadUpdate parse(WriteHeader header, RefTable refs)
+      throws InvalidRequestException {
+    ByteString encodedTarget = header.getHeadTarget();
     String target = encodedTarget.toString(ISO_8859_1);
-    String problem =
-        RefNames.isBranch(target) ? RefNames.findProblem(target) : "not below refs/heads/";
+    String problem = RefNames.findProblem(target);
+    if (problem == null
+        && !header.getAllowUnbornHead()
+        && refs.findRef(target) == null
+        && !refs.selectPrefix(Constants.R_HEADS).isEmpty()) {
+      problem = "the ref does not exist; push it first, or use --force to leave HEAD unborn";
+    }
     if (problem != null) {
       String name = Ascii.truncate(encodedTarget.toStringUtf8(), 200, "...");
       throw new InvalidRequestException("cannot point HEAD at '" + name + "': " + problem);

@@ -3,12 +3,12 @@ package dev.mover.git.store;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import com.google.protobuf.ByteString;
-import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.PackReceiver;
 import dev.mover.git.pack.ReceivedPack;
 import dev.mover.git.proto.RepositoryChange;
 import dev.mover.git.refs.RefNames;
 import dev.mover.git.refs.RefState;
+import dev.mover.git.refs.RefTable;
 import dev.mover.git.refs.RefUpdate;
 import dev.mover.git.wire.PushRequest;
 import dev.mover.protocol.Payload;
@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** A push whose pack is valid and complete. Only the checks against the current refs remain. */
@@ -44,19 +45,23 @@ final class PreparedPush implements RepositoryWrite {
   private final RepositoryChange.Builder template =
       RepositoryChange.newBuilder().setFormatVersion(RepositoryState.FORMAT_VERSION);
 
-  private PreparedPush(PushRequest request) {
+  private PreparedPush(PushRequest request, RefTable refs) {
     this.atomic = request.isAtomic();
     this.updates = new ArrayList<>(request.commands().size());
     for (PushRequest.Command command : request.commands()) {
-      updates.add(new RefUpdate(command.refName(), command.oldId(), command.newId()));
+      // As in git, a deletion without an old value applies to whatever value the ref has.
+      boolean unconditional =
+          command.oldId().equals(ObjectId.zeroId()) && command.newId().equals(ObjectId.zeroId());
+      ObjectId oldId = unconditional ? refs.getValue(command.refName()) : command.oldId();
+      updates.add(new RefUpdate(command.refName(), oldId, command.newId()));
     }
   }
 
   /** Reads a receive-pack request to its end. */
-  static PreparedPush receive(InputStream input, ObjectReader repository, PayloadFiles files)
+  static PreparedPush receive(InputStream input, AppliedState.View view, PayloadFiles files)
       throws IOException {
-    PreparedPush push = new PreparedPush(PushRequest.parse(input));
-    try (PackReceiver receiver = new PackReceiver(repository, files::allocateTemporaryPath)) {
+    PreparedPush push = new PreparedPush(PushRequest.parse(input), view.state().refState().refs());
+    try (PackReceiver receiver = new PackReceiver(view.reader(), files::allocateTemporaryPath)) {
       ReceivedPack pack = receiver.receivePack(input);
       push.validateUpdates(receiver);
       push.addPack(pack, files);

@@ -34,12 +34,16 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 final class RepositoryFiles {
-  /** With preciousObjects, `git gc` does not replace the packs that the state file lists. */
+  /**
+   * With preciousObjects, `git gc` does not replace the packs that the state file lists. By default
+   * `git pack-refs` would unlink loose refs before packed-refs is durable.
+   */
   private static final String CONFIG =
       """
       [core]
       \trepositoryformatversion = 0
       \tbare = true
+      \tfsync = reference
       [extensions]
       \tpreciousObjects = true
       [gc]
@@ -90,6 +94,7 @@ final class RepositoryFiles {
       previousHeadTarget = record.getPreviousHeadTarget();
       pendingWritesStarted = true;
       completePendingWrites();
+      refFiles.removeLockLeftovers();
     }
     return manifest;
   }
@@ -112,6 +117,7 @@ final class RepositoryFiles {
   /** Writes a whole replica around the packs of {@code state}, and the state record last. */
   void initialize(RepositoryState state, boolean verifyRefs) throws IOException {
     List<Path> paths = new ArrayList<>(refFiles.createFiles(state.refState()));
+    packs.markKept(state.packs());
     paths.add(Files.writeString(directory.resolve("config"), CONFIG));
     paths.add(stateFile.createEmptyFile());
     paths.addAll(Lists.transform(PackDirectory.listFiles(state.packs()), packs::getPath));
@@ -184,6 +190,7 @@ final class RepositoryFiles {
 
   void packLooseRefs(int refCount) throws IOException {
     completePendingWrites();
+    refFiles.removeLockLeftovers();
     refFiles.packLooseRefs(refCount);
   }
 

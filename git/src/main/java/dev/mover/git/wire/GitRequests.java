@@ -69,12 +69,16 @@ public final class GitRequests {
   }
 
   /**
-   * Returns a write that points HEAD at {@code branch} ("main" or "refs/heads/main"), which need
-   * not exist. Its outcome is empty; a malformed name is refused as an invalid request.
+   * Returns a write that points HEAD at {@code branch} ("main" or a full ref name). Its outcome is
+   * empty. A malformed name is refused as an invalid request, as is, without {@code allowUnborn}, a
+   * missing ref in a repository that has branches.
    */
-  public static RequestBody encodeSetHead(String branch) {
+  public static RequestBody encodeSetHead(String branch, boolean allowUnborn) {
     String target = branch.startsWith("refs/") ? branch : "refs/heads/" + branch;
-    return WriteHeader.newBuilder().setHeadTarget(ByteString.copyFromUtf8(target)).build()
+    return WriteHeader.newBuilder()
+            .setHeadTarget(ByteString.copyFromUtf8(target))
+            .setAllowUnbornHead(allowUnborn)
+            .build()
         ::writeDelimitedTo;
   }
 

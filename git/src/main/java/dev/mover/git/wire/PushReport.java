@@ -15,6 +15,7 @@ import org.eclipse.jgit.transport.SideBandOutputStream;
 /** Renders the response to a receive-pack request, in the format that the client asked for. */
 public final class PushReport {
   private static final int MAX_REASON_LENGTH = 1000;
+  private static final String UNPACK_OK = "ok";
 
   private PushReport() {}
 
@@ -29,15 +30,19 @@ public final class PushReport {
         Arrays.fill(reasons, start, end, encodeReason(rejection.getReason()));
       }
     }
-    writeReport(request, reasons, output);
+    writeReport(request, UNPACK_OK, reasons, output);
   }
 
   /** Writes a complete response that rejects every command; git displays {@code message}. */
   public static void writeRefusal(PushRequest request, String message, OutputStream output)
       throws IOException {
-    String[] reasons = new String[request.commands().size()];
-    Arrays.fill(reasons, encodeReason(message));
-    writeReport(request, reasons, output);
+    writeReport(request, UNPACK_OK, repeatReason(request, message), output);
+  }
+
+  /** Like {@link #writeRefusal}, for a push whose pack was not accepted. */
+  public static void writeUnpackError(PushRequest request, String message, OutputStream output)
+      throws IOException {
+    writeReport(request, encodeReason(message), repeatReason(request, message), output);
   }
 
   /** Writes and flushes a packet that git ignores, if the request allows one before the report. */
@@ -48,10 +53,11 @@ public final class PushReport {
     }
   }
 
-  private static void writeReport(PushRequest request, String[] reasons, OutputStream output)
+  private static void writeReport(
+      PushRequest request, String unpackStatus, String[] reasons, OutputStream output)
       throws IOException {
     if (!request.usesSideband()) {
-      writeStatusLines(request, reasons, output);
+      writeStatusLines(request, unpackStatus, reasons, output);
       return;
     }
     // A flush of `output` would split a small HTTP response into chunks.
@@ -68,23 +74,30 @@ public final class PushReport {
     OutputStream band =
         new SideBandOutputStream(
             SideBandOutputStream.CH_DATA, SideBandOutputStream.SMALL_BUF, unflushed);
-    writeStatusLines(request, reasons, band);
+    writeStatusLines(request, unpackStatus, reasons, band);
     band.flush();
     PacketLines.writeFlush(output);
   }
 
-  private static void writeStatusLines(PushRequest request, String[] reasons, OutputStream output)
+  private static void writeStatusLines(
+      PushRequest request, String unpackStatus, String[] reasons, OutputStream output)
       throws IOException {
     if (!request.expectsReport()) {
       return;
     }
-    PacketLines.writeLine(output, "unpack ok");
+    PacketLines.writeLine(output, "unpack " + unpackStatus);
     for (int index = 0; index < reasons.length; index++) {
       String name = request.commands().get(index).refName();
       String line = reasons[index] == null ? "ok " + name : "ng " + name + " " + reasons[index];
       PacketLines.writeLine(output, Ascii.truncate(line, PacketLines.MAX_PACKET_BYTES - 5, ""));
     }
     PacketLines.writeFlush(output);
+  }
+
+  private static String[] repeatReason(PushRequest request, String message) {
+    String[] reasons = new String[request.commands().size()];
+    Arrays.fill(reasons, encodeReason(message));
+    return reasons;
   }
 
   private static String encodeReason(String message) {

@@ -1,0 +1,79 @@
+package dev.mover.git.fetch;
+
+import com.google.protobuf.ByteString;
+import dev.mover.git.pack.ObjectReader;
+import dev.mover.git.pack.PackWriter;
+import dev.mover.git.proto.ReadHeader;
+import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.InvalidRequestException;
+import dev.mover.storage.spi.ReadFallback;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.List;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.ObjectId;
+
+/**
+ * Finishes a fetch on another member after damage has been found in this replica. Members merge
+ * their packs independently, so the requests name objects and not byte ranges.
+ */
+final class PeerContinuation {
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  private final ReadFallback fallback;
+
+  PeerContinuation(ReadFallback fallback) {
+    this.fallback = fallback;
+  }
+
+  /** Has a peer write the whole pack for {@code request}, of which no byte has been sent. */
+  void copyPack(CorruptCopyException damage, FetchRequest request, OutputStream output)
+      throws IOException {
+    ByteString.Output body = ByteString.newOutput();
+    ReadHeader.newBuilder()
+        .setOperation(ReadHeader.Operation.SEND_PACK)
+        .build()
+        .writeDelimitedTo(body);
+    request.writeArguments(body);
+    fallback.readFromPeer(damage, body.toByteString(), output);
+  }
+
+  /** Returns a source for the remaining entries of a pack that is partly sent. */
+  PackWriter.EntryFallback createEntryFallback(boolean offsetDeltas) {
+    return (damage, ids, output) ->
+        fallback.readFromPeer(damage, encodeEntryRequest(ids, offsetDeltas), output);
+  }
+
+  /** Answers the request of a peer's {@link #createEntryFallback}. */
+  void serveEntries(
+      boolean offsetDeltas, InputStream rawIds, ObjectReader reader, OutputStream response)
+      throws IOException {
+    PackWriter writer = new PackWriter(reader, offsetDeltas, _ -> false);
+    byte[] rawId = new byte[Constants.OBJECT_ID_LENGTH];
+    for (int length; (length = rawIds.readNBytes(rawId, 0, rawId.length)) > 0; ) {
+      if (length < Constants.OBJECT_ID_LENGTH) {
+        throw new InvalidRequestException("request ends inside an object id");
+      }
+      writer.addObject(ObjectId.fromRaw(rawId));
+    }
+    OutputStream output = new BufferedOutputStream(response, BUFFER_BYTES);
+    writer.writeEntries(output, createEntryFallback(offsetDeltas));
+    output.flush();
+  }
+
+  private static ByteString encodeEntryRequest(List<? extends ObjectId> ids, boolean offsetDeltas)
+      throws IOException {
+    ByteString.Output body = ByteString.newOutput();
+    ReadHeader.newBuilder()
+        .setOperation(ReadHeader.Operation.SEND_PACK_ENTRIES)
+        .setOffsetDeltas(offsetDeltas)
+        .build()
+        .writeDelimitedTo(body);
+    for (ObjectId id : ids) {
+      id.copyRawTo(body);
+    }
+    return body.toByteString();
+  }
+}

@@ -15,6 +15,9 @@ import java.util.List;
 public record BlockRead(Type type, long offset, long length) {
   public static final int MAX_BATCH_COUNT = 256;
 
+  /** The most data in the response to one batch, which storage holds in memory. */
+  public static final int MAX_BATCH_BYTES = 32 << 20;
+
   private static final byte FORMAT_VERSION = 1;
   private static final int ENCODED_BYTES = 18;
 
@@ -43,7 +46,16 @@ public record BlockRead(Type type, long offset, long length) {
               Arrays.copyOfRange(bytes, offset, Math.min(bytes.length, offset + ENCODED_BYTES)),
               geometry));
     }
+    long dataBytes = countDataBytes(reads);
+    if (dataBytes > MAX_BATCH_BYTES) {
+      throw new InvalidRequestException(
+          "volume read of %d bytes exceeds the limit of %d".formatted(dataBytes, MAX_BATCH_BYTES));
+    }
     return reads;
+  }
+
+  public static long countDataBytes(List<BlockRead> reads) {
+    return reads.stream().filter(read -> read.type == Type.DATA).mapToLong(BlockRead::length).sum();
   }
 
   private static BlockRead parseRead(byte[] bytes, VolumeGeometry geometry)

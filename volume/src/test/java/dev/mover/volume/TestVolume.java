@@ -18,6 +18,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -103,7 +104,14 @@ public final class TestVolume implements Closeable {
   }
 
   public byte[] read(long offset, int length) throws IOException {
-    return serveRead(new BlockRead(BlockRead.Type.DATA, offset, length)::writeTo);
+    ByteBuffer data = ByteBuffer.allocate(length);
+    while (data.hasRemaining()) {
+      int partBytes = Math.min(data.remaining(), BlockRead.MAX_BATCH_BYTES);
+      data.put(
+          serveRead(
+              new BlockRead(BlockRead.Type.DATA, offset + data.position(), partBytes)::writeTo));
+    }
+    return data.array();
   }
 
   public List<Extent> readExtents(long offset, long length) throws IOException {

@@ -1,5 +1,7 @@
 package dev.mover.volume.nbd;
 
+import dev.mover.volume.BlockRead;
+
 /** Constants of the NBD protocol, named as in its specification without the NBD_ prefix. */
 final class NbdProtocol {
   static final long INIT_MAGIC = 0x4e42444d41474943L;
@@ -74,7 +76,7 @@ final class NbdProtocol {
   static final int STATE_HOLE = 1;
   static final int STATE_ZERO = 1 << 1;
 
-  static final int MAX_PAYLOAD_BYTES = 32 << 20;
+  static final int MAX_PAYLOAD_BYTES = BlockRead.MAX_BATCH_BYTES;
   static final int MAX_STRING_BYTES = 4096;
   static final int MAX_OPTION_BYTES = 16 << 10;
 

@@ -17,6 +17,11 @@ record ChunkRange(long start, long end) {
     return new ChunkRange(run.getStartChunk(), run.getStartChunk() + run.getChunkCount());
   }
 
+  /** Returns the chunks that hold the bytes from {@code startOffset} to {@code endOffset}. */
+  static ChunkRange ofBytes(long startOffset, long endOffset) {
+    return new ChunkRange(startOffset / CHUNK_BYTES, Math.ceilDiv(endOffset, CHUNK_BYTES));
+  }
+
   static ChunkRange ofGroup(int group, VolumeGeometry geometry) {
     long start = (long) group * GROUP_CHUNKS;
     return new ChunkRange(start, Math.min(start + GROUP_CHUNKS, geometry.getChunkCount()));

@@ -14,7 +14,10 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Answers a client's {@link BlockRead}. */
+/**
+ * Answers a client's {@link BlockRead}s, each from one version of the replica. A whole batch is
+ * read and verified before its first byte is sent, so another member can serve it after damage.
+ */
 final class ReplicaReader {
   /** Bounds the work for one list of extents. */
   private static final int MAX_EXAMINED_GROUPS = 2048;
@@ -34,49 +37,74 @@ final class ReplicaReader {
         files.prefetchData(read.offset(), read.length());
       }
     }
+    List<ByteString> results = new ArrayList<>(reads.size());
     for (BlockRead read : reads) {
-      serveRead(read, response);
+      long endOffset = read.offset() + read.length();
+      results.add(
+          switch (read.type()) {
+            case DATA -> readData(read.offset(), endOffset);
+            case EXTENTS -> encodeExtents(findExtents(read.offset(), endOffset));
+          });
+    }
+    for (ByteString result : results) {
+      ByteStrings.writeWithoutCopy(result, response);
     }
   }
 
-  private void serveRead(BlockRead read, OutputStream response) throws IOException {
-    long endOffset = read.offset() + read.length();
-    switch (read.type()) {
-      case DATA -> writeData(read.offset(), endOffset, response);
-      case EXTENTS ->
-          Extent.writeList(findExtents(read.offset(), endOffset), new DataOutputStream(response));
+  private ByteString readData(long startOffset, long endOffset) throws IOException {
+    ChunkRange range = ChunkRange.ofBytes(startOffset, endOffset);
+    List<ByteString> parts = new ArrayList<>();
+    for (ChunkContent content : replica.readGroups(files, range, Caching::forClientAccess)) {
+      parts.add(content.getVerifiedData(files.getHasher(), files.getDirectory()));
     }
+    return ByteString.copyFrom(parts)
+        .substring(
+            (int) (startOffset - range.getOffsetBytes()),
+            (int) (endOffset - range.getOffsetBytes()));
   }
 
-  private void writeData(long startOffset, long endOffset, OutputStream response)
-      throws IOException {
-    for (long offset = startOffset; offset < endOffset; ) {
-      ChunkRange range = getChunksInFirstGroup(offset, endOffset);
-      ByteString data =
-          replica
-              .readContent(files, range, Caching.forClientAccess(range))
-              .getVerifiedData(files.getHasher(), files.getDirectory());
-      ByteString requested =
-          data.substring(
-              (int) (offset - range.getOffsetBytes()),
-              (int) Math.min(data.size(), endOffset - range.getOffsetBytes()));
-      ByteStrings.writeWithoutCopy(requested, response);
-      offset += requested.size();
-    }
+  private static ByteString encodeExtents(List<Extent> extents) throws IOException {
+    ByteString.Output encoded = ByteString.newOutput();
+    Extent.writeList(extents, new DataOutputStream(encoded));
+    return encoded.toByteString();
   }
 
+  /**
+   * The list ends before the first group that was modified during the search, but includes the
+   * first step, which holds the lock.
+   */
   private List<Extent> findExtents(long startOffset, long endOffset) throws IOException {
+    ChunkRange range = ChunkRange.ofBytes(startOffset, endOffset);
     List<Extent> extents = new ArrayList<>();
-    long offset = startOffset;
-    for (int count = 0;
-        count < MAX_EXAMINED_GROUPS
-            && offset < endOffset
-            && extents.size() + GROUP_CHUNKS <= Extent.MAX_COUNT;
-        count++) {
-      long groupOffset = offset;
-      offset = replica.readLocked(() -> appendNextExtents(groupOffset, endOffset, extents));
+    try (ReadWatch watch = replica.watchRange(range)) {
+      long firstStepEnd =
+          replica.readLocked(() -> appendNextExtents(startOffset, endOffset, extents));
+      long offset = firstStepEnd;
+      for (int count = 1;
+          count < MAX_EXAMINED_GROUPS
+              && offset < endOffset
+              && extents.size() + GROUP_CHUNKS <= Extent.MAX_COUNT;
+          count++) {
+        long groupOffset = offset;
+        offset = replica.readLocked(() -> appendNextExtents(groupOffset, endOffset, extents));
+      }
+      int modifiedIndex = watch.takeModifiedGroups().nextSetBit(0);
+      if (modifiedIndex >= 0) {
+        long modifiedOffset = (long) (range.getFirstGroup() + modifiedIndex) * GROUP_BYTES;
+        removeSuffix(extents, offset - Math.max(firstStepEnd, modifiedOffset));
+      }
+      return extents;
     }
-    return extents;
+  }
+
+  private static void removeSuffix(List<Extent> extents, long lengthBytes) {
+    for (long remainingBytes = lengthBytes; remainingBytes > 0; ) {
+      Extent last = extents.removeLast();
+      remainingBytes -= last.lengthBytes();
+      if (remainingBytes < 0) {
+        extents.add(new Extent(-remainingBytes, last.allocated()));
+      }
+    }
   }
 
   /** Appends a run of empty groups, or the extents of one group, and returns the next offset. */
@@ -106,8 +134,7 @@ final class ReplicaReader {
   }
 
   private static ChunkRange getChunksInFirstGroup(long startOffset, long endOffset) {
-    ChunkRange range =
-        new ChunkRange(startOffset / CHUNK_BYTES, Math.ceilDiv(endOffset, CHUNK_BYTES));
+    ChunkRange range = ChunkRange.ofBytes(startOffset, endOffset);
     return range.intersectGroup(range.getFirstGroup());
   }
 }

@@ -3,8 +3,14 @@ package dev.mover.volume.store;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Digest;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +18,11 @@ import org.jspecify.annotations.Nullable;
  * readers. Bulk data is read outside the lock, so a slow disk read does not delay a change.
  */
 final class VolumeReplica {
-  private static final int STRIPE_COUNT = 1021;
+  /** A read with more modified groups than this reads them again without the lock. */
+  private static final int MAX_LOCKED_GROUP_COUNT = 2;
+
+  /** After this many passes without the lock, a read takes it whatever remains. */
+  private static final int MAX_UNLOCKED_PASS_COUNT = 3;
 
   /** Reads from the files while no change is being applied. */
   @FunctionalInterface
@@ -23,9 +33,7 @@ final class VolumeReplica {
   private final VolumeFiles files;
   private final ChangeTracker tracker;
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
-
-  /** The version that last modified any group whose index has this remainder. */
-  private final long[] stripeVersions = new long[STRIPE_COUNT];
+  private final Set<ReadWatch> readWatches = ConcurrentHashMap.newKeySet();
 
   private volatile VolumeState state;
 
@@ -74,31 +82,66 @@ final class VolumeReplica {
     }
   }
 
+  /** Starts recording the groups of {@code range} whose modification a later read may miss. */
+  ReadWatch watchRange(ChunkRange range) {
+    return new ReadWatch(range, readWatches);
+  }
+
+  /** Like {@link #readGroups} for a range within one group. */
+  ChunkContent readContent(VolumeFiles source, ChunkRange range, Caching caching)
+      throws IOException {
+    return readGroups(source, range, _ -> caching).getFirst();
+  }
+
   /**
-   * Reads the data and hashes that a range within one group had at one version.
+   * Reads the data and hashes that a whole range had at one version, and returns one part for each
+   * group. The groups that a change modifies meanwhile are read again, finally under the lock.
    *
    * @param source this replica's files, possibly opened again
    */
-  ChunkContent readContent(VolumeFiles source, ChunkRange range, Caching caching)
+  List<ChunkContent> readGroups(
+      VolumeFiles source, ChunkRange range, Function<ChunkRange, Caching> caching)
       throws IOException {
-    long startVersion = state.version();
-    ByteString data = source.readData(range, caching);
-    return readLocked(
-        () ->
-            stripeVersions[range.getFirstGroup() % STRIPE_COUNT] <= startVersion
-                ? new ChunkContent(range, source.readHashes(range), data)
-                : source.readContent(range, Caching.BUFFERED));
+    List<ChunkRange> parts = range.splitByGroup();
+    ByteString[] data = new ByteString[parts.size()];
+    try (ReadWatch watch = watchRange(range)) {
+      BitSet unread = new BitSet();
+      unread.set(0, parts.size());
+      for (int passCount = 1; ; passCount++) {
+        for (int index : unread.stream().toArray()) {
+          data[index] = source.readData(parts.get(index), caching.apply(parts.get(index)));
+        }
+        if (watch.countModifiedGroups() <= MAX_LOCKED_GROUP_COUNT
+            || passCount == MAX_UNLOCKED_PASS_COUNT) {
+          return readLocked(() -> completeRead(source, parts, data, watch.takeModifiedGroups()));
+        }
+        unread = watch.takeModifiedGroups();
+      }
+    }
+  }
+
+  private static List<ChunkContent> completeRead(
+      VolumeFiles source, List<ChunkRange> parts, ByteString[] data, BitSet modifiedParts)
+      throws IOException {
+    List<ChunkContent> contents = new ArrayList<>(parts.size());
+    for (int index = 0; index < parts.size(); index++) {
+      ChunkRange part = parts.get(index);
+      if (modifiedParts.get(index)) {
+        data[index] = source.readData(part, Caching.BUFFERED);
+      }
+      contents.add(new ChunkContent(part, source.readHashes(part), data[index]));
+    }
+    return contents;
   }
 
   private VolumeState writeChange(long version, VolumeChange change) throws IOException {
+    files.startRuns(change.getRunsList());
+    // A read whose watch opens too late for this loop waits for the writes started above.
     for (ChunkRun run : change.getRunsList()) {
       ChunkRange range = ChunkRange.ofRun(run);
-      for (int group = range.getFirstGroup(); group <= range.getLastGroup(); group++) {
-        stripeVersions[group % STRIPE_COUNT] = version;
-      }
+      readWatches.forEach(watch -> watch.recordWrite(range));
       tracker.recordRun(version, run);
     }
-    files.startRuns(change.getRunsList());
     for (GroupSum sum : change.getSumsList()) {
       files.writeSum(sum);
     }

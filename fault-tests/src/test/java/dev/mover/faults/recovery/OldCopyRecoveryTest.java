@@ -62,6 +62,38 @@ final class OldCopyRecoveryTest extends RecoveryTestBase {
     assertThat(volume.isReplicaComplete(replica)).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void missedWriteDoesNotEraseModificationOfItsChunk(boolean isKilled) throws IOException {
+    String nodeId = source.awaitFollower();
+    TestVolume volume = (TestVolume) createResource(Kind.VOLUME, source, 4096);
+    Path replica = locateReplica(volume, nodeId);
+    // The member then keeps up with the log, instead of copying the state of another.
+    for (String peerId : source.getMemberIds()) {
+      blockCheckpoints(peerId);
+    }
+    if (isKilled) {
+      cluster.killNode(nodeId);
+    } else {
+      cluster.suspendNode(nodeId);
+    }
+    volume.overwriteFirstExtent();
+    String movePath = moveResource(volume);
+
+    volume.corruptReplica(replica);
+    if (!isKilled) {
+      cluster.resumeNode(nodeId);
+    }
+    source.startMembers();
+
+    sweepOldCopy(movePath, "DIVERGED");
+    assertThat(readLog(nodeId)).doesNotContain(STATE_TRANSFER_MESSAGE);
+    assertThat(gateway.getJson(movePath + "/diff").get("ranges"))
+        .singleElement()
+        .satisfies(range -> assertThat(range.get("node").asText()).isEqualTo(nodeId));
+    volume.assertContent();
+  }
+
   /** Redo opens the replica while the record that it has reached is still ACTIVE. */
   @Test
   void oldCopyThatFailsToOpenDuringRedoIsNotRepaired() throws IOException {

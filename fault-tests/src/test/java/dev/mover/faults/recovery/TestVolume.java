@@ -66,6 +66,15 @@ final class TestVolume implements TestResource {
     }
   }
 
+  /** Replaces the data of the first write with other random data. */
+  synchronized void overwriteFirstExtent() throws IOException {
+    byte[] data = acknowledgedExtents.get(0L);
+    ThreadLocalRandom.current().nextBytes(data);
+    try (NbdClient client = NbdClient.connect(uri)) {
+      client.write(0, data);
+    }
+  }
+
   @Override
   public synchronized void assertContent() throws IOException {
     assertThat(acknowledgedExtents).isNotEmpty();

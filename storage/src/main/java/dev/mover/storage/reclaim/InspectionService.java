@@ -98,6 +98,9 @@ public final class InspectionService {
       if (depth != InspectRequest.Depth.LOCATION) {
         Failpoints.reach("storage.verifyReplica");
         store.verify(depth == InspectRequest.Depth.CONTENT);
+        if (replica.getRecord().hasSuccessor()) {
+          store.verifyOverwrittenData();
+        }
       }
       report.setCondition(ReplicaReport.Condition.INTACT);
     } catch (IOException e) {

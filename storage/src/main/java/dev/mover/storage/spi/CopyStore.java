@@ -92,6 +92,21 @@ public interface CopyStore extends Closeable {
   void verify(boolean checkContent) throws IOException;
 
   /**
+   * Checks that no applied change has replaced data that the replica did not write. A store that
+   * cannot leave such data in place saves it, because the copy may already be sealed.
+   *
+   * @throws CorruptCopyException if data was saved. In a sealed copy this is a divergence; in a
+   *     current one, the change has repaired the damage
+   */
+  default void verifyOverwrittenData() throws IOException {}
+
+  /**
+   * Deletes the data that changes up to {@code maxVersion} saved. The caller knows that the copy
+   * was not sealed at some time after this replica flushed that version.
+   */
+  default void discardOverwrittenData(long maxVersion) throws IOException {}
+
+  /**
    * Returns whether a crash may have left changes above the flushed version in the files. Until
    * they are applied again, {@link #verify} reports them as differences.
    */

@@ -34,12 +34,15 @@ final class BackgroundWriter {
   /** Writes the data of one run. */
   @FunctionalInterface
   interface RunWriter {
-    void writeData(ChunkRun run, Caching caching) throws IOException;
+    void writeData(Caching caching) throws IOException;
   }
 
-  private record Task(List<ChunkRun> runs, Caching caching, CompletableFuture<Void> completion) {
+  record Write(ChunkRun run, RunWriter writer) {}
+
+  private record Task(List<Write> writes, Caching caching, CompletableFuture<Void> completion) {
     boolean overlapsRange(ChunkRange range) {
-      for (ChunkRun run : runs) {
+      for (Write write : writes) {
+        ChunkRun run = write.run;
         if (run.getStartChunk() < range.end()
             && range.start() < run.getStartChunk() + run.getChunkCount()) {
           return true;
@@ -50,31 +53,29 @@ final class BackgroundWriter {
   }
 
   private final SparseFile file;
-  private final RunWriter writer;
   private final List<Task> tasks = new CopyOnWriteArrayList<>();
   private final AtomicLong dirtyBytes = new AtomicLong();
   private volatile CompletableFuture<Void> writeback = CompletableFuture.completedFuture(null);
   private volatile @Nullable Throwable failure;
 
-  BackgroundWriter(SparseFile file, RunWriter writer) {
+  BackgroundWriter(SparseFile file) {
     this.file = file;
-    this.writer = writer;
   }
 
-  /** The result is that of writing {@code runs} in order, after those of earlier calls. */
-  void startWrites(List<ChunkRun> runs) throws IOException {
+  /** The result is that of running {@code writes} in order, after those of earlier calls. */
+  void startWrites(List<Write> writes) throws IOException {
     checkFailure();
     int startIndex = 0;
-    for (int index = 0; index < runs.size(); index++) {
-      ChunkRun run = runs.get(index);
+    for (int index = 0; index < writes.size(); index++) {
+      ChunkRun run = writes.get(index).run;
       if (!run.getData().isEmpty()
           && Caching.forClientAccess(ChunkRange.ofRun(run)) == Caching.DIRECT) {
-        startTask(runs.subList(startIndex, index), Caching.BUFFERED);
-        startTask(List.of(run), Caching.DIRECT);
+        startTask(writes.subList(startIndex, index), Caching.BUFFERED);
+        startTask(List.of(writes.get(index)), Caching.DIRECT);
         startIndex = index + 1;
       }
     }
-    startTask(runs.subList(startIndex, runs.size()), Caching.BUFFERED);
+    startTask(writes.subList(startIndex, writes.size()), Caching.BUFFERED);
   }
 
   /** Waits for the writes started so far that overlap {@code range}. */
@@ -93,11 +94,11 @@ final class BackgroundWriter {
     writeback.join();
   }
 
-  private void startTask(List<ChunkRun> runs, Caching caching) {
-    if (runs.isEmpty()) {
+  private void startTask(List<Write> writes, Caching caching) {
+    if (writes.isEmpty()) {
       return;
     }
-    int dataBytes = runs.stream().mapToInt(run -> run.getData().size()).sum();
+    int dataBytes = writes.stream().mapToInt(write -> write.run.getData().size()).sum();
     MEMORY_BUDGET.acquireUninterruptibly(Math.max(dataBytes, MIN_TASK_BYTES));
     // Only disjoint direct writes run together: a direct write cannot invalidate a large folio that
     // a buffered one dirties meanwhile.
@@ -107,10 +108,10 @@ final class BackgroundWriter {
                 other ->
                     caching == Caching.BUFFERED
                         || other.caching == Caching.BUFFERED
-                        || other.overlapsRange(ChunkRange.ofRun(runs.getFirst())))
+                        || other.overlapsRange(ChunkRange.ofRun(writes.getFirst().run)))
             .map(Task::completion)
             .toArray(CompletableFuture<?>[]::new);
-    Task task = new Task(runs, caching, new CompletableFuture<>());
+    Task task = new Task(writes, caching, new CompletableFuture<>());
     tasks.add(task);
     var _ =
         CompletableFuture.allOf(predecessors)
@@ -128,8 +129,15 @@ final class BackgroundWriter {
 
   private void runTask(Task task, int dataBytes) {
     try {
-      for (ChunkRun run : task.runs) {
-        writer.writeData(run, task.caching);
+      // Each write first reads what it replaces. The device serves these cache misses together.
+      for (Write write : task.writes.subList(1, task.writes.size())) {
+        if (!write.run.getPreviousHashes().isEmpty()) {
+          file.prefetchRange(
+              ChunkRange.ofRun(write.run).getOffsetBytes(), write.run.getData().size());
+        }
+      }
+      for (Write write : task.writes) {
+        write.writer.writeData(task.caching);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

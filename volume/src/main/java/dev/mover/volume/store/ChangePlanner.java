@@ -55,8 +55,7 @@ final class ChangePlanner {
             case PreparedBatch.WholeChunks whole -> whole.run();
             case PreparedBatch.PartialChunk partial -> mergeChunk(partial.write());
           };
-      planRun(run, groupsWithNewSum);
-      change.addRuns(run);
+      change.addRuns(planRun(run, groupsWithNewSum));
     }
     for (int group : groupsWithNewSum) {
       change.addSums(ChunkHashes.computeGroupSum(group, getHashPage(group)));
@@ -68,10 +67,13 @@ final class ChangePlanner {
         .toByteString();
   }
 
-  private void planRun(ChunkRun run, Set<Integer> groupsWithNewSum) throws IOException {
+  /** Returns {@code run} with its previous hashes. */
+  private ChunkRun planRun(ChunkRun run, Set<Integer> groupsWithNewSum) throws IOException {
     plannedRuns.add(run);
     ChunkRange range = ChunkRange.ofRun(run);
     boolean zeroing = run.getData().isEmpty();
+    boolean replacesData = false;
+    ByteString previousHashes = ByteString.EMPTY;
     int group = range.getFirstGroup();
     while (group <= range.getLastGroup()) {
       ChunkRange part = range.intersectGroup(group);
@@ -80,7 +82,11 @@ final class ChangePlanner {
         int offset = (int) (part.start() - range.start()) * ChunkHashes.HASH_BYTES;
         run.getHashes().substring(offset, offset + newHashes.length).copyTo(newHashes, 0);
       }
-      replaceHashes(part, newHashes);
+      byte[] oldHashes = replaceHashes(part, newHashes);
+      replacesData |= ChunkHashes.countAllocated(oldHashes) > 0;
+      if (!zeroing) {
+        previousHashes = previousHashes.concat(ChunkHashes.toPrefixes(oldHashes));
+      }
       if (zeroing && part.getCount() == GROUP_CHUNKS) {
         hashPages.put(group, ZEROED_PAGE);
       } else {
@@ -88,9 +94,16 @@ final class ChangePlanner {
       }
       group = zeroing ? findNextGroup(group + 1) : group + 1;
     }
+    // The previous hashes of a long trim would not fit a change.
+    return zeroing && replacesData
+        ? run
+        : run.toBuilder()
+            .setPreviousHashes(replacesData ? previousHashes : ByteString.EMPTY)
+            .build();
   }
 
-  private void replaceHashes(ChunkRange part, byte[] newHashes) throws IOException {
+  /** Returns the hashes that {@code part} had. */
+  private byte[] replaceHashes(ChunkRange part, byte[] newHashes) throws IOException {
     byte[] page = getHashPage(part.getFirstGroup());
     int offset = ChunkHashes.getPageOffset(part.start());
     byte[] oldHashes = Arrays.copyOfRange(page, offset, offset + newHashes.length);
@@ -99,6 +112,7 @@ final class ChangePlanner {
         ChunkHashes.countAllocated(newHashes) - ChunkHashes.countAllocated(oldHashes);
     System.arraycopy(newHashes, 0, page, offset, newHashes.length);
     hashPages.put(part.getFirstGroup(), page);
+    return oldHashes;
   }
 
   private byte[] getHashPage(int group) throws IOException {
@@ -130,11 +144,7 @@ final class ChangePlanner {
     for (ChunkRun run : plannedRuns.reversed()) {
       long index = chunk - run.getStartChunk();
       if (index >= 0 && index < run.getChunkCount()) {
-        return run.getData().isEmpty()
-            ? new byte[CHUNK_BYTES]
-            : run.getData()
-                .substring((int) index * CHUNK_BYTES, (int) (index + 1) * CHUNK_BYTES)
-                .toByteArray();
+        return ChunkContent.getChunkData(run, chunk).toByteArray();
       }
     }
     return files

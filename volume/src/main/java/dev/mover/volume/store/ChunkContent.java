@@ -67,6 +67,15 @@ final class ChunkContent {
     return padWithZeros(data, range.getLengthBytes());
   }
 
+  /** Returns the data that {@code run} writes to {@code chunk}, which it covers. */
+  static ByteString getChunkData(ChunkRun run, long chunk) {
+    if (run.getData().isEmpty()) {
+      return ZERO_GROUP.substring(0, CHUNK_BYTES);
+    }
+    int offset = (int) (chunk - run.getStartChunk()) * CHUNK_BYTES;
+    return run.getData().substring(offset, offset + CHUNK_BYTES);
+  }
+
   /** Writes every hash, then the data of the non-zero chunks. */
   void writeTo(OutputStream output) throws IOException {
     output.write(hashes);

@@ -3,6 +3,7 @@ package dev.mover.volume.store;
 import static dev.mover.volume.VolumeGeometry.GROUP_CHUNKS;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.mover.protocol.Digest;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -10,6 +11,7 @@ import java.util.Arrays;
 /** Operations on arrays of the hashes that {@link ChunkHasher} computes. */
 final class ChunkHashes {
   static final int HASH_BYTES = 32;
+  static final int PREFIX_BYTES = Long.BYTES;
   static final int PAGE_BYTES = GROUP_CHUNKS * HASH_BYTES;
 
   private static final byte[] ZEROS = new byte[HASH_BYTES];
@@ -40,6 +42,26 @@ final class ChunkHashes {
   static boolean differsAt(byte[] left, byte[] right, int index) {
     int offset = index * HASH_BYTES;
     return !Arrays.equals(left, offset, offset + HASH_BYTES, right, offset, offset + HASH_BYTES);
+  }
+
+  /** Returns the first 8 bytes of each hash, which identify a chunk's data in a comparison. */
+  static ByteString toPrefixes(byte[] hashes) {
+    ByteBuffer prefixes = ByteBuffer.allocate(hashes.length / HASH_BYTES * PREFIX_BYTES);
+    for (int offset = 0; offset < hashes.length; offset += HASH_BYTES) {
+      prefixes.put(hashes, offset, PREFIX_BYTES);
+    }
+    return UnsafeByteOperations.unsafeWrap(prefixes.array());
+  }
+
+  static long getPrefix(ByteString prefixes, int index) {
+    return readLong(prefixes, index * PREFIX_BYTES);
+  }
+
+  /** Reads 8 big-endian bytes. Empty {@code bytes} stand for any number of zeros. */
+  static long readLong(ByteString bytes, int offset) {
+    return bytes.isEmpty()
+        ? 0
+        : bytes.substring(offset, offset + Long.BYTES).asReadOnlyByteBuffer().getLong();
   }
 
   /** Returns the offset of a chunk's hash in the page of its group. */

@@ -3,6 +3,7 @@ package dev.mover.volume.store;
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 import static dev.mover.volume.VolumeGeometry.GROUP_CHUNKS;
 
+import com.google.common.collect.Range;
 import dev.mover.volume.VolumeGeometry;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,10 @@ record ChunkRange(long start, long end) {
   /** Returns the chunks that hold the bytes from {@code startOffset} to {@code endOffset}. */
   static ChunkRange ofBytes(long startOffset, long endOffset) {
     return new ChunkRange(startOffset / CHUNK_BYTES, Math.ceilDiv(endOffset, CHUNK_BYTES));
+  }
+
+  static ChunkRange ofRange(Range<Long> chunks) {
+    return new ChunkRange(chunks.lowerEndpoint(), chunks.upperEndpoint());
   }
 
   static ChunkRange ofGroup(int group, VolumeGeometry geometry) {
@@ -87,6 +92,10 @@ record ChunkRange(long start, long end) {
       }
     }
     return selected;
+  }
+
+  Range<Long> toRange() {
+    return Range.closedOpen(start, end);
   }
 
   ChunkRun toZeroRun() {

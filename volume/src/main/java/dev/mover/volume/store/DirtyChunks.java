@@ -14,7 +14,7 @@ final class DirtyChunks {
   /** Adds entries, oldest first. Adding a suffix of earlier entries again changes nothing. */
   void addEntries(List<ChangeTracker.Entry> entries) {
     for (ChangeTracker.Entry entry : entries) {
-      Range<Long> range = Range.closedOpen(entry.range().start(), entry.range().end());
+      Range<Long> range = entry.range().toRange();
       (entry.zeroing() ? zeroed : written).add(range);
       (entry.zeroing() ? written : zeroed).remove(range);
     }
@@ -34,7 +34,6 @@ final class DirtyChunks {
   }
 
   private static Stream<ChunkRange> streamRanges(RangeSet<Long> chunks) {
-    return chunks.asRanges().stream()
-        .map(range -> new ChunkRange(range.lowerEndpoint(), range.upperEndpoint()));
+    return chunks.asRanges().stream().map(ChunkRange::ofRange);
   }
 }

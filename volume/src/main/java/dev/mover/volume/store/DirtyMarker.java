@@ -10,7 +10,9 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,16 +41,21 @@ final class DirtyMarker {
   /** Unknown changes reached the files before the replica was opened. */
   private boolean inherited;
 
+  /** The host has restarted since those changes, so a power loss may have torn them. */
+  private final boolean predatesBoot;
+
   /** The latest version that began to modify the files since the replica was opened. */
   private long modifiedVersion;
 
   private long latestIntentVersion;
   private int nextIntentOffset;
 
-  DirtyMarker(Path directory) {
+  DirtyMarker(Path directory) throws IOException {
     this.directory = directory;
     file = directory.resolve(FILE_NAME);
     inherited = isPresent(directory);
+    predatesBoot =
+        inherited && Files.getLastModifiedTime(file).toInstant().isBefore(readBootTime());
   }
 
   static boolean isPresent(Path directory) {
@@ -57,6 +64,10 @@ final class DirtyMarker {
 
   synchronized boolean isInherited() {
     return inherited;
+  }
+
+  synchronized boolean predatesBoot() {
+    return inherited && predatesBoot;
   }
 
   /** Runs before the change with {@code version} writes {@code runs} to the files. */
@@ -81,14 +92,14 @@ final class DirtyMarker {
     }
   }
 
-  /** Returns the chunks that the recorded changes after {@code version} began to write. */
-  synchronized RangeSet<Long> findChunksWrittenAfter(long version) throws IOException {
+  /** Returns the chunks that the recorded changes with matching versions began to write. */
+  synchronized RangeSet<Long> findWrittenChunks(LongPredicate versionFilter) throws IOException {
     RangeSet<Long> chunks = TreeRangeSet.create();
     for (ByteBuffer intents = readIntents(); intents.remaining() >= INTENT_BYTES; ) {
       long intentVersion = intents.getLong();
       long start = Integer.toUnsignedLong(intents.getInt());
       long end = start + Integer.toUnsignedLong(intents.getInt());
-      if (intentVersion > version) {
+      if (versionFilter.test(intentVersion)) {
         chunks.add(Range.closedOpen(start, end));
       }
     }
@@ -135,6 +146,12 @@ final class DirtyMarker {
       created.close();
       throw e;
     }
+  }
+
+  private static Instant readBootTime() throws IOException {
+    String uptime = Files.readString(Path.of("/proc/uptime"));
+    double seconds = Double.parseDouble(uptime.substring(0, uptime.indexOf(' ')));
+    return Instant.now().minusMillis((long) (seconds * 1000));
   }
 
   private ByteBuffer readIntents() throws IOException {

@@ -18,9 +18,13 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a replica's raw image, whatever its size, at a cost proportional to its allocated bytes.
+ *
+ * <p>The chunks that {@link OverwrittenChunks} saved appear in place of the writes that replaced
+ * them, which the current copy holds.
  *
  * <p>An export is the image's size (0 if there is no image), then an offset, a length and the bytes
  * of each group that is not all zeros, then the offset -1.
@@ -34,17 +38,45 @@ record DivergedVolume(Path directory, VolumeGeometry geometry, ChunkHasher chunk
     void acceptGroup(long offset, byte[] data) throws IOException;
   }
 
+  /** A file with the {@code savedChunks}, if any, in place of its own. */
+  private record Image(SparseFile file, @Nullable OverwrittenChunks savedChunks) {
+    long findData(long offset) throws IOException {
+      long savedOffset =
+          savedChunks == null
+              ? SparseFile.NO_DATA
+              : savedChunks
+                  .findNextEntry(offset / CHUNK_BYTES)
+                  .map(entry -> entry.chunk() * CHUNK_BYTES)
+                  .orElse(SparseFile.NO_DATA);
+      return Math.min(file.findData(offset), savedOffset);
+    }
+
+    byte[] readGroup(long offset) throws IOException {
+      byte[] data = readPadded(file, offset, GROUP_BYTES);
+      if (savedChunks != null) {
+        for (OverwrittenChunks.Entry entry :
+            savedChunks.findEntries(ChunkRange.ofBytes(offset, offset + GROUP_BYTES))) {
+          savedChunks.readData(entry).copyTo(data, (int) (entry.chunk() * CHUNK_BYTES - offset));
+        }
+      }
+      return data;
+    }
+  }
+
   @Override
   public void hashFile(Path file, Hasher hasher) throws IOException {
     hasher.putLong(Files.size(file));
-    readNonZeroGroups(file, (offset, data) -> hasher.putLong(offset).putBytes(data));
+    try (SparseFile input = SparseFile.open(file, SparseFile.Mode.READ_ONLY)) {
+      readNonZeroGroups(
+          new Image(input, null), (offset, data) -> hasher.putLong(offset).putBytes(data));
+    }
   }
 
   @Override
   public void listEntries(EntryConsumer consumer) throws IOException {
     try (SparseFile data = openFile(VolumeFiles.DATA_FILE);
         SparseFile hashes = openFile(VolumeFiles.HASH_FILE)) {
-      listModifiedRanges(data, hashes, consumer);
+      listModifiedRanges(new Image(data, new OverwrittenChunks(directory)), hashes, consumer);
     } catch (NoSuchFileException e) {
       consumer.acceptEntry(
           DivergedEntry.newBuilder().setProblem(e.getFile() + " is missing").build());
@@ -63,18 +95,20 @@ record DivergedVolume(Path directory, VolumeGeometry geometry, ChunkHasher chunk
     long sizeBytes =
         chunkCount > geometry.getChunkCount() ? chunkCount * CHUNK_BYTES : geometry.sizeBytes();
     fields.writeLong(sizeBytes);
-    readNonZeroGroups(
-        file,
-        (offset, data) -> {
-          int length = (int) Math.min(data.length, sizeBytes - offset);
-          fields.writeLong(offset);
-          fields.writeInt(length);
-          fields.write(data, 0, length);
-        });
+    try (SparseFile input = openFile(VolumeFiles.DATA_FILE)) {
+      readNonZeroGroups(
+          new Image(input, new OverwrittenChunks(directory)),
+          (offset, data) -> {
+            int length = (int) Math.min(data.length, sizeBytes - offset);
+            fields.writeLong(offset);
+            fields.writeInt(length);
+            fields.write(data, 0, length);
+          });
+    }
     fields.writeLong(-1);
   }
 
-  private void listModifiedRanges(SparseFile data, SparseFile hashes, EntryConsumer consumer)
+  private void listModifiedRanges(Image data, SparseFile hashes, EntryConsumer consumer)
       throws IOException {
     long startChunk = 0;
     long endChunk = 0;
@@ -85,7 +119,7 @@ record DivergedVolume(Path directory, VolumeGeometry geometry, ChunkHasher chunk
       byte[] actual =
           chunkHasher.computeHashes(
               group * GROUP_CHUNKS,
-              UnsafeByteOperations.unsafeWrap(readPadded(data, group * GROUP_BYTES, GROUP_BYTES)));
+              UnsafeByteOperations.unsafeWrap(data.readGroup(group * GROUP_BYTES)));
       for (int index = 0; index < GROUP_CHUNKS; index++) {
         long chunk = group * GROUP_CHUNKS + index;
         if (ChunkHashes.differsAt(expected, actual, index)) {
@@ -112,7 +146,7 @@ record DivergedVolume(Path directory, VolumeGeometry geometry, ChunkHasher chunk
   }
 
   /** Returns the first group from {@code group} on that has data or hashes, or -1. */
-  private static long findGroup(SparseFile data, SparseFile hashes, long group) throws IOException {
+  private static long findGroup(Image data, SparseFile hashes, long group) throws IOException {
     long dataOffset = data.findData(group * GROUP_BYTES);
     long hashOffset = hashes.findData(group * PAGE_BYTES);
     return Math.min(dataOffset, hashOffset) == SparseFile.NO_DATA
@@ -120,16 +154,14 @@ record DivergedVolume(Path directory, VolumeGeometry geometry, ChunkHasher chunk
         : Math.min(dataOffset / GROUP_BYTES, hashOffset / PAGE_BYTES);
   }
 
-  private static void readNonZeroGroups(Path path, GroupConsumer consumer) throws IOException {
-    try (SparseFile file = SparseFile.open(path, SparseFile.Mode.READ_ONLY)) {
-      for (long offset = file.findData(0); offset != SparseFile.NO_DATA; ) {
-        long groupOffset = offset - offset % GROUP_BYTES;
-        byte[] data = readPadded(file, groupOffset, GROUP_BYTES);
-        if (!Arrays.equals(data, ZERO_GROUP)) {
-          consumer.acceptGroup(groupOffset, data);
-        }
-        offset = file.findData(groupOffset + GROUP_BYTES);
+  private static void readNonZeroGroups(Image image, GroupConsumer consumer) throws IOException {
+    for (long offset = image.findData(0); offset != SparseFile.NO_DATA; ) {
+      long groupOffset = offset - offset % GROUP_BYTES;
+      byte[] data = image.readGroup(groupOffset);
+      if (!Arrays.equals(data, ZERO_GROUP)) {
+        consumer.acceptGroup(groupOffset, data);
       }
+      offset = image.findData(groupOffset + GROUP_BYTES);
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.mover.volume.store;
 
 import com.google.common.collect.ImmutableRangeSet;
-import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import dev.mover.protocol.Digest;
 import dev.mover.storage.spi.CorruptCopyException;
@@ -102,7 +101,7 @@ final class ReplicaVerifier {
   private void verifyGroup(int group, RangeSet<Long> tornChunks) throws IOException {
     ChunkRange range = ChunkRange.ofGroup(group, files.getGeometry());
     ChunkContent content =
-        tornChunks.intersects(Range.closedOpen(range.start(), range.end()))
+        tornChunks.intersects(range.toRange())
             ? files.readUnverifiedGroup(group)
             : replica.readContent(files, range, Caching.BULK);
     for (ChunkRange mismatch : content.findMismatches(files.getHasher())) {

@@ -4,8 +4,8 @@ import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 
 import com.google.common.base.Preconditions;
 import com.google.common.collect.ImmutableRangeSet;
-import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import dev.mover.protocol.Change;
@@ -25,8 +25,10 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +41,7 @@ import org.slf4j.LoggerFactory;
  * <p>A change carries the new bytes of every chunk, hash and sum that it modifies, and the new
  * digest. After a crash, any bytes that a change after the flushed version modified may be old, new
  * or torn; redo overwrites exactly those. It derives nothing from the files, so damage to any other
- * bytes stays detectable.
+ * bytes stays detectable, and {@link OverwriteGuard} saves a modification of the same bytes.
  */
 final class VolumeCopyStore implements CopyStore {
   private static final Logger logger = LoggerFactory.getLogger(VolumeCopyStore.class);
@@ -47,6 +49,7 @@ final class VolumeCopyStore implements CopyStore {
   private final VolumeReplica replica;
   private final VolumeFiles files;
   private final DirtyMarker dirtyMarker;
+  private final OverwriteGuard guard;
   private final Lock flushLock = new ReentrantLock();
 
   /** Null until the first flush after a create or restore. */
@@ -57,11 +60,17 @@ final class VolumeCopyStore implements CopyStore {
 
   private volatile boolean sumsVerified;
 
-  VolumeCopyStore(VolumeReplica replica, @Nullable VolumeState flushedState) {
+  VolumeCopyStore(VolumeReplica replica, @Nullable VolumeState flushedState) throws IOException {
     this.replica = replica;
     this.flushedState = flushedState;
     files = replica.getFiles();
-    dirtyMarker = new DirtyMarker(files.getDirectory());
+    try {
+      dirtyMarker = new DirtyMarker(files.getDirectory());
+      guard = new OverwriteGuard(files, dirtyMarker);
+    } catch (IOException e) {
+      files.close();
+      throw e;
+    }
   }
 
   @Override
@@ -85,7 +94,7 @@ final class VolumeCopyStore implements CopyStore {
     if (parsed != null) {
       dirtyMarker.recordModification(version, parsed.getRunsList());
     }
-    replica.applyChange(version, parsed);
+    replica.applyChange(version, parsed, guard);
   }
 
   @Override
@@ -161,9 +170,21 @@ final class VolumeCopyStore implements CopyStore {
   }
 
   @Override
+  public void verifyOverwrittenData() throws IOException {
+    files.awaitWrites(ChunkRange.ALL);
+    guard.verifyNoSavedChunks();
+  }
+
+  @Override
+  public void discardOverwrittenData(long maxVersion) throws IOException {
+    guard.discardSavedChunks(maxVersion);
+  }
+
+  @Override
   public void verifyBeforeRedo(List<Change> uncommittedChanges) throws IOException {
     RangeSet<Long> tornChunks =
-        needsRedo() ? findTornChunks(uncommittedChanges) : ImmutableRangeSet.of();
+        needsRedo() ? checkInterruptedChanges(uncommittedChanges) : ImmutableRangeSet.of();
+    verifyOverwrittenData();
     if (tornChunks.isEmpty()) {
       new ReplicaVerifier(replica, files).verifyContent();
     } else {
@@ -192,19 +213,32 @@ final class VolumeCopyStore implements CopyStore {
     deleteMarkerIfClean();
   }
 
-  /** A power loss can drop a write intent and keep its write, but the log entry was synced. */
-  private RangeSet<Long> findTornChunks(List<Change> uncommittedChanges) throws IOException {
-    long version = replica.getState().version();
-    RangeSet<Long> chunks = dirtyMarker.findChunksWrittenAfter(version);
+  /**
+   * Returns the chunks whose stored hashes may not describe their data. A power loss can drop a
+   * write intent and keep its write, but a follower's log entry was synced.
+   */
+  private RangeSet<Long> checkInterruptedChanges(List<Change> uncommittedChanges)
+      throws IOException {
+    long appliedVersion = replica.getState().version();
+    RangeSet<Long> tornChunks = TreeRangeSet.create();
+    Set<Long> loggedVersions = new HashSet<>();
+    List<OverwriteGuard.Expectation> expectations = new ArrayList<>();
     for (Change change : uncommittedChanges) {
-      if (change.getReceipt().getVersion() > version && !change.getBody().isEmpty()) {
+      long version = change.getReceipt().getVersion();
+      if (version > appliedVersion && !change.getBody().isEmpty()) {
+        loggedVersions.add(version);
         for (ChunkRun run : parseChange(change.getBody()).getRunsList()) {
-          ChunkRange range = ChunkRange.ofRun(run);
-          chunks.add(Range.closedOpen(range.start(), range.end()));
+          tornChunks.add(ChunkRange.ofRun(run).toRange());
+          expectations.add(guard.createExpectation(version, run));
         }
       }
     }
-    return chunks;
+    RangeSet<Long> unknownChunks =
+        dirtyMarker.findWrittenChunks(
+            version -> version > appliedVersion && !loggedVersions.contains(version));
+    guard.checkInterruptedRuns(expectations, unknownChunks);
+    tornChunks.addAll(unknownChunks);
+    return tornChunks;
   }
 
   private void deleteMarkerIfClean() {
@@ -233,6 +267,7 @@ final class VolumeCopyStore implements CopyStore {
     }
     try {
       files.syncFiles(otherPaths);
+      guard.syncSavedChunks();
     } catch (IOException e) {
       syncFailure = e;
       throw e;

@@ -5,8 +5,10 @@ import static dev.mover.volume.VolumeGeometry.GROUP_BYTES;
 import static dev.mover.volume.VolumeGeometry.GROUP_CHUNKS;
 import static dev.mover.volume.store.ChunkHashes.HASH_BYTES;
 import static dev.mover.volume.store.ChunkHashes.PAGE_BYTES;
+import static dev.mover.volume.store.ChunkHashes.PREFIX_BYTES;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.mover.protocol.Digest;
 import dev.mover.runtime.DurableFiles;
 import dev.mover.storage.spi.CorruptCopyException;
@@ -76,7 +78,7 @@ final class VolumeFiles implements Closeable {
       openFiles.forEach(SparseFile::close);
       throw e;
     }
-    writer = sharedWriter != null ? sharedWriter : new BackgroundWriter(data, dataFile::writeRun);
+    writer = sharedWriter != null ? sharedWriter : new BackgroundWriter(data);
   }
 
   Path getDirectory() {
@@ -107,7 +109,12 @@ final class VolumeFiles implements Closeable {
 
   /** Reads a range within one group, except for its long holes. */
   ByteString readData(ChunkRange range, Caching caching) throws IOException {
-    writer.awaitWrites(range);
+    awaitWrites(range);
+    return readDataDuringWrites(range, caching);
+  }
+
+  /** Like {@link #readData}, but a chunk that is being written may be old, new or torn. */
+  ByteString readDataDuringWrites(ChunkRange range, Caching caching) throws IOException {
     return ChunkContent.readSparseData(
         range, findStoredRuns(range), run -> dataFile.readRange(run, caching));
   }
@@ -179,14 +186,53 @@ final class VolumeFiles implements Closeable {
     data.prefetchRange(offsetBytes, lengthBytes);
   }
 
-  /**
-   * Like {@link #writeRun}, but returns before the data is written; reads and syncs wait for it.
-   */
-  void startRuns(List<ChunkRun> runs) throws IOException {
-    writer.startWrites(runs);
-    for (ChunkRun run : runs) {
-      writeHashes(run);
+  /** Like {@link #readData}, for the background write that other reads of the range wait for. */
+  ByteString readDataBeforeWrite(ChunkRange range, Caching caching) throws IOException {
+    boolean isHole = data.findData(range.getOffsetBytes()) >= range.end() * CHUNK_BYTES;
+    return ChunkContent.readSparseData(
+        range, isHole ? List.of() : List.of(range), run -> dataFile.readRange(run, caching));
+  }
+
+  /** Returns the parts of {@code range}, each within one group, whose data is not a hole. */
+  List<ChunkRange> findGroupsWithData(ChunkRange range) throws IOException {
+    return findAllocatedParts(data, CHUNK_BYTES, range);
+  }
+
+  /** Returns the unverified hash prefixes of {@code range}, or empty if all are holes. */
+  ByteString readHashPrefixes(ChunkRange range) throws IOException {
+    List<ChunkRange> parts = findAllocatedParts(hashes, HASH_BYTES, range);
+    byte[] prefixes = new byte[parts.isEmpty() ? 0 : (int) range.getCount() * PREFIX_BYTES];
+    for (ChunkRange part : parts) {
+      ChunkHashes.toPrefixes(
+              readBytes(hashes, part.start() * HASH_BYTES, (int) part.getCount() * HASH_BYTES))
+          .copyTo(prefixes, (int) (part.start() - range.start()) * PREFIX_BYTES);
     }
+    return UnsafeByteOperations.unsafeWrap(prefixes);
+  }
+
+  /**
+   * Like {@link #writeRun} for the runs of the change with {@code version}, but returns before
+   * {@code guard} has checked the old data and the new is written; reads and syncs wait for that.
+   */
+  void startRuns(long version, List<ChunkRun> runs, OverwriteGuard guard) throws IOException {
+    List<BackgroundWriter.Write> writes = new ArrayList<>(runs.size());
+    for (ChunkRun run : runs) {
+      OverwriteGuard.Expectation expectation = guard.createExpectation(version, run);
+      writeHashes(run);
+      writes.add(
+          new BackgroundWriter.Write(
+              run,
+              caching -> {
+                guard.checkRun(expectation, caching);
+                dataFile.writeRun(run, caching);
+              }));
+    }
+    writer.startWrites(writes);
+  }
+
+  /** Waits for the writes to {@code range} that {@link #startRuns} has started. */
+  void awaitWrites(ChunkRange range) throws IOException {
+    writer.awaitWrites(range);
   }
 
   /** Writes data and hashes. A run of zeros also clears the sums of the groups that it covers. */
@@ -241,7 +287,7 @@ final class VolumeFiles implements Closeable {
 
   /** Makes the files durable in one round with {@code otherPaths}. */
   void syncFiles(List<Path> otherPaths) throws IOException {
-    writer.awaitWrites(ChunkRange.ALL);
+    awaitWrites(ChunkRange.ALL);
     DurableFiles.sync(
         Stream.concat(
                 Stream.of(DATA_FILE, HASH_FILE, SUM_FILE).map(directory::resolve),
@@ -333,6 +379,20 @@ final class VolumeFiles implements Closeable {
   private static void clearUnits(SparseFile file, long start, long end, int unitBytes)
       throws IOException {
     file.clearRange(start * unitBytes, (end - start) * unitBytes);
+  }
+
+  /** Returns the parts of {@code range}, each within one group, that {@code file} stores. */
+  private static List<ChunkRange> findAllocatedParts(
+      SparseFile file, int bytesPerChunk, ChunkRange range) throws IOException {
+    List<ChunkRange> parts = new ArrayList<>();
+    for (long chunk = range.start(); chunk < range.end(); chunk = parts.getLast().end()) {
+      long nextChunk = file.findData(chunk * bytesPerChunk) / bytesPerChunk;
+      if (nextChunk >= range.end()) {
+        break;
+      }
+      parts.add(range.intersectGroup((int) (nextChunk / GROUP_CHUNKS)));
+    }
+    return parts;
   }
 
   private static BitSet findAllocatedUnits(SparseFile file, int unitBytes) throws IOException {

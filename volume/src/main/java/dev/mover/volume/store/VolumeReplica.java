@@ -61,13 +61,14 @@ final class VolumeReplica {
   }
 
   /** {@code change} is null if its body is empty. */
-  void applyChange(long version, @Nullable VolumeChange change) throws IOException {
+  void applyChange(long version, @Nullable VolumeChange change, OverwriteGuard guard)
+      throws IOException {
     lock.writeLock().lock();
     try {
       state =
           change == null
               ? new VolumeState(version, state.digest(), state.allocatedChunkCount())
-              : writeChange(version, change);
+              : writeChange(version, change, guard);
     } finally {
       lock.writeLock().unlock();
     }
@@ -108,8 +109,10 @@ final class VolumeReplica {
       BitSet unread = new BitSet();
       unread.set(0, parts.size());
       for (int passCount = 1; ; passCount++) {
+        source.awaitWrites(range);
         for (int index : unread.stream().toArray()) {
-          data[index] = source.readData(parts.get(index), caching.apply(parts.get(index)));
+          data[index] =
+              source.readDataDuringWrites(parts.get(index), caching.apply(parts.get(index)));
         }
         if (watch.countModifiedGroups() <= MAX_LOCKED_GROUP_COUNT
             || passCount == MAX_UNLOCKED_PASS_COUNT) {
@@ -134,8 +137,9 @@ final class VolumeReplica {
     return contents;
   }
 
-  private VolumeState writeChange(long version, VolumeChange change) throws IOException {
-    files.startRuns(change.getRunsList());
+  private VolumeState writeChange(long version, VolumeChange change, OverwriteGuard guard)
+      throws IOException {
+    files.startRuns(version, change.getRunsList(), guard);
     // A read whose watch opens too late for this loop waits for the writes started above.
     for (ChunkRun run : change.getRunsList()) {
       ChunkRange range = ChunkRange.ofRun(run);

@@ -65,6 +65,7 @@ public final class VolumeResourceStore implements ResourceStore {
       DurableFiles.syncDirectory(directory);
     }
     Files.deleteIfExists(directory.resolve(DirtyMarker.FILE_NAME));
+    Files.deleteIfExists(directory.resolve(OverwrittenChunks.FILE_NAME));
     VolumeFiles files = createFiles(directory, spec);
     try {
       if (!trustHashes) {

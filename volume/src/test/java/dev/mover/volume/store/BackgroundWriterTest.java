@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,19 +26,19 @@ class BackgroundWriterTest {
     CompletableFuture<Void> release = new CompletableFuture<>();
     List<Long> startChunks = new CopyOnWriteArrayList<>();
     try (SparseFile file = SparseFile.open(directory.resolve("data"), SparseFile.Mode.CREATE)) {
-      BackgroundWriter writer =
-          new BackgroundWriter(
-              file,
-              (run, _) -> {
-                if (run.getStartChunk() == 0) {
-                  release.join();
-                }
-                startChunks.add(run.getStartChunk());
-              });
+      BackgroundWriter writer = new BackgroundWriter(file);
+      Consumer<ChunkRun> action =
+          run -> {
+            if (run.getStartChunk() == 0) {
+              release.join();
+            }
+            startChunks.add(run.getStartChunk());
+          };
 
       writer.startWrites(
-          List.of(createRun(0, 64), createRun(63, 64), createRun(200, 64), createRun(300, 1)));
-      writer.startWrites(List.of(createRun(400, 64)));
+          createWrites(
+              action, createRun(0, 64), createRun(63, 64), createRun(200, 64), createRun(300, 1)));
+      writer.startWrites(createWrites(action, createRun(400, 64)));
       writer.awaitWrites(new ChunkRange(263, 300));
       assertThat(startChunks).containsExactly(200L);
 
@@ -49,21 +51,29 @@ class BackgroundWriterTest {
   @Test
   void failedWriteFailsEveryLaterAccess() throws IOException {
     try (SparseFile file = SparseFile.open(directory.resolve("data"), SparseFile.Mode.CREATE)) {
-      BackgroundWriter writer =
-          new BackgroundWriter(
-              file,
-              (_, _) -> {
-                throw new IOException("injected failure");
-              });
+      BackgroundWriter writer = new BackgroundWriter(file);
 
-      writer.startWrites(List.of(createRun(0, 1)));
+      writer.startWrites(
+          List.of(
+              new BackgroundWriter.Write(
+                  createRun(0, 1),
+                  _ -> {
+                    throw new IOException("injected failure");
+                  })));
 
       assertThatThrownBy(() -> writer.awaitWrites(ChunkRange.ALL))
           .isExactlyInstanceOf(IOException.class)
           .hasMessageContaining("injected failure");
-      assertThatThrownBy(() -> writer.startWrites(List.of(createRun(1, 1))))
+      assertThatThrownBy(() -> writer.startWrites(createWrites(_ -> {}, createRun(1, 1))))
           .hasMessageContaining("injected failure");
     }
+  }
+
+  private static List<BackgroundWriter.Write> createWrites(
+      Consumer<ChunkRun> action, ChunkRun... runs) {
+    return Stream.of(runs)
+        .map(run -> new BackgroundWriter.Write(run, _ -> action.accept(run)))
+        .toList();
   }
 
   private static ChunkRun createRun(long startChunk, int chunkCount) {

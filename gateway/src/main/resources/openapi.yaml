@@ -174,6 +174,26 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/Attachment'}}}
         default: {$ref: '#/components/responses/Error'}
+  /volumes/attach-for-import:
+    post:
+      operationId: attachVolumeForImport
+      summary: Attach a volume that no client has attached, and record the import
+      x-scope: write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties:
+                name: {type: string}
+                force: {type: boolean}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Attachment'}}}
+        default: {$ref: '#/components/responses/Error'}
   /volumes/attach-read-only:
     post:
       operationId: attachVolumeReadOnly

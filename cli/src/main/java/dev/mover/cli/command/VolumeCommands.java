@@ -3,12 +3,16 @@ package dev.mover.cli.command;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.mover.cli.Converters.SizeConverter;
+import dev.mover.cli.UsageException;
+import dev.mover.cli.api.ApiException;
 import dev.mover.cli.api.RequestFields;
 import dev.mover.cli.output.ErrorMessages;
 import dev.mover.cli.output.ProgressBar;
 import dev.mover.runtime.Sizes;
+import dev.mover.volume.nbd.ImageFormats;
 import dev.mover.volume.nbd.RawImages;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +28,10 @@ import picocli.CommandLine.Parameters;
     addMethodSubcommands = false,
     description = "Create, attach, import and close workspace volumes.")
 final class VolumeCommands extends ResourceCommands {
+  enum ImageFormat {
+    RAW
+  }
+
   VolumeCommands() {
     super("/volumes", "name", "namespace", "epoch", "sizeBytes", "closed", "moveId");
   }
@@ -86,22 +94,40 @@ final class VolumeCommands extends ResourceCommands {
       @Option(
               names = "--overwrite",
               description =
-                  "Write into the existing volume NAME, for example after an interrupted import.")
-          boolean overwrite)
+                  "Replace the data of the existing volume NAME, as after an interrupted import.")
+          boolean overwrite,
+      @Option(
+              names = "--force",
+              description =
+                  "With --overwrite, also replace an attached volume and fence its client.")
+          boolean force,
+      @Option(
+              names = "--format",
+              paramLabel = "FORMAT",
+              description = "'raw' imports FILE as it is, even if it looks like another format.")
+          @Nullable ImageFormat format)
       throws IOException {
+    if (force && !overwrite) {
+      throw new UsageException("--force requires --overwrite");
+    }
     long sizeBytes = RawImages.getVolumeSizeBytes(image);
+    if (format == null) {
+      ImageFormats.checkIsRaw(image);
+    }
     JsonNode volume = overwrite ? getVolume(name) : requestCreation(name, sizeBytes, namespace);
     if (volume.path("sizeBytes").asLong() != sizeBytes) {
       throw new IOException(
           "image %s needs a volume of %d bytes, but %s has %d"
               .formatted(image, sizeBytes, name, volume.path("sizeBytes").asLong()));
     }
+    // A refusal leaves an existing volume as it was, but a new one incomplete.
+    URI existingUri = overwrite ? getNbdUri(requestImport(name, force)) : null;
     long dataBytes;
     try (ProgressBar progress = getOutput().startProgress()) {
       dataBytes =
           RawImages.importImage(
               image,
-              getNbdUri(requestAttachment(name)),
+              existingUri != null ? existingUri : getNbdUri(requestFirstImport(name)),
               connect().getTrust(),
               bytes -> progress.update(bytes, sizeBytes, Sizes.format(bytes)));
     } catch (IOException e) {
@@ -206,6 +232,22 @@ final class VolumeCommands extends ResourceCommands {
 
   private JsonNode requestAttachment(String name) throws IOException {
     return connect().post("/volumes/attach", Map.of("name", name));
+  }
+
+  private JsonNode requestImport(String name, boolean force) throws IOException {
+    return connect().post("/volumes/attach-for-import", Map.of("name", name, "force", force));
+  }
+
+  /** A gateway of version 0.1.0 lacks the route for imports. */
+  private JsonNode requestFirstImport(String name) throws IOException {
+    try {
+      return requestImport(name, false);
+    } catch (ApiException e) {
+      if (e.getStatus() != HttpURLConnection.HTTP_NOT_FOUND) {
+        throw e;
+      }
+      return requestAttachment(name);
+    }
   }
 
   private static URI getNbdUri(JsonNode attachment) {

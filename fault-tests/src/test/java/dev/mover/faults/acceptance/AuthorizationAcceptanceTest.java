@@ -87,6 +87,7 @@ class AuthorizationAcceptanceTest extends ClusterTestBase {
             "metrics /api/v1/metrics/nodes",
             "read /api/v1/volumes/attach-read-only",
             "write /api/v1/volumes/attach",
+            "write /api/v1/volumes/attach-for-import",
             "write /api/v1/repositories/set-head",
             "admin /api/v1/volumes/close",
             "admin /api/v1/volumes/reopen",

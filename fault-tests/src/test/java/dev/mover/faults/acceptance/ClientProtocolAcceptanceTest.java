@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.faults.fixture.GitClient;
 import dev.mover.faults.fixture.QemuIo;
+import java.io.IOException;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -63,6 +67,47 @@ class ClientProtocolAcceptanceTest extends ClusterTestBase {
     assertThat(cloneRepository("restore/repository").getHead()).isEqualTo(commitId);
     volume.tryCommands("write 0 4k").assertFailure();
     gateway.attachVolume("restore/volume").runCommands("read -P 3 0 64k");
+  }
+
+  @Test
+  void importRefusesOtherFormatsAndAttachedVolumesAndIsAudited() throws IOException {
+    String name = "import/volume";
+    byte[] content = new byte[1 << 20];
+    Arrays.fill(content, (byte) 5);
+    System.arraycopy(new byte[] {'Q', 'F', 'I', (byte) 0xfb}, 0, content, 0, 4);
+    String image = Files.write(directory.resolve("disk.img"), content).toString();
+    List<String> command = List.of("volume", "import", image, "--name", name, "--format", "raw");
+    Function<String, String[]> addOptions =
+        options ->
+            Stream.concat(command.stream(), Stream.of(options.split(" "))).toArray(String[]::new);
+
+    assertThat(cluster.tryMover("volume", "import", image, "--name", name).assertFailure())
+        .contains("qemu-img convert -f qcow2");
+    cluster.runMover(addOptions.apply("--namespace ns-1"));
+    cluster.runMover(addOptions.apply("--overwrite"));
+    QemuIo client = gateway.attachVolume(name);
+    client.runCommands("write -P 3 4k 4k");
+
+    assertThat(cluster.tryMover(addOptions.apply("--overwrite")).assertFailure())
+        .contains("is attached");
+    client.runCommands("read -P 3 4k 4k", "write -P 4 4k 4k");
+    cluster.runMover(addOptions.apply("--overwrite --force"));
+    client.tryCommands("write 4k 4k").assertFailure();
+    gateway.attachVolume(name).runCommands("read -P 5 4k 4k");
+    cluster.runMover("volume", "close", name);
+    cluster.runMover("volume", "reopen", name);
+    cluster.runMover(addOptions.apply("--overwrite"));
+
+    assertThat(
+            cluster
+                .runMover("audit", "log", "--action=volume.", "--subject", name)
+                .findValuesAsText("action"))
+        .containsSubsequence(
+            "volume.overwrite",
+            "volume.close",
+            "volume.overwrite",
+            "volume.overwrite",
+            "volume.import");
   }
 
   @Test

@@ -4,6 +4,7 @@ import dev.mover.directory.DirectoryClient;
 import dev.mover.gateway.auth.Authorizer;
 import dev.mover.gateway.auth.Scope;
 import dev.mover.gateway.auth.Tokens;
+import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.routing.Router;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.protocol.Attributes;
@@ -14,6 +15,8 @@ import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.ResourceRoute;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.WriterFence;
+import dev.mover.protocol.namespace.Admission;
+import dev.mover.storage.spi.AccessException;
 import java.io.IOException;
 import java.util.List;
 
@@ -47,6 +50,8 @@ final class ResourceWriteRoutes {
         createCloseRoute("/repositories/delete", ResourceKind.REPOSITORY, /* closed= */ true),
         createCloseRoute("/repositories/restore", ResourceKind.REPOSITORY, /* closed= */ false),
         ApiRoute.forPost("/volumes/attach", this::attachVolume, "name")
+            .withResourceScope(Scope.WRITE),
+        ApiRoute.forPost("/volumes/attach-for-import", this::attachForImport, "name", "force")
             .withResourceScope(Scope.WRITE),
         ApiRoute.forPost("/volumes/attach-read-only", this::attachReadOnly, "name")
             .withResourceScope(Scope.READ),
@@ -102,6 +107,37 @@ final class ResourceWriteRoutes {
         router.updateAttributes(
             resourceId, WriteRequest.Operation.ATTACH, WriterFence.getDefaultInstance());
     return createExport(request, resourceId, Scope.WRITE, attributes.getFence().getAttachment());
+  }
+
+  /** Returns no export unless the audit log has recorded the import. */
+  private AttachmentView attachForImport(ApiRequest request) throws IOException {
+    boolean isForced = request.parameters().getBooleanOrDefault("force", false);
+    ResourceRoute volume = resolveName(request, ResourceKind.VOLUME);
+    Attributes attributes;
+    try {
+      attributes = router.attachForImport(volume.getId(), isForced);
+    } catch (AccessException e) {
+      if (e.getReason() != AccessException.Reason.FENCED) {
+        throw e;
+      }
+      throw HttpError.refused(
+          "volume '%s' is attached, so nothing was imported; close and reopen it first, or pass --force to fence its client and replace its data"
+              .formatted(volume.getName()));
+    }
+    long attachment = attributes.getFence().getAttachment();
+    boolean isFirstAttachment = attachment == 1;
+    if (!isFirstAttachment && !isForced && Admission.hasClient(attributes)) {
+      throw HttpError.refused(
+          "the namespace of volume '%s' runs an older version, which cannot tell whether it was in use, so it was attached again but nothing was imported; pass --force to replace its data"
+              .formatted(volume.getName()));
+    }
+    DirectoryCalls.recordEvent(
+        directory,
+        request,
+        isFirstAttachment ? "volume.import" : "volume.overwrite",
+        volume.getName(),
+        isForced ? "forced" : "");
+    return createExport(request, volume.getId(), Scope.WRITE, attachment);
   }
 
   private AttachmentView attachReadOnly(ApiRequest request) throws IOException {

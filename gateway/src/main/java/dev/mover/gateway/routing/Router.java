@@ -104,6 +104,16 @@ public final class Router implements ResourceAccess {
     return Attributes.parseFrom(commitWrite(resourceId, request, output -> {}).getOutcome());
   }
 
+  /** Attaches a volume for an import, which fences a client only if {@code isForced}. */
+  public Attributes attachForImport(String resourceId, boolean isForced) throws IOException {
+    WriteRequest.Builder request =
+        WriteRequest.newBuilder()
+            .setOperation(WriteRequest.Operation.ATTACH)
+            .setIsImport(true)
+            .setIsForced(isForced);
+    return Attributes.parseFrom(commitWrite(resourceId, request, output -> {}).getOutcome());
+  }
+
   /** Closes or reopens a resource, and returns its copy's record after the write. */
   public CopyRecord setClosed(String resourceId, boolean closed) throws IOException {
     WriteRequest.Builder request =

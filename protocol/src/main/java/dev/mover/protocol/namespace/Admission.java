@@ -76,15 +76,23 @@ public final class Admission {
     }
     Status status = checkAttributes(copy.getAttributes(), request);
     return status == Status.OK
-        ? new Accepted(computeAttributes(copy, request.getOperation(), nowMillis))
+        ? new Accepted(computeAttributes(copy, request, nowMillis))
         : new Refused(status);
+  }
+
+  /** Returns whether a volume was attached after its last close or import. */
+  public static boolean hasClient(Attributes attributes) {
+    return attributes.getFence().getAttachment() != attributes.getReleasedAttachment();
   }
 
   private static Status checkAttributes(Attributes attributes, WriteRequest request) {
     WriterFence fence = attributes.getFence();
     return switch (request.getOperation()) {
       case CLOSE, REOPEN -> Status.OK;
-      case ATTACH -> checkWriter(attributes, true);
+      case ATTACH ->
+          checkWriter(
+              attributes,
+              !request.getIsImport() || request.getIsForced() || !hasClient(attributes));
       case OPEN_SESSION -> checkWriter(attributes, canOpenSession(fence, request.getFence()));
       case CONTENT -> checkWriter(attributes, fence.equals(request.getFence()));
       case UNRECOGNIZED -> Status.INVALID;
@@ -104,12 +112,12 @@ public final class Admission {
   }
 
   private static Attributes computeAttributes(
-      CopyRecord copy, WriteRequest.Operation operation, long nowMillis) {
+      CopyRecord copy, WriteRequest request, long nowMillis) {
     Attributes current = copy.getAttributes();
     WriterFence fence = current.getFence();
-    return switch (operation) {
+    return switch (request.getOperation()) {
       case CONTENT, UNRECOGNIZED -> current;
-      case ATTACH -> raiseAttachment(current);
+      case ATTACH -> request.getIsImport() ? detachClient(current) : raiseAttachment(current);
       case OPEN_SESSION ->
           current.toBuilder()
               .setFence(fence.toBuilder().setSession(fence.getSession() + 1))
@@ -117,12 +125,17 @@ public final class Admission {
       case REOPEN -> current.toBuilder().clearClosed().clearClosedAtMillis().build();
       case CLOSE -> {
         Attributes detached =
-            copy.getSpec().getKind() == ResourceKind.VOLUME ? raiseAttachment(current) : current;
+            copy.getSpec().getKind() == ResourceKind.VOLUME ? detachClient(current) : current;
         yield current.getClosed()
             ? current
             : detached.toBuilder().setClosed(true).setClosedAtMillis(nowMillis).build();
       }
     };
+  }
+
+  private static Attributes detachClient(Attributes attributes) {
+    Attributes raised = raiseAttachment(attributes);
+    return raised.toBuilder().setReleasedAttachment(raised.getFence().getAttachment()).build();
   }
 
   private static Attributes raiseAttachment(Attributes attributes) {

@@ -19,6 +19,20 @@ groups:
           summary: "No gateway reaches the directory; creates and moves are waiting"
           runbook: docs/runbook.md#a-group-has-no-majority
 
+      - alert: MoverDirectoryLost
+        expr: max(mover_directory_lost) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The directory runs without its data; only running gateways serve"
+          runbook: docs/runbook.md#all-directory-members-are-permanently-lost
+
+      - alert: MoverNamespaceLost
+        expr: max by (namespace) (mover_namespace_lost) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Namespace {{ $labels.namespace }} runs without its data"
+          runbook: docs/runbook.md#a-namespace-is-lost
+
       - alert: MoverNamespaceUnavailable
         expr: max by (namespace) (mover_namespace_available) == 0
         for: 1m

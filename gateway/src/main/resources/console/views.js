@@ -30,6 +30,7 @@ const STATE_COLORS = {
   FAILED: "failed",
   MODIFIED: "failed",
   UNAVAILABLE: "failed",
+  LOST: "failed",
   UNREACHABLE: "failed",
 };
 
@@ -44,8 +45,8 @@ function formatOptional(value, formatValue) {
 export function renderNamespaces(namespaces) {
   const columns = {
     Name: (namespace) => namespace.name,
-    State: ({ available, open }) =>
-      renderState(!available ? "UNAVAILABLE" : open ? "OPEN" : "CLOSED"),
+    State: ({ available, state }) =>
+      renderState(available || state === "LOST" ? state : "UNAVAILABLE"),
     Resources: (namespace) => formatCount(namespace.resourceCount),
     Copies: (namespace) => formatCount(namespace.copyCount),
     "Writes/s": (namespace) => formatCount(namespace.writesPerSecond),

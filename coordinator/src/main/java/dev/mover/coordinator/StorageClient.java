@@ -111,7 +111,7 @@ final class StorageClient {
   static boolean isOutage(RpcException failure) {
     return switch (failure.getStatus()) {
       case NOT_LEADER, UNAVAILABLE, OVERLOADED, UNREACHABLE, TIMEOUT, DISCONNECTED -> true;
-      case INVALID, CORRUPT, INTERNAL -> false;
+      case INVALID, CORRUPT, INTERNAL, LOST -> false;
     };
   }
 }

@@ -1,9 +1,11 @@
 package dev.mover.coordinator;
 
 import dev.mover.protocol.DirectoryQuery;
+import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.ReconcileRequest;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.RunSweepResponse;
+import dev.mover.protocol.directory.Namespaces;
 import dev.mover.protocol.plan.Reply;
 import dev.mover.protocol.plan.Step;
 import dev.mover.protocol.plan.SweepPolicy;
@@ -47,7 +49,7 @@ final class Sweep {
     List<String> namespaces = new ArrayList<>();
     cluster.forEachPage(
         DirectoryQuery.newBuilder().setTable(DirectoryQuery.Table.NAMESPACES),
-        page -> page.getNamespacesList().forEach(record -> namespaces.add(record.getName())));
+        page -> page.getNamespacesList().forEach(record -> namespaces.add(addNamespace(record))));
     forEachNamespace(namespaces, candidates::scanNamespace);
     for (DirectoryQuery.Subset subset : SweepProcedure.CANDIDATE_SUBSETS) {
       candidates.addSubset(subset);
@@ -63,6 +65,15 @@ final class Sweep {
   void sweepReservations() throws IOException {
     candidates.addSubset(DirectoryQuery.Subset.RESERVED);
     sweepCandidates();
+  }
+
+  /** Returns the name of {@code namespace}. One that is lost is reported and never called. */
+  private String addNamespace(NamespaceRecord namespace) {
+    if (namespace.getCondition() != NamespaceRecord.Condition.NORMAL) {
+      unreachableNamespaces.add(namespace.getName());
+      report.addError(namespace.getName(), Namespaces.describeCondition(namespace));
+    }
+    return namespace.getName();
   }
 
   private void sweepCandidates() throws IOException {

@@ -73,7 +73,8 @@ final class FakeNamespace implements Closeable {
             .setCapacityBytes(1 << 30)
             .build();
     reporter =
-        PeriodicTask.start(name, Duration.ofMillis(200), () -> directory.reportStorage(report));
+        PeriodicTask.start(
+            name, Duration.ofMillis(200), () -> directory.reportStorage(report, _ -> {}));
   }
 
   CommandResult createCopy(String resourceId) {

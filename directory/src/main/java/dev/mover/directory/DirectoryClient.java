@@ -13,6 +13,9 @@ import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.DrainRecord;
+import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.HeartbeatResponse;
+import dev.mover.protocol.IncarnationVerdict;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.NodeHeartbeat;
@@ -31,6 +34,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,14 +57,21 @@ public final class DirectoryClient {
     void accept(DirectoryPage page) throws IOException;
   }
 
+  @FunctionalInterface
+  private interface ResponseListener {
+    void acceptResponse(HeartbeatResponse response) throws RpcException;
+  }
+
   private final List<String> configuredAddresses;
   private final AtomicReference<List<String>> addresses;
+  private final AtomicReference<String> directoryId;
   private final GroupClient group;
   private final Duration timeout;
 
   public DirectoryClient(RpcClient client, List<String> addresses) {
     this.configuredAddresses = List.copyOf(addresses);
     this.addresses = new AtomicReference<>(configuredAddresses);
+    this.directoryId = new AtomicReference<>("");
     this.group = new GroupClient(client, this::getAddresses);
     this.timeout = DEFAULT_TIMEOUT;
   }
@@ -68,6 +79,7 @@ public final class DirectoryClient {
   private DirectoryClient(DirectoryClient original, Duration timeout) {
     this.configuredAddresses = original.configuredAddresses;
     this.addresses = original.addresses;
+    this.directoryId = original.directoryId;
     this.group = original.group;
     this.timeout = timeout;
   }
@@ -175,13 +187,45 @@ public final class DirectoryClient {
 
   /** Sends {@code heartbeat} to every member in the background. It is valid for six seconds. */
   public void sendHeartbeat(NodeHeartbeat heartbeat) {
+    broadcastHeartbeat(heartbeat, _ -> {});
+  }
+
+  /**
+   * Sends the heartbeat of a storage node, which also registers its namespace. {@code listener}
+   * receives the verdict of each member that answers.
+   */
+  public void reportStorage(StorageReport report, Consumer<IncarnationVerdict> listener) {
+    broadcastHeartbeat(
+        NodeHeartbeat.newBuilder()
+            .setRole("storage")
+            .setNode(NodeAddress.newBuilder().setNodeId(report.getNodeId()))
+            .setStorage(report)
+            .build(),
+        response ->
+            listener.accept(
+                response.getFeatureLevel() > FeatureLevel.BASELINE
+                    ? response.getVerdict()
+                    : inferVerdict(report)));
+  }
+
+  private void broadcastHeartbeat(NodeHeartbeat heartbeat, ResponseListener listener) {
+    NodeHeartbeat request =
+        heartbeat.toBuilder()
+            .setDirectoryId(Objects.requireNonNull(directoryId.get()))
+            .setFeatureLevel(FeatureLevel.CURRENT)
+            .build();
     for (String address : getAddresses()) {
       Thread.startVirtualThread(
           () -> {
             try {
-              group
-                  .getRpcClient()
-                  .call(address, DirectoryMethods.HEARTBEAT, heartbeat, HEARTBEAT_TIMEOUT);
+              HeartbeatResponse response =
+                  group
+                      .getRpcClient()
+                      .call(address, DirectoryMethods.HEARTBEAT, request, HEARTBEAT_TIMEOUT);
+              if (!response.getDirectoryId().isEmpty()) {
+                directoryId.set(response.getDirectoryId());
+              }
+              listener.acceptResponse(response);
             } catch (RpcException e) {
               LOG.debug("Heartbeat to {} failed: {}", address, e.getMessage());
             }
@@ -189,14 +233,23 @@ public final class DirectoryClient {
     }
   }
 
-  /** Sends the heartbeat of a storage node, which also registers its namespace. */
-  public void reportStorage(StorageReport report) {
-    sendHeartbeat(
-        NodeHeartbeat.newBuilder()
-            .setRole("storage")
-            .setNode(NodeAddress.newBuilder().setNodeId(report.getNodeId()))
-            .setStorage(report)
-            .build());
+  /** A member of feature level 1 gives no verdict. An empty namespace must have no resource. */
+  private IncarnationVerdict inferVerdict(StorageReport report) throws RpcException {
+    if (report.getEstablished() || report.getVerdict() == IncarnationVerdict.CONFIRMED) {
+      return IncarnationVerdict.CONFIRMED;
+    }
+    if (!report.getReady()) {
+      return IncarnationVerdict.UNDECIDED;
+    }
+    DirectoryQuery resources =
+        DirectoryQuery.newBuilder()
+            .setResources(
+                DirectoryQuery.ListResources.newBuilder().setNamespace(report.getNamespace()))
+            .setLimit(1)
+            .build();
+    return withTimeout(HEARTBEAT_TIMEOUT).query(resources).getResourcesCount() == 0
+        ? IncarnationVerdict.CONFIRMED
+        : IncarnationVerdict.REFUSED;
   }
 
   RouteChanges watchRoutes(ChangePosition position) throws RpcException {

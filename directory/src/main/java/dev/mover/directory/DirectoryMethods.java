@@ -10,6 +10,7 @@ import dev.mover.protocol.DirectoryCheckpoint;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResults;
+import dev.mover.protocol.HeartbeatResponse;
 import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.protocol.RouteChanges;
 import dev.mover.rpc.RpcMethod;
@@ -36,8 +37,8 @@ public final class DirectoryMethods {
       new RpcMethod<>("directory.watchWork", Int64Value.parser(), Int64Value.parser());
 
   /** Served by every member, so that a new leader already knows which nodes are alive. */
-  public static final RpcMethod<NodeHeartbeat, Empty> HEARTBEAT =
-      new RpcMethod<>("directory.heartbeat", NodeHeartbeat.parser(), Empty.parser());
+  public static final RpcMethod<NodeHeartbeat, HeartbeatResponse> HEARTBEAT =
+      new RpcMethod<>("directory.heartbeat", NodeHeartbeat.parser(), HeartbeatResponse.parser());
 
   public static final RpcMethod<Empty, ClusterView> GET_CLUSTER_VIEW =
       new RpcMethod<>("directory.getClusterView", Empty.parser(), ClusterView.parser());

@@ -1,6 +1,5 @@
 package dev.mover.directory;
 
-import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import com.google.protobuf.StringValue;
 import dev.mover.protocol.ChangePosition;
@@ -13,9 +12,7 @@ import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResults;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
-import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.protocol.RouteChanges;
-import dev.mover.protocol.StorageReport;
 import dev.mover.protocol.directory.DirectoryCommands;
 import dev.mover.protocol.directory.DirectoryStateMachine;
 import dev.mover.protocol.directory.Placement;
@@ -45,6 +42,7 @@ final class DirectoryService {
   private final DirectoryStore store;
   private final ReplicatedLog<DirectoryResults> log;
   private final HeartbeatRegistry heartbeats;
+  private final IncarnationService incarnations;
   private final InstantSource clock;
   private volatile @Nullable MembershipView memberships;
 
@@ -58,19 +56,27 @@ final class DirectoryService {
     this.store = store;
     this.log = log;
     this.heartbeats = heartbeats;
+    this.incarnations = new IncarnationService(store, log, heartbeats, this::executeCommand);
     this.clock = clock;
   }
 
   void registerMethods(RpcServer server) {
-    server.register(DirectoryMethods.EXECUTE, this::executeBatch);
+    server.register(DirectoryMethods.EXECUTE, this::executeClientBatch);
     server.register(DirectoryMethods.QUERY, this::executeQuery);
     server.register(DirectoryMethods.WATCH_ROUTES, this::watchRoutes);
     server.register(DirectoryMethods.LIST_ROUTES, this::listRoutes);
     server.register(DirectoryMethods.WATCH_WORK, this::watchWork);
-    server.register(DirectoryMethods.HEARTBEAT, this::recordHeartbeat);
+    server.register(DirectoryMethods.HEARTBEAT, incarnations::answerHeartbeat);
     server.register(DirectoryMethods.GET_CLUSTER_VIEW, _ -> getClusterView());
     server.register(DirectoryMethods.GET_MEMBERSHIPS, this::getMemberships);
     server.registerStreaming(DirectoryMethods.FETCH_CHECKPOINT, this::sendCheckpoint);
+  }
+
+  private DirectoryResults executeClientBatch(DirectoryBatch batch) throws IOException {
+    if (!batch.getCommandsList().stream().allMatch(DirectoryCommand::hasRegisterNamespace)) {
+      incarnations.checkServing();
+    }
+    return executeBatch(batch);
   }
 
   private DirectoryResults executeBatch(DirectoryBatch batch) throws IOException {
@@ -140,7 +146,11 @@ final class DirectoryService {
   }
 
   private DirectoryPage executeQuery(DirectoryQuery query) throws IOException {
-    awaitCurrentState();
+    awaitServingState();
+    return readPage(query);
+  }
+
+  private DirectoryPage readPage(DirectoryQuery query) throws IOException {
     try {
       return store.read(state -> state.query(query));
     } catch (IllegalArgumentException e) {
@@ -150,7 +160,7 @@ final class DirectoryService {
 
   private RouteChanges watchRoutes(ChangePosition position)
       throws IOException, InterruptedException {
-    awaitCurrentState();
+    awaitServingState();
     if (store.read(DirectoryStateMachine::getPosition).equals(position)) {
       store.getRevision().awaitChange(position.getRevision(), WATCH_TIMEOUT);
     }
@@ -177,33 +187,8 @@ final class DirectoryService {
   }
 
   private Int64Value watchWork(Int64Value previousIndex) throws IOException, InterruptedException {
-    awaitCurrentState();
+    awaitServingState();
     return Int64Value.of(store.getWorkIndex().awaitChange(previousIndex.getValue(), WATCH_TIMEOUT));
-  }
-
-  private Empty recordHeartbeat(NodeHeartbeat heartbeat) throws IOException {
-    heartbeats.recordHeartbeat(heartbeat);
-    StorageReport report = heartbeat.getStorage();
-    if (report.getReady()
-        && report.getMembersCount() > 0
-        && log.getStatus().leader()
-        && !isRegistered(report)) {
-      executeCommand(
-          DirectoryCommand.newBuilder()
-              .setRegisterNamespace(
-                  DirectoryCommand.RegisterNamespace.newBuilder()
-                      .setNamespace(report.getNamespace())
-                      .addAllMembers(report.getMembersList())
-                      .setMembershipIndex(report.getMembershipIndex())));
-    }
-    return Empty.getDefaultInstance();
-  }
-
-  private boolean isRegistered(StorageReport report) throws IOException {
-    return store
-        .read(state -> state.findNamespace(report.getNamespace()))
-        .filter(namespace -> namespace.getMembershipIndex() >= report.getMembershipIndex())
-        .isPresent();
   }
 
   private ClusterView getMemberships(Int64Value knownFingerprint) throws IOException {
@@ -224,6 +209,7 @@ final class DirectoryService {
         .addAllGateways(heartbeats.listNodes(NodeRole.GATEWAY))
         .addAllDirectoryMembers(log.getStatus().members())
         .setDirectoryLeaderId(nodeId)
+        .setDirectoryLoss(incarnations.describeLoss().orElse(""))
         .addAllReadyDirectoryMemberIds(
             Stream.concat(
                     Stream.of(nodeId),
@@ -235,7 +221,8 @@ final class DirectoryService {
   }
 
   private List<NamespaceStatus> listNamespaces() throws IOException {
-    return executeQuery(
+    awaitCurrentState();
+    return readPage(
             DirectoryQuery.newBuilder()
                 .setTable(DirectoryQuery.Table.NAMESPACES)
                 .setLimit(PAGE_SIZE)
@@ -252,6 +239,11 @@ final class DirectoryService {
       log.requestCheckpoint();
     }
     store.sendCheckpoint(minimumIndex.getValue(), exchange);
+  }
+
+  private void awaitServingState() throws IOException {
+    awaitCurrentState();
+    incarnations.checkServing();
   }
 
   /** Makes a following read linearizable, and gives a new directory its identity first. */

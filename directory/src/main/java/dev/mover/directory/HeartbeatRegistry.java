@@ -3,10 +3,12 @@ package dev.mover.directory;
 import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.mover.protocol.IncarnationVerdict;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.protocol.StorageReport;
+import dev.mover.protocol.directory.Namespaces;
 import dev.mover.runtime.NodeRole;
 import java.time.Duration;
 import java.util.Comparator;
@@ -46,8 +48,13 @@ final class HeartbeatRegistry {
         .toList();
   }
 
+  List<NodeHeartbeat> listAllNodes() {
+    return List.copyOf(heartbeats.asMap().values());
+  }
+
+  /** Leaves out the reports of every incarnation but the recorded one. */
   NamespaceStatus getStatus(NamespaceRecord namespace) {
-    List<StorageReport> reports =
+    List<StorageReport> allReports =
         namespace.getMembersList().stream()
             .map(
                 member ->
@@ -55,13 +62,22 @@ final class HeartbeatRegistry {
             .flatMap(key -> Stream.ofNullable(heartbeats.getIfPresent(key)))
             .map(NodeHeartbeat::getStorage)
             .toList();
+    List<StorageReport> reports =
+        allReports.stream().filter(report -> Namespaces.isFromMember(namespace, report)).toList();
+    boolean isReplaced =
+        reports.isEmpty()
+            && allReports.stream()
+                .anyMatch(report -> report.getVerdict() == IncarnationVerdict.REFUSED);
     StorageReport fullest =
         reports.stream()
             .min(Comparator.comparingLong(StorageReport::getFreeBytes))
             .orElse(StorageReport.getDefaultInstance());
     return NamespaceStatus.newBuilder()
         .setRecord(namespace)
-        .setAvailable(reports.stream().anyMatch(StorageReport::getLeader))
+        .setLost(Namespaces.isLost(namespace) || isReplaced)
+        .setAvailable(
+            namespace.getCondition() == NamespaceRecord.Condition.NORMAL
+                && reports.stream().anyMatch(StorageReport::getLeader))
         .setFreeBytes(fullest.getFreeBytes())
         .setCapacityBytes(fullest.getCapacityBytes())
         .setWritesPerSecond(

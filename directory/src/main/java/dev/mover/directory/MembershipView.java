@@ -22,6 +22,7 @@ record MembershipView(ClusterView view, long fingerprint, long createdNanos) {
           .addNamespacesBuilder()
           .getRecordBuilder()
           .setName(namespace.getName())
+          .setIncarnationId(namespace.getIncarnationId())
           .setMembershipIndex(namespace.getMembershipIndex())
           .addAllMembers(namespace.getMembersList());
     }

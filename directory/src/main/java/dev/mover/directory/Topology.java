@@ -86,7 +86,10 @@ public final class Topology implements NamespaceLocator, Closeable {
           status.getRecord().getName(),
           status.getRecord(),
           (known, received) ->
-              received.getMembershipIndex() >= known.getMembershipIndex() ? received : known);
+              received.getMembershipIndex() >= known.getMembershipIndex()
+                      || !received.getIncarnationId().equals(known.getIncarnationId())
+                  ? received
+                  : known);
     }
   }
 

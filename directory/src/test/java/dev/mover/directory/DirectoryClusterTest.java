@@ -13,8 +13,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.mover.protocol.ClusterView;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
+import dev.mover.protocol.IncarnationVerdict;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.StorageReport;
+import dev.mover.rpc.RpcException;
 import dev.mover.runtime.DurableFiles;
 import dev.mover.runtime.ParallelTasks;
 import dev.mover.runtime.PeriodicTask;
@@ -33,6 +35,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -95,19 +98,9 @@ class DirectoryClusterTest {
 
   @Test
   void heartbeatRegistersNamespaceAndEnablesPlacement() throws IOException {
-    NodeAddress member = NodeAddress.newBuilder().setNodeId("ns-3-1").build();
-    StorageReport report =
-        StorageReport.newBuilder()
-            .setNamespace("ns-3")
-            .setNodeId(member.getNodeId())
-            .addMembers(member)
-            .setReady(true)
-            .setLeader(true)
-            .setFreeBytes(1 << 30)
-            .build();
-    try (PeriodicTask _ =
-            PeriodicTask.start(
-                "report", Duration.ofMillis(100), () -> client.reportStorage(report));
+    StorageReport report = createReport("ns-3").build();
+    NodeAddress member = report.getMembers(0);
+    try (PeriodicTask _ = startReports(report, _ -> {});
         Topology topology = Topology.start(cluster.rpcClient, client)) {
       assertAccepted(client, createResource(RandomIds.generateId(), "acme/web", ""));
       assertThat(client.findResourceByName("acme/web").orElseThrow().getRoute().getNamespace())
@@ -165,9 +158,15 @@ class DirectoryClusterTest {
         DurableFiles.deleteRecursively(cluster.getDataDirectory(index));
       }
       cluster.startAll();
-      waitUntilCurrent(cache);
-      topology.refresh();
-      assertThat(cache.refreshById(ids.getFirst())).isEmpty();
+      assertThatThrownBy(() -> client.withTimeout(Duration.ofSeconds(2)).findMove("unknown"))
+          .isInstanceOf(RpcException.class);
+      StorageReport report = createReport("ns-1").setEstablished(true).build();
+      try (PeriodicTask _ = startReports(report, _ -> {})) {
+        assertThatThrownBy(() -> client.execute(revokeToken("token")))
+            .hasMessageContainingAll("namespace ns-1 holds data", "mover directory rebuild");
+      }
+      assertThat(topology.refresh().getDirectoryLoss()).contains("mover directory rebuild");
+      assertThatThrownBy(() -> cache.refreshById(ids.getFirst())).isInstanceOf(RpcException.class);
       assertThat(cache.getRouteCount()).isEqualTo(ids.size());
       assertThat(topology.getMembers("ns-1")).hasSize(1);
     }
@@ -210,6 +209,40 @@ class DirectoryClusterTest {
             .build(),
         page -> page.getResourcesList().forEach(resource -> listedIds.add(resource.getId())));
     assertThat(listedIds).isEqualTo(acknowledgedIds);
+  }
+
+  @Test
+  void erasedDirectoryRegistersNoEmptyNamespaceWhileAnEstablishedOneRecovers() throws IOException {
+    cluster.stopAll();
+    for (int index = 0; index < DirectoryCluster.MEMBER_COUNT; index++) {
+      DurableFiles.deleteRecursively(cluster.getDataDirectory(index));
+    }
+    StorageReport recovering = createReport("ns-1").setEstablished(true).setReady(false).build();
+    Set<IncarnationVerdict> verdicts = ConcurrentHashMap.newKeySet();
+    try (PeriodicTask _ = startReports(recovering, verdicts::add);
+        PeriodicTask _ = startReports(createReport("ns-3").build(), verdicts::add)) {
+      cluster.startAll();
+      DirectoryCommand reserve = createResource(RandomIds.generateId(), "acme/web", "").getFirst();
+      assertThatThrownBy(() -> client.withTimeout(Duration.ofSeconds(3)).execute(reserve))
+          .isInstanceOf(RpcException.class);
+      assertThat(client.getClusterView().getNamespacesList()).isEmpty();
+      assertThat(verdicts).containsOnly(IncarnationVerdict.UNDECIDED);
+    }
+  }
+
+  private static StorageReport.Builder createReport(String namespace) {
+    return StorageReport.newBuilder()
+        .setNamespace(namespace)
+        .setNodeId(namespace + "-1")
+        .addMembers(NodeAddress.newBuilder().setNodeId(namespace + "-1"))
+        .setReady(true)
+        .setLeader(true)
+        .setFreeBytes(1 << 30);
+  }
+
+  private PeriodicTask startReports(StorageReport report, Consumer<IncarnationVerdict> listener) {
+    return PeriodicTask.start(
+        "report", Duration.ofMillis(100), () -> client.reportStorage(report, listener));
   }
 
   private void replaceDisk(int index) throws IOException {

@@ -1,9 +1,13 @@
 package dev.mover.replication;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import dev.mover.protocol.NodeAddress;
+import dev.mover.replication.proto.MemberState;
 import dev.mover.replication.proto.Membership;
 import dev.mover.replication.proto.ProbeResponse;
 import dev.mover.replication.proto.SnapshotMarker;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 final class GroupBootstrap {
   private static final Logger LOG = LoggerFactory.getLogger(GroupBootstrap.class);
+  private static final int INCARNATION_ID_LENGTH = 32;
 
   private final MemberContext context;
   private final Prober prober;
@@ -25,6 +30,22 @@ final class GroupBootstrap {
   GroupBootstrap(MemberContext context, Prober prober) {
     this.context = context;
     this.prober = prober;
+  }
+
+  /**
+   * Returns a hash of the random disk ids that formed the group, or an empty string without a
+   * group. Every member stores them, and {@link GroupRebuilder} keeps them.
+   */
+  static String deriveIncarnationId(MemberState state) {
+    if (state.getGroupId().isEmpty()) {
+      return "";
+    }
+    Hasher hasher = Hashing.sha256().newHasher();
+    state
+        .getInitialMembership()
+        .getVotersList()
+        .forEach(voter -> hasher.putString(voter.getDiskId(), StandardCharsets.UTF_8));
+    return hasher.hash().toString().substring(0, INCARNATION_ID_LENGTH);
   }
 
   /** Makes one attempt, and returns whether the disk belongs to a group. */

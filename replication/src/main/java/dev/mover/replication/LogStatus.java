@@ -13,6 +13,7 @@ import java.util.Set;
  * @param voterIds the node ids of the voters
  * @param membershipIndex the log index of this membership
  * @param firstRetainedIndex entries below it will not be applied again here or sent to any member
+ * @param incarnationId identifies the group since its formation from empty disks; empty before that
  * @param featureLevel the {@link dev.mover.protocol.FeatureLevel} that every member supports
  */
 public record LogStatus(
@@ -24,4 +25,5 @@ public record LogStatus(
     long membershipIndex,
     long appliedIndex,
     long firstRetainedIndex,
+    String incarnationId,
     int featureLevel) {}

@@ -32,6 +32,7 @@ final class StatusTracker {
   private final Applier<?> applier;
   private volatile RaftView view = RaftView.INITIAL;
   private volatile MemberList memberList;
+  private volatile String incarnationId = "";
   private volatile long readyIndex = RaftView.UNKNOWN_INDEX;
 
   /** The first commit index that a leader announced. Confined to the Raft thread. */
@@ -112,6 +113,7 @@ final class StatusTracker {
         currentMembers.membership().getIndex(),
         appliedIndex,
         context.store().getFirstRetainedIndex(),
+        getIncarnationId(),
         context.getFeatureLevel());
   }
 
@@ -137,10 +139,18 @@ final class StatusTracker {
         .setAppliedIndex(applier.getAppliedIndex())
         .setCommitIndex(store.getCommitIndex())
         .setLastIndex(store.getLastIndex())
+        .setIncarnationId(getIncarnationId())
         .setFeatureLevel(context.getFeatureLevel())
         .setSupportedFeatureLevel(FeatureLevel.CURRENT)
         .setLogSizeBytes(store.getSizeBytes(0, Long.MAX_VALUE))
         .build();
+  }
+
+  private String getIncarnationId() {
+    if (incarnationId.isEmpty()) {
+      incarnationId = GroupBootstrap.deriveIncarnationId(context.store().getState());
+    }
+    return incarnationId;
   }
 
   private GroupStatus.Phase getPhase(boolean recovering) {

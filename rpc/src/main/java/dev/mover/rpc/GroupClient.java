@@ -42,8 +42,8 @@ public final class GroupClient {
   }
 
   /**
-   * Sends an idempotent request, and retries every failure except INVALID and CORRUPT until {@code
-   * timeout} elapses. The exception then has an unknown outcome if any attempt had one.
+   * Sends an idempotent request, and retries every failure except INVALID, CORRUPT and LOST until
+   * {@code timeout} elapses. The exception then has an unknown outcome if any attempt had one.
    */
   @CanIgnoreReturnValue
   public <Q extends MessageLite, R extends MessageLite> R call(
@@ -55,7 +55,9 @@ public final class GroupClient {
       try {
         return callOnce(method, request, Duration.ofNanos(deadlineNanos - System.nanoTime()));
       } catch (RpcException e) {
-        if (e.getStatus() == Status.INVALID || e.getStatus() == Status.CORRUPT) {
+        if (e.getStatus() == Status.INVALID
+            || e.getStatus() == Status.CORRUPT
+            || e.getStatus() == Status.LOST) {
           throw e;
         }
         if (failure == null || !failure.isOutcomeUnknown()) {
@@ -98,7 +100,7 @@ public final class GroupClient {
   public void reportFailure(String address, RpcException exception) {
     boolean memberFailed =
         switch (exception.getStatus()) {
-          case NOT_LEADER, UNAVAILABLE, UNREACHABLE, TIMEOUT, DISCONNECTED, INTERNAL -> true;
+          case NOT_LEADER, UNAVAILABLE, UNREACHABLE, TIMEOUT, DISCONNECTED, INTERNAL, LOST -> true;
           case OVERLOADED, INVALID, CORRUPT -> false;
         };
     String current = leaderAddress.get();

@@ -26,6 +26,12 @@ final class MethodRegistry {
   private final Map<String, MultiplexedRegistration<?, ?>> multiplexedRegistrations =
       new ConcurrentHashMap<>();
 
+  private volatile RpcServer.CallGuard guard = _ -> {};
+
+  void setGuard(RpcServer.CallGuard newGuard) {
+    guard = newGuard;
+  }
+
   <Q extends MessageLite, R extends MessageLite> void register(
       RpcMethod<Q, R> method, StreamingHandler<Q, R> handler) {
     boolean added =
@@ -58,6 +64,7 @@ final class MethodRegistry {
       MultiplexedSession session) {
     MultiplexedExchange<Q, R> exchange = new MultiplexedExchange<>(session, call);
     try {
+      guard.checkCall(registration.method());
       registration
           .handler()
           .handle(parseRequest(registration.method(), call.request().newCodedInput()), exchange);
@@ -83,13 +90,15 @@ final class MethodRegistry {
     }
   }
 
-  private static <Q extends MessageLite, R extends MessageLite> void invokeHandler(
+  private <Q extends MessageLite, R extends MessageLite> void invokeHandler(
       Registration<Q, R> registration, CodedInputStream payload, Connection connection)
       throws IOException {
     StreamExchange<R> exchange = new StreamExchange<>(connection);
     RpcException error = null;
     try {
-      registration.handler().handle(parseRequest(registration.method(), payload), exchange);
+      Q request = parseRequest(registration.method(), payload);
+      guard.checkCall(registration.method());
+      registration.handler().handle(request, exchange);
       Preconditions.checkState(exchange.hasResponded(), "the handler returned without a response");
     } catch (IOException | InterruptedException | RuntimeException e) {
       if (connection.isClosed()) {

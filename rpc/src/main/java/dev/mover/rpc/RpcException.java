@@ -27,6 +27,8 @@ public final class RpcException extends IOException {
     INVALID,
     /** No effect: stored or transferred data failed verification. */
     CORRUPT,
+    /** No effect: the node's group has lost its state, and refuses until an operator acts. */
+    LOST,
     /** Unknown outcome: the deadline passed, or the peer stopped sending keepalives. */
     TIMEOUT,
     /** Unknown outcome: the handler failed unexpectedly. */
@@ -81,7 +83,7 @@ public final class RpcException extends IOException {
 
   public boolean isOutcomeUnknown() {
     return switch (status) {
-      case NOT_LEADER, UNAVAILABLE, OVERLOADED, UNREACHABLE, INVALID, CORRUPT -> false;
+      case NOT_LEADER, UNAVAILABLE, OVERLOADED, UNREACHABLE, INVALID, CORRUPT, LOST -> false;
       case TIMEOUT, INTERNAL, DISCONNECTED -> true;
     };
   }

@@ -51,6 +51,11 @@ public final class RpcServer implements Closeable {
     void handle(Q request, MultiplexedExchange<Q, R> exchange);
   }
 
+  /** Refuses a call before its handler runs. It must not block. */
+  public interface CallGuard {
+    void checkCall(RpcMethod<?, ?> method) throws RpcException;
+  }
+
   private final ServerSocket listener;
   private final ClusterSecret secret;
   private final @Nullable SSLContext tlsContext;
@@ -129,6 +134,11 @@ public final class RpcServer implements Closeable {
   public <Q extends MessageLite, R extends MessageLite> void registerMultiplexed(
       RpcMethod<Q, R> method, MultiplexedHandler<Q, R> handler) {
     methods.registerMultiplexed(method, handler);
+  }
+
+  /** Applies {@code guard} to every later call. */
+  public void setCallGuard(CallGuard guard) {
+    methods.setGuard(guard);
   }
 
   public int getPort() {

@@ -15,6 +15,7 @@ final class StatusReporter {
 
   private final String namespace;
   private final NamespaceGroup group;
+  private final IncarnationGate gate;
   private final NamespaceState state;
   private final ReplicaSet replicas;
   private final ReplicaRepairer repairer;
@@ -26,12 +27,14 @@ final class StatusReporter {
   StatusReporter(
       String namespace,
       NamespaceGroup group,
+      IncarnationGate gate,
       NamespaceState state,
       ReplicaSet replicas,
       ReplicaRepairer repairer,
       DiskSpace diskSpace) {
     this.namespace = namespace;
     this.group = group;
+    this.gate = gate;
     this.state = state;
     this.replicas = replicas;
     this.repairer = repairer;
@@ -43,6 +46,10 @@ final class StatusReporter {
     return StorageReport.newBuilder()
         .setNamespace(namespace)
         .setNodeId(group.getNodeId())
+        .setIncarnationId(status.incarnationId())
+        .setEstablished(state.isEstablished())
+        .setDirectoryId(state.getRecords().getBackup().getDirectoryId())
+        .setVerdict(gate.getVerdict())
         .setLeader(status.leader())
         .setReady(status.ready())
         .addAllMembers(status.members())

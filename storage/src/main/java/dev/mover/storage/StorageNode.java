@@ -1,6 +1,8 @@
 package dev.mover.storage;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
+import dev.mover.protocol.IncarnationVerdict;
 import dev.mover.protocol.StorageReport;
 import dev.mover.replication.LogStatus;
 import dev.mover.replication.RaftLog;
@@ -49,6 +51,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * One member of a namespace. Wires the log, the replicas, the services and the background tasks.
@@ -65,10 +68,10 @@ public final class StorageNode implements Closeable {
   /** A node that restarts more often than scrub.interval would otherwise never scrub. */
   private static final Duration MAX_FIRST_SCRUB_DELAY = Duration.ofHours(1);
 
-  /** Receives this node's periodic report. */
+  /** Sends this node's periodic report, and passes the answers to {@code listener}. */
   @FunctionalInterface
   public interface ReportSink {
-    void send(StorageReport report) throws IOException;
+    void send(StorageReport report, Consumer<IncarnationVerdict> listener) throws IOException;
   }
 
   private final Settings settings;
@@ -82,6 +85,7 @@ public final class StorageNode implements Closeable {
   private final ReplicaRepairer repairer;
   private final SnapshotService snapshots;
   private final NamespaceState state;
+  private final IncarnationGate gate;
   private final StatusReporter reporter;
   private final ReadService reads;
   private final ReadBatcher readBatcher;
@@ -107,7 +111,11 @@ public final class StorageNode implements Closeable {
             dataDirectory, group, replicas, payloads, payloadReplicator, repairer, diskSpace);
     reads = new ReadService(group, state, replicas);
     readBatcher = new ReadBatcher(reads, replicas);
-    reporter = new StatusReporter(config.namespace(), group, state, replicas, repairer, diskSpace);
+    gate =
+        new IncarnationGate(
+            config.namespace(), dataDirectory, state::isEstablished, Ticker.systemTicker());
+    reporter =
+        new StatusReporter(config.namespace(), group, gate, state, replicas, repairer, diskSpace);
   }
 
   /** Starts the node. The caller holds the lock on the data directory and owns the RPC objects. */
@@ -124,6 +132,7 @@ public final class StorageNode implements Closeable {
     BulkIo.LOG_PRIORITY.setTarget(config.settings().get(Settings.STORAGE_LOG_SYNC_TARGET));
     StorageNode node = new StorageNode(config, stores, client, namespaces);
     node.group.attachLog(RaftLog.start(RaftOptions.fromConfig(config), node.state, server, client));
+    server.setCallGuard(node.gate::checkCall);
     node.registerMethods(server, secret);
     node.startTasks(reportSink);
     return node;
@@ -236,7 +245,7 @@ public final class StorageNode implements Closeable {
             () -> {
               adjustIntervals(frequentTasks);
               diskSpace.refresh();
-              reportSink.send(reporter.createReport());
+              reportSink.send(reporter.createReport(), gate::acceptVerdict);
             }));
   }
 
@@ -248,7 +257,7 @@ public final class StorageNode implements Closeable {
     frequentTasks.forEach(task -> task.setMinInterval(minInterval));
   }
 
-  /** Starts a task that runs only while the member is ready. */
+  /** Starts a task that runs only while the member is ready and its incarnation may serve. */
   private void startTask(String name, Duration interval, PeriodicTask.Action action) {
     tasks.add(
         PeriodicTask.start(
@@ -256,7 +265,7 @@ public final class StorageNode implements Closeable {
             interval,
             interval,
             () -> {
-              if (group.getStatus().ready()) {
+              if (group.getStatus().ready() && gate.isOpen()) {
                 action.run();
               }
             }));

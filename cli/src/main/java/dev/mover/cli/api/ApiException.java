@@ -9,7 +9,7 @@ public final class ApiException extends IOException {
 
   private final int status;
 
-  ApiException(int status, String message) {
+  public ApiException(int status, String message) {
     super(message);
     this.status = status;
   }

@@ -2,8 +2,10 @@ package dev.mover.cli.cluster;
 
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.api.ApiException;
+import dev.mover.protocol.directory.Namespaces;
 import dev.mover.runtime.tls.TlsTrust;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
@@ -49,13 +51,28 @@ final class ClusterReadiness implements NodeSupervisor.StartCondition {
       throws IOException {
     Set<String> readyIds = listKeys(gateway, "/nodes", "ready", "id");
     Set<String> availableNamespaces = listKeys(gateway, "/namespaces", "available", "name");
+    Set<String> lostNamespaces =
+        gateway.list("/namespaces", Map.of()).stream()
+            .filter(namespace -> namespace.path("state").asText().equals("LOST"))
+            .map(namespace -> namespace.path("name").asText())
+            .collect(Collectors.toSet());
+    String lostNamespace = null;
     for (NodeStatus status : statuses) {
+      if (lostNamespaces.contains(status.namespace())) {
+        lostNamespace = status.namespace();
+        continue;
+      }
       if (!readyIds.contains(status.id())) {
         return Optional.of("node " + status.id() + " has not reported to the directory");
       }
       if (status.namespace() != null && !availableNamespaces.contains(status.namespace())) {
         return Optional.of("namespace " + status.namespace() + " has no leader");
       }
+    }
+    if (lostNamespace != null) {
+      throw new ApiException(
+          HttpURLConnection.HTTP_CONFLICT,
+          "the nodes are running, but " + Namespaces.describeLoss(lostNamespace));
     }
     return Optional.empty();
   }

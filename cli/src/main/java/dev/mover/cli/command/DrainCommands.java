@@ -168,7 +168,10 @@ final class DrainCommands extends CommandSupport {
               + state
               + " with "
               + drain.path("remainingCount").asLong()
-              + " resources remaining");
+              + " resources remaining"
+              + (drain.hasNonNull("failureReason")
+                  ? ": " + drain.get("failureReason").asText()
+                  : ""));
     }
   }
 

@@ -32,7 +32,7 @@ final class NamespaceCommands extends CommandSupport {
         .printList(
             consumer -> connect().forEachItem("/namespaces", Map.of(), consumer),
             "name",
-            "open",
+            "state",
             "available",
             "resourceCount",
             "copyCount",

@@ -193,6 +193,14 @@ abstract class RecoveryTestBase {
     assertMoveState(movePath, expectedState);
   }
 
+  Path getDataDirectory(String nodeId) throws IOException {
+    return cluster.getDisk(nodeId).dataDirectory();
+  }
+
+  String readMetrics() {
+    return gateway.sendRequest("GET", "/api/v1/metrics", "").body();
+  }
+
   /** Returns what the node has logged since the test began. */
   String readLog(String nodeId) throws IOException {
     return MoreFiles.asByteSource(cluster.getCluster().getNode(nodeId).getLogFile())

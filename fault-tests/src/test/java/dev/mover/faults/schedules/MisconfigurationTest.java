@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.mover.cli.cluster.LocalNode;
 import dev.mover.faults.injection.NodeDisk;
 import dev.mover.faults.schedules.TestResource.Kind;
-import dev.mover.protocol.CopyState;
 import dev.mover.protocol.RunSweepResponse;
 import dev.mover.protocol.SweptCopy;
 import dev.mover.protocol.namespace.Copies;
@@ -17,33 +16,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** F2: neither a wrong directory state nor a shared data directory causes a deletion. */
 class MisconfigurationTest extends ScheduleTestBase {
   private static final String UNLISTED_REASON = "the directory has no record of this copy";
-
-  @Test
-  void aSweepAgainstAnEmptyDirectoryDeletesNothing() throws IOException {
-    List<TestResource> resources = createResources(4);
-    cluster.moveResource(resources.get(0), DESTINATION);
-    var _ = cluster.holdMove(resources.get(1), DESTINATION);
-    resources.get(2).closeResource();
-    List<Path> replicas = cluster.listReplicas();
-
-    restartDirectory(NodeDisk::wipeData);
-
-    assertThat(cluster.getApi(0).list("/repositories", Map.of())).isEmpty();
-    RunSweepResponse sweep = assertSweepsDeleteNothing(replicas);
-    for (TestResource resource : resources) {
-      assertThat(findKeptReason(sweep, resource, 1)).contains(UNLISTED_REASON);
-    }
-    cluster.assertCopyState(resources.get(0), SOURCE, 1, CopyState.RETIRED);
-    cluster.assertCopyState(resources.get(1), DESTINATION, 2, CopyState.STAGING);
-    cluster.assertCopyState(resources.get(2), SOURCE, 1, CopyState.ACTIVE);
-  }
 
   @Test
   void aSweepAgainstAStaleDirectoryDeletesNothing() throws IOException {

@@ -41,7 +41,8 @@ final class Coordinators {
   <Q extends MessageLite, R extends MessageLite> R callAny(
       RpcMethod<Q, R> method, Q request, Duration timeout) throws IOException {
     String failure = "none is running";
-    for (NodeHeartbeat coordinator : directory.getClusterView().getCoordinatorsList()) {
+    for (NodeHeartbeat coordinator :
+        DirectoryCalls.checkNotLost(directory.getClusterView()).getCoordinatorsList()) {
       try {
         return client.call(coordinator.getNode().getAddress(), method, request, timeout);
       } catch (RpcException e) {

@@ -5,6 +5,7 @@ import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.AuditEvent;
+import dev.mover.protocol.ClusterView;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.ResourceRecord;
@@ -24,6 +25,14 @@ final class DirectoryCalls {
     DirectoryResult result = directory.execute(command.build());
     checkAccepted(result);
     return result;
+  }
+
+  /** A lost directory still serves its view of the nodes, whose namespaces are incomplete. */
+  static ClusterView checkNotLost(ClusterView cluster) throws HttpError {
+    if (!cluster.getDirectoryLoss().isEmpty()) {
+      throw HttpError.refused(cluster.getDirectoryLoss());
+    }
+    return cluster;
   }
 
   static ResourceRecord getResource(DirectoryClient directory, String name) throws IOException {

@@ -1,5 +1,6 @@
 package dev.mover.gateway.api;
 
+import com.google.common.base.Strings;
 import dev.mover.protocol.DrainFailure;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.LiveMove;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param activeBytes the bytes that the unfinished moves have transferred
  * @param estimatedRemainingMillis whole seconds; null unless the drain is running
+ * @param failureReason why the drain as a whole cannot complete, or null
  */
 record DrainView(
     String namespace,
@@ -31,6 +33,7 @@ record DrainView(
     @Nullable Long estimatedRemainingMillis,
     long startedAtMillis,
     long finishedAtMillis,
+    @Nullable String failureReason,
     List<FailureView> failures) {
 
   record FailureView(String name, String reason, int attemptCount, boolean permanent) {
@@ -63,6 +66,7 @@ record DrainView(
         estimateRemainingMillis(drain, activeBytes),
         drain.getStartedAtMillis(),
         drain.getFinishedAtMillis(),
+        Strings.emptyToNull(drain.getFailureReason()),
         failures.stream().map(FailureView::from).toList());
   }
 

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 final class NamespaceRoutes {
   record NamespaceView(
       String name,
+      String state,
       boolean open,
       boolean available,
       long resourceCount,
@@ -25,9 +26,16 @@ final class NamespaceRoutes {
       List<NodeView> members) {
     static NamespaceView from(NamespaceStatus status) {
       NamespaceRecord namespace = status.getRecord();
+      String state =
+          status.getLost()
+              ? NamespaceRecord.Condition.LOST.name()
+              : namespace.getCondition() == NamespaceRecord.Condition.NORMAL
+                  ? namespace.getState().name()
+                  : namespace.getCondition().name();
       return new NamespaceView(
           namespace.getName(),
-          namespace.getState() == NamespaceRecord.State.OPEN,
+          state,
+          state.equals(NamespaceRecord.State.OPEN.name()),
           status.getAvailable(),
           namespace.getResourceCount(),
           namespace.getCopyCount(),
@@ -63,7 +71,8 @@ final class NamespaceRoutes {
 
   /** This gateway can reach every namespace that it has listed, even without the directory. */
   private Stream<NamespaceView> listNamespaces() throws IOException {
-    return topology.refresh().getNamespacesList().stream().map(NamespaceView::from);
+    return DirectoryCalls.checkNotLost(topology.refresh()).getNamespacesList().stream()
+        .map(NamespaceView::from);
   }
 
   private NamespaceView showNamespace(ApiRequest request) throws IOException {

@@ -71,6 +71,7 @@ public final class HttpError extends IOException {
           };
       case RpcException error ->
           error.getStatus() == RpcException.Status.INVALID
+                  || error.getStatus() == RpcException.Status.LOST
               ? refused(message)
               : unavailable(
                   "the cluster did not complete the request: "

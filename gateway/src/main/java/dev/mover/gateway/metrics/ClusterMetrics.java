@@ -69,6 +69,11 @@ public final class ClusterMetrics {
   }
 
   private void addNodes(ClusterView cluster) {
+    addFlag(
+        "directory.lost",
+        "The directory has lost its state",
+        Tags.empty(),
+        !cluster.getDirectoryLoss().isEmpty());
     addGauge(
         "coordinators",
         "Coordinators with a recent heartbeat",
@@ -90,6 +95,7 @@ public final class ClusterMetrics {
     NamespaceRecord namespace = status.getRecord();
     Tags tags = Tags.of("namespace", namespace.getName());
     addFlag("namespace.available", "The namespace has a leader", tags, status.getAvailable());
+    addFlag("namespace.lost", "The namespace has lost its disks", tags, status.getLost());
     addFlag(
         "namespace.open",
         "The namespace accepts placement",

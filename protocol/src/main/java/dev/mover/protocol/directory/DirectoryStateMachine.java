@@ -9,6 +9,7 @@ import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResult;
+import dev.mover.protocol.IncarnationVerdict;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.RouteChanges;
 import dev.mover.protocol.SweepRecord;
@@ -19,8 +20,8 @@ import java.util.Optional;
  * KeyValueStore}; an instance is cheap and not thread-safe.
  *
  * <p>The guards are in {@link ResourceTransitions}, {@link MoveTransitions}, {@link
- * DrainTransitions} and {@link NamespaceTransitions}. Each checks all of its guards before its
- * first write, so a rejected command changes no record.
+ * DrainTransitions}, {@link NamespaceTransitions} and {@link IncarnationTransitions}. Each checks
+ * all of its guards before its first write, so a rejected command changes no record.
  */
 public final class DirectoryStateMachine {
   /** Applies separately to ended moves, to events about old copies, and to all other events. */
@@ -32,6 +33,7 @@ public final class DirectoryStateMachine {
   private final DirectoryTables tables;
   private final DrainProgress drainProgress;
   private final NamespaceTransitions namespaces;
+  private final IncarnationTransitions incarnations;
   private final MoveTransitions moves;
   private final ResourceTransitions resources;
   private final DrainTransitions drains;
@@ -45,6 +47,7 @@ public final class DirectoryStateMachine {
     tables = new DirectoryTables(store, historyCapacity);
     drainProgress = new DrainProgress(tables);
     namespaces = new NamespaceTransitions(tables);
+    incarnations = new IncarnationTransitions(tables, drainProgress);
     moves = new MoveTransitions(tables, namespaces, drainProgress);
     resources = new ResourceTransitions(tables, namespaces, moves, drainProgress);
     drains = new DrainTransitions(tables, namespaces, moves, drainProgress);
@@ -85,6 +88,26 @@ public final class DirectoryStateMachine {
     return tables.namespaces.find(namespace);
   }
 
+  /** Returns whether any namespace has ever registered. */
+  public boolean hasNamespaces() {
+    return !tables.namespaces.listAfter("", 1).isEmpty();
+  }
+
+  /** Returns the evidence that this directory has lost its state, until it is rebuilt. */
+  public Optional<String> findLoss() {
+    return incarnations.findLoss();
+  }
+
+  /** Returns the answer to the member that reports {@code report}. */
+  public IncarnationVerdict decideVerdict(DirectoryCommand.RegisterNamespace report) {
+    return incarnations.decideVerdict(report);
+  }
+
+  /** Returns whether applying {@code report} would change any state. */
+  public boolean needsRegistration(DirectoryCommand.RegisterNamespace report) {
+    return incarnations.needsRegistration(report);
+  }
+
   private DirectoryResult execute(DirectoryCommand command) {
     try {
       dispatch(command);
@@ -114,7 +137,7 @@ public final class DirectoryStateMachine {
       case START_DRAIN -> drains.startDrain(command);
       case UPDATE_DRAIN -> drains.updateDrain(command);
       case FAIL_DRAIN_RESOURCE -> drains.failResource(command.getFailDrainResource());
-      case REGISTER_NAMESPACE -> namespaces.registerNamespace(command.getRegisterNamespace());
+      case REGISTER_NAMESPACE -> incarnations.registerNamespace(command);
       case SET_NAMESPACE_STATE -> namespaces.setState(command);
       case REVOKE_TOKEN -> revokeToken(command);
       case RECORD_EVENT -> {

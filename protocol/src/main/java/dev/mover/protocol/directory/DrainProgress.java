@@ -140,6 +140,23 @@ final class DrainProgress {
         });
   }
 
+  /** Fails an unfinished drain as a whole, until it is resumed. */
+  void failDrain(String namespace, String reason, long timeMillis) {
+    tables
+        .drains
+        .find(namespace)
+        .filter(DrainProgress::isUnfinished)
+        .ifPresent(
+            drain ->
+                tables.drains.put(
+                    namespace,
+                    drain.toBuilder()
+                        .setState(State.FAILED)
+                        .setFailureReason(reason)
+                        .setFinishedAtMillis(timeMillis)
+                        .build()));
+  }
+
   void markChanged(String namespace) {
     changedNamespaces.add(namespace);
   }
@@ -161,6 +178,7 @@ final class DrainProgress {
               + namespace.getRetiringMoveCount());
     }
     if (drain.getState() != State.CANCELLED
+        && drain.getFailureReason().isEmpty()
         && drain.getActiveCount() == 0
         && drain.getRemainingCount() == drain.getFailedCount()) {
       State state = drain.getFailedCount() == 0 ? State.COMPLETED : State.FAILED;

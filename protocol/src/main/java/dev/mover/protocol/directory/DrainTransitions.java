@@ -50,6 +50,7 @@ final class DrainTransitions {
       return;
     }
     String namespace = namespaces.requireNamespace(start.getNamespace()).getName();
+    NamespaceTransitions.requireNormal(tables.namespaces.get(namespace));
     requireIdentifier("drain id", start.getDrainId());
     DrainRecord previous = tables.drains.find(namespace).orElse(DrainRecord.getDefaultInstance());
     require(
@@ -104,6 +105,9 @@ final class DrainTransitions {
         "the drain of %s is %s",
         namespace,
         drain.getState());
+    if (action == UpdateDrain.Action.RESUME) {
+      NamespaceTransitions.requireNormal(tables.namespaces.get(namespace));
+    }
     updateParameters(drain, update);
     switch (action) {
       case PAUSE -> drain.setState(State.PAUSED);
@@ -168,7 +172,7 @@ final class DrainTransitions {
               .build());
     }
     tables.drainFailures.deleteAll(joinKey(namespace, ""));
-    drain.setState(State.RUNNING).clearFailedCount().clearFinishedAtMillis();
+    drain.setState(State.RUNNING).clearFailedCount().clearFailureReason().clearFinishedAtMillis();
   }
 
   private void cancelDrain(DrainRecord.Builder drain, long timeMillis) {

@@ -2,40 +2,17 @@ package dev.mover.protocol.directory;
 
 import static dev.mover.protocol.directory.GuardException.require;
 import static dev.mover.protocol.directory.GuardException.requireFound;
-import static dev.mover.protocol.directory.GuardException.requireIdentifier;
 
 import dev.mover.protocol.DirectoryCommand;
-import dev.mover.protocol.DirectoryCommand.RegisterNamespace;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceRecord.State;
-import java.util.Optional;
 
-/** Registers namespaces, and decides whether one accepts new copies. */
+/** Decides whether a namespace accepts new copies. */
 final class NamespaceTransitions {
   private final DirectoryTables tables;
 
   NamespaceTransitions(DirectoryTables tables) {
     this.tables = tables;
-  }
-
-  void registerNamespace(RegisterNamespace register) throws GuardException {
-    String name = register.getNamespace();
-    requireIdentifier("namespace", name);
-    require(register.getMembersCount() > 0, "namespace %s has no members", name);
-    Optional<NamespaceRecord> existing = tables.namespaces.find(name);
-    if (existing.isPresent()
-        && existing.get().getMembershipIndex() >= register.getMembershipIndex()) {
-      return;
-    }
-    tables.namespaces.put(
-        name,
-        existing
-            .map(NamespaceRecord::toBuilder)
-            .orElseGet(() -> NamespaceRecord.newBuilder().setName(name).setState(State.OPEN))
-            .clearMembers()
-            .addAllMembers(register.getMembersList())
-            .setMembershipIndex(register.getMembershipIndex())
-            .build());
   }
 
   void setState(DirectoryCommand command) throws GuardException {
@@ -46,6 +23,9 @@ final class NamespaceTransitions {
         state != State.STATE_UNSPECIFIED && state != State.UNRECOGNIZED,
         "state %s is invalid",
         state);
+    if (state != State.CLOSED || namespace.getState() == State.REMOVED) {
+      requireNormal(namespace);
+    }
     boolean draining =
         tables
             .drains
@@ -75,9 +55,18 @@ final class NamespaceTransitions {
         name);
   }
 
-  void requireOpen(String name) throws GuardException {
+  static void requireNormal(NamespaceRecord namespace) throws GuardException {
     require(
-        requireNamespace(name).getState() == State.OPEN,
+        namespace.getCondition() == NamespaceRecord.Condition.NORMAL,
+        "%s",
+        Namespaces.describeCondition(namespace));
+  }
+
+  void requireOpen(String name) throws GuardException {
+    NamespaceRecord namespace = requireNamespace(name);
+    requireNormal(namespace);
+    require(
+        namespace.getState() == State.OPEN,
         "namespace %s is closed to placement; `namespace open` reopens it",
         name);
   }

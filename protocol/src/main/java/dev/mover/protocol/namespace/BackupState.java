@@ -56,6 +56,11 @@ public final class BackupState {
     addRevocations(checkpoint);
   }
 
+  /** Returns the directory that stored the configuration, or an empty string. */
+  public String getDirectoryId() {
+    return configuration.getDirectoryId();
+  }
+
   Configuration getConfiguration() {
     return configuration;
   }

@@ -25,6 +25,7 @@ import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.DrainRecord;
+import dev.mover.protocol.IncarnationVerdict;
 import dev.mover.protocol.MoveProgress;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceRecord;
@@ -82,6 +83,24 @@ final class DirectoryScript {
     assertAccepted(recordRetired(moveId));
   }
 
+  IncarnationVerdict reportEmpty(String namespace, String incarnationId) {
+    return applyReport(createReport(namespace, incarnationId));
+  }
+
+  IncarnationVerdict reportEstablished(String namespace, String incarnationId) {
+    return applyReport(createReport(namespace, incarnationId).setEstablished(true));
+  }
+
+  IncarnationVerdict applyReport(RegisterNamespace.Builder report) {
+    assertAccepted(DirectoryCommand.newBuilder().setRegisterNamespace(report));
+    assertThat(state.needsRegistration(report.build())).isFalse();
+    return state.decideVerdict(report.build());
+  }
+
+  NamespaceRecord getNamespace(String name) {
+    return state.findNamespace(name).orElseThrow();
+  }
+
   MoveRecord getMove(String id) {
     return runQuery(query -> query.setMoveIds(DirectoryQuery.Ids.newBuilder().addIds(id)))
         .getMoves(0);
@@ -111,6 +130,12 @@ final class DirectoryScript {
                 .setNamespace(name)
                 .addMembers(NodeAddress.newBuilder().setNodeId(nodeId))
                 .setMembershipIndex(membershipIndex));
+  }
+
+  static RegisterNamespace.Builder createReport(String namespace, String incarnationId) {
+    return registerNamespace(namespace, "node-1", 1)
+        .getRegisterNamespaceBuilder()
+        .setIncarnationId(incarnationId);
   }
 
   static DirectoryCommand.Builder setNamespaceState(String name, NamespaceRecord.State state) {

@@ -121,6 +121,11 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     return records;
   }
 
+  /** Returns whether the log has held state, which only a confirmed incarnation can write. */
+  public boolean isEstablished() {
+    return !records.getRecords().isEmpty() || !records.getBackup().getDirectoryId().isEmpty();
+  }
+
   public Collection<Cutover> getCutovers() {
     return List.copyOf(cutovers.values());
   }

@@ -1,0 +1,189 @@
+package dev.mover.directory;
+
+import com.google.common.base.Stopwatch;
+import dev.mover.protocol.DirectoryCommand;
+import dev.mover.protocol.DirectoryCommand.RegisterNamespace;
+import dev.mover.protocol.DirectoryResults;
+import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.HeartbeatResponse;
+import dev.mover.protocol.IncarnationVerdict;
+import dev.mover.protocol.NodeHeartbeat;
+import dev.mover.protocol.StorageReport;
+import dev.mover.protocol.directory.DirectoryStateMachine;
+import dev.mover.replication.ReplicatedLog;
+import dev.mover.rpc.RpcException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * Answers heartbeats, and decides whether this directory may answer anything else.
+ *
+ * <p>An empty directory cannot tell a new cluster from its own erased disks. It therefore serves
+ * only after a namespace has registered, and registers the first only while no node reports a
+ * previous directory. Thread-safe.
+ */
+final class IncarnationService {
+  /** Every running node sends a heartbeat within this time. */
+  private static final Duration FIRST_REGISTRATION_DELAY = Duration.ofMillis(1500);
+
+  @FunctionalInterface
+  interface CommandExecutor {
+    void executeCommand(DirectoryCommand.Builder command) throws IOException;
+  }
+
+  private final DirectoryStore store;
+  private final ReplicatedLog<DirectoryResults> log;
+  private final HeartbeatRegistry heartbeats;
+  private final CommandExecutor executor;
+  private final Stopwatch sinceStart = Stopwatch.createStarted();
+  private volatile boolean hadNamespaces;
+
+  IncarnationService(
+      DirectoryStore store,
+      ReplicatedLog<DirectoryResults> log,
+      HeartbeatRegistry heartbeats,
+      CommandExecutor executor) {
+    this.store = store;
+    this.log = log;
+    this.heartbeats = heartbeats;
+    this.executor = executor;
+  }
+
+  /** Throws if the directory's answers would come from lost or unconfirmed state. */
+  void checkServing() throws IOException {
+    if (isServing()) {
+      return;
+    }
+    log.awaitReadIndex();
+    Optional<String> loss = describeLoss();
+    if (loss.isPresent()) {
+      throw new RpcException(RpcException.Status.LOST, loss.get());
+    }
+    if (!hasNamespaces()) {
+      throw new RpcException(
+          RpcException.Status.UNAVAILABLE,
+          "the directory is empty, and waits for a namespace to report. If its disks were erased,"
+              + " start the storage nodes and run `mover directory rebuild`"
+              + findPreviousDirectoryWitness()
+                  .map(id -> " (node %s has used another directory)".formatted(id))
+                  .orElse(""));
+    }
+  }
+
+  /** Returns the message for operators if the directory has lost its state. */
+  Optional<String> describeLoss() throws IOException {
+    return store
+        .read(DirectoryStateMachine::findLoss)
+        .map(
+            "the directory has lost its state (%s); restore its disks, or run `mover directory rebuild`"
+                ::formatted);
+  }
+
+  HeartbeatResponse answerHeartbeat(NodeHeartbeat heartbeat) throws IOException {
+    heartbeats.recordHeartbeat(heartbeat);
+    HeartbeatResponse.Builder response =
+        HeartbeatResponse.newBuilder().setFeatureLevel(FeatureLevel.CURRENT);
+    if (!log.getStatus().leader()) {
+      return response.build();
+    }
+    StorageReport report = heartbeat.getStorage();
+    if (report.getMembersCount() > 0 && report.getVerdict() != IncarnationVerdict.FENCED) {
+      response.setVerdict(registerNamespace(report));
+    }
+    if (isServing()) {
+      response.setDirectoryId(store.read(DirectoryStateMachine::getPosition).getDirectoryId());
+    }
+    return response.build();
+  }
+
+  private IncarnationVerdict registerNamespace(StorageReport report) throws IOException {
+    RegisterNamespace registration =
+        RegisterNamespace.newBuilder()
+            .setNamespace(report.getNamespace())
+            .addAllMembers(report.getMembersList())
+            .setMembershipIndex(report.getMembershipIndex())
+            .setIncarnationId(report.getIncarnationId())
+            .setEstablished(isEstablished(report))
+            .setDirectoryId(report.getDirectoryId())
+            .build();
+    if (report.getReady()) {
+      proposeIfNeeded(registration);
+    }
+    IncarnationVerdict verdict = decideVerdict(registration);
+    // A member that has not caught up does not know whether its namespace is established.
+    return report.getReady() || verdict == IncarnationVerdict.FENCED || report.getEstablished()
+        ? verdict
+        : IncarnationVerdict.UNDECIDED;
+  }
+
+  private void proposeIfNeeded(RegisterNamespace registration) throws IOException {
+    boolean recordsIncarnations = log.getStatus().featureLevel() > FeatureLevel.BASELINE;
+    RegisterNamespace proposal =
+        recordsIncarnations
+            ? registration
+            : registration.toBuilder()
+                .clearIncarnationId()
+                .clearEstablished()
+                .clearDirectoryId()
+                .build();
+    if (!store.read(state -> state.needsRegistration(proposal))) {
+      return;
+    }
+    boolean isAllowed =
+        switch (decideVerdict(registration)) {
+          case CONFIRMED -> true;
+          case REFUSED -> recordsIncarnations && !hasReadyMember(registration.getNamespace());
+          case UNDECIDED ->
+              registration.getEstablished() ? recordsIncarnations : mayRegisterNewNamespace();
+          case FENCED, UNRECOGNIZED -> false;
+        };
+    if (isAllowed) {
+      executor.executeCommand(DirectoryCommand.newBuilder().setRegisterNamespace(proposal));
+    }
+  }
+
+  private IncarnationVerdict decideVerdict(RegisterNamespace registration) throws IOException {
+    return store.read(state -> state.decideVerdict(registration));
+  }
+
+  /** A second group that is misconfigured with a name in use does not make the first LOST. */
+  private boolean hasReadyMember(String namespace) throws IOException {
+    return store.read(state -> state.findNamespace(namespace)).map(heartbeats::getStatus).stream()
+        .flatMap(status -> status.getReportsList().stream())
+        .anyMatch(report -> report.getReady() && isEstablished(report));
+  }
+
+  private boolean mayRegisterNewNamespace() throws IOException {
+    return hasNamespaces()
+        || (sinceStart.elapsed().compareTo(FIRST_REGISTRATION_DELAY) >= 0
+            && findPreviousDirectoryWitness().isEmpty());
+  }
+
+  /** Meaningful only while this directory has never served. */
+  private Optional<String> findPreviousDirectoryWitness() {
+    return heartbeats.listAllNodes().stream()
+        .filter(heartbeat -> heartbeat.getStorage().getVerdict() != IncarnationVerdict.FENCED)
+        .filter(
+            heartbeat ->
+                isEstablished(heartbeat.getStorage()) || !heartbeat.getDirectoryId().isEmpty())
+        .map(heartbeat -> heartbeat.getNode().getNodeId())
+        .findFirst();
+  }
+
+  private boolean isServing() throws IOException {
+    return hasNamespaces() && store.read(DirectoryStateMachine::findLoss).isEmpty();
+  }
+
+  private boolean hasNamespaces() throws IOException {
+    if (!hadNamespaces && store.read(DirectoryStateMachine::hasNamespaces)) {
+      hadNamespaces = true;
+    }
+    return hadNamespaces;
+  }
+
+  /** A node of feature level 1 reports only its copy count. */
+  private static boolean isEstablished(StorageReport report) {
+    return report.getEstablished() || report.getCopyCount() > 0;
+  }
+}

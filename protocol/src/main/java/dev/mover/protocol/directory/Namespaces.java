@@ -1,0 +1,54 @@
+package dev.mover.protocol.directory;
+
+import dev.mover.protocol.IncarnationVerdict;
+import dev.mover.protocol.NamespaceRecord;
+import dev.mover.protocol.NamespaceRecord.Condition;
+import dev.mover.protocol.StorageReport;
+
+/** Functions on namespace records. */
+public final class Namespaces {
+  private Namespaces() {}
+
+  public static boolean isLost(NamespaceRecord namespace) {
+    return namespace.getCondition() == Condition.LOST
+        || namespace.getCondition() == Condition.DECLARED_LOST;
+  }
+
+  /**
+   * Returns whether {@code report} may come from the incarnation that {@code namespace} records.
+   */
+  public static boolean isFromMember(NamespaceRecord namespace, StorageReport report) {
+    if (report.getVerdict() == IncarnationVerdict.FENCED) {
+      return false;
+    }
+    return (namespace.getIncarnationId().isEmpty() || report.getIncarnationId().isEmpty())
+        ? report.getVerdict() != IncarnationVerdict.REFUSED
+        : namespace.getIncarnationId().equals(report.getIncarnationId());
+  }
+
+  /** Returns the message for operators about a namespace whose disks are not the recorded ones. */
+  public static String describeLoss(String name) {
+    return ("namespace %s is LOST: its members run without the data that the directory records."
+            + " Restore their disks, or run `mover namespace declare-lost %s`")
+        .formatted(name, name);
+  }
+
+  /** Returns why a namespace whose condition is not NORMAL refuses, and what to do. */
+  public static String describeCondition(NamespaceRecord namespace) {
+    String name = namespace.getName();
+    if (namespace.getState() == NamespaceRecord.State.REMOVED) {
+      return "namespace %s was removed; start nodes with empty data directories to reuse its name"
+          .formatted(name);
+    }
+    return switch (namespace.getCondition()) {
+      case LOST -> describeLoss(name);
+      case DECLARED_LOST ->
+          "namespace %s is declared LOST; repeat `mover namespace declare-lost %s` to finish"
+              .formatted(name, name);
+      case REMOVING ->
+          "namespace %s is being removed; repeat `mover namespace remove %s` to finish"
+              .formatted(name, name);
+      case NORMAL, UNRECOGNIZED -> "namespace %s is %s".formatted(name, namespace.getState());
+    };
+  }
+}

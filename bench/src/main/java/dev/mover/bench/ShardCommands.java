@@ -30,7 +30,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -43,7 +45,8 @@ import picocli.CommandLine.Option;
       ShardCommands.Push.class,
       ShardCommands.Drain.class,
       ShardCommands.Sweep.class,
-      ShardCommands.Verify.class
+      ShardCommands.Verify.class,
+      FleetReportCommand.class
     })
 final class ShardCommands {
   abstract static class ShardCommand extends BenchmarkCommand {
@@ -79,6 +82,19 @@ final class ShardCommands {
         description = "Concurrent requests of an import or a read-back (default 128).")
     int concurrency = 128;
 
+    @Option(
+        names = "--manifests",
+        paramLabel = "DIR",
+        description =
+            "Where the import saves the refs of DELTAS and existing repositories for later commands (default manifests).")
+    Path manifestDirectory = Path.of("manifests");
+
+    @Option(
+        names = "--repositories",
+        paramLabel = "DIR",
+        description = "Add the bare repositories in this directory to ns-1.")
+    @Nullable Path existingRepositories;
+
     abstract void runShard(
         Population population, Traffic traffic, Path scratchDirectory, Console console)
         throws IOException;
@@ -91,7 +107,13 @@ final class ShardCommands {
       Workload workload = Workload.load(workloadName);
       Path scratchDirectory = Files.createTempDirectory("mover-shard-");
       try (Population population =
-          new Population(workload, connectShard(), scratchDirectory, shard)) {
+          new Population(
+              workload,
+              connectShard(),
+              scratchDirectory,
+              shard,
+              manifestDirectory,
+              Optional.ofNullable(existingRepositories))) {
         runShard(population, workload.traffic(), scratchDirectory, new Console(getOutput()));
       } finally {
         DurableFiles.deleteRecursively(scratchDirectory);
@@ -128,6 +150,7 @@ final class ShardCommands {
         throws IOException {
       Stopwatch stopwatch = Stopwatch.createStarted();
       population.importAll(console);
+      population.flushSource();
       List<TrackedResource> resources = population.getAllResources();
       Result result =
           new Result(
@@ -195,13 +218,31 @@ final class ShardCommands {
         description = "Fail if the drain takes longer to start or to end (default 30m).")
     Duration timeout = Duration.ofMinutes(30);
 
+    @Option(
+        names = "--sweep-timeout",
+        paramLabel = "DURATION",
+        converter = DurationConverter.class,
+        description =
+            "End the traffic this long after the drain, even if copies remain (default 10m).")
+    Duration sweepTimeout = Duration.ofMinutes(10);
+
+    @Option(
+        names = "--start-drain",
+        description =
+            "After the reference window, drain the first --source and repeat sweeps. Use it on one shard.")
+    boolean startsDrain;
+
     @Override
     void runShard(Population population, Traffic traffic, Path scratchDirectory, Console console)
         throws IOException {
       long runId = startRun(population);
       ShardDrainLoad.Result result =
           new ShardDrainLoad(population, traffic, connectShard(), sourceNamespaces, console)
-              .run(traffic.pushRate() / shardCount, runId, scratchDirectory, timeout);
+              .run(
+                  traffic.pushRate() / shardCount,
+                  runId,
+                  scratchDirectory,
+                  new ShardDrainLoad.Options(startsDrain, timeout, sweepTimeout));
       reportResult(result, TextReport.formatShardDrain(result), result.correctness());
     }
   }

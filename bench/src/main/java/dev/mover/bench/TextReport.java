@@ -3,6 +3,7 @@ package dev.mover.bench;
 import dev.mover.bench.drain.DrainResult;
 import dev.mover.bench.drain.ShardDrainLoad;
 import dev.mover.bench.drain.SoakBenchmark;
+import dev.mover.bench.fleet.FleetResult;
 import dev.mover.bench.load.OperationKind;
 import dev.mover.bench.load.WindowResult;
 import dev.mover.bench.monorepo.MonorepoBenchmark;
@@ -67,6 +68,12 @@ final class TextReport {
     report.addWindow("During the drain", result.duringDrain());
     report.addCutover(result.cutover());
     report.addCorrectness(result.correctness());
+    return report.joinLines();
+  }
+
+  static String formatFleet(FleetResult result) {
+    ReportBuilder report = new ReportBuilder();
+    new FleetReport(report, result).addSections();
     return report.joinLines();
   }
 

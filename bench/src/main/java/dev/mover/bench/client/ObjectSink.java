@@ -21,6 +21,11 @@ public interface ObjectSink {
 
   default ObjectId addCommit(ObjectId tree, List<ObjectId> parents, String message)
       throws IOException {
+    return addObject(Constants.OBJ_COMMIT, formatCommit(tree, parents, message));
+  }
+
+  /** Returns the content of a commit with a fixed author and time. */
+  static byte[] formatCommit(ObjectId tree, List<ObjectId> parents, String message) {
     String identity = "Load Generator <load@example.invalid> 1700000000 +0000\n";
     String parentLines =
         parents.stream()
@@ -38,7 +43,7 @@ public interface ObjectSink {
             + "\n"
             + message
             + "\n";
-    return addObject(Constants.OBJ_COMMIT, text.getBytes(UTF_8));
+    return text.getBytes(UTF_8);
   }
 
   /** Uses the JDK's SHA-1, because generated objects need no collision detection. */

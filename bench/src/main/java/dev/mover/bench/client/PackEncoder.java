@@ -1,6 +1,7 @@
 package dev.mover.bench.client;
 
 import com.google.common.io.CountingOutputStream;
+import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -14,10 +15,32 @@ import org.eclipse.jgit.lib.ObjectId;
 
 /** Streams a version 2 pack. */
 public final class PackEncoder implements ObjectSink, AutoCloseable {
+  /** A compressed entry. The base of an {@code OBJ_OFS_DELTA} is the entry that precedes it. */
+  public record DeflatedEntry(int type, int inflatedBytes, ByteString data) {
+    private static final int TYPICAL_HEADER_BYTES = 3;
+
+    public static DeflatedEntry deflate(int type, byte[] content, Deflater deflater) {
+      deflater.reset();
+      deflater.setInput(content);
+      deflater.finish();
+      ByteString data = ByteString.EMPTY;
+      byte[] buffer = new byte[content.length / 2 + 128];
+      while (!deflater.finished()) {
+        data = data.concat(ByteString.copyFrom(buffer, 0, deflater.deflate(buffer)));
+      }
+      return new DeflatedEntry(type, content.length, data);
+    }
+
+    public int estimatePackedBytes() {
+      return TYPICAL_HEADER_BYTES + data.size();
+    }
+  }
+
   private final CountingOutputStream counter;
   private final DigestOutputStream output;
   private final Deflater deflater = new Deflater();
   private final byte[] buffer = new byte[8192];
+  private long lastEntryOffset;
 
   public PackEncoder(OutputStream target, int objectCount) throws IOException {
     counter = new CountingOutputStream(target);
@@ -57,6 +80,15 @@ public final class PackEncoder implements ObjectSink, AutoCloseable {
     writeDeflated(delta.toByteArray(), Deflater.BEST_SPEED);
   }
 
+  public void addEntry(DeflatedEntry entry) throws IOException {
+    long distance = getOffset() - lastEntryOffset;
+    writeEntryHeader(entry.type(), entry.inflatedBytes());
+    if (entry.type() == Constants.OBJ_OFS_DELTA) {
+      writeDistance(distance, 0);
+    }
+    entry.data().writeTo(output);
+  }
+
   /** Writes the trailing checksum. */
   public void finish() throws IOException {
     output.write(output.getMessageDigest().digest());
@@ -68,6 +100,7 @@ public final class PackEncoder implements ObjectSink, AutoCloseable {
   }
 
   private void writeEntryHeader(int type, int sizeBytes) throws IOException {
+    lastEntryOffset = getOffset();
     int headerByte = (type << 4) | (sizeBytes & 0x0f);
     for (int remaining = sizeBytes >>> 4; remaining > 0; remaining >>>= 7) {
       output.write(headerByte | 0x80);

@@ -1,6 +1,7 @@
 package dev.mover.bench.drain;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -21,6 +22,17 @@ public record CutoverResult(
     int throttledMoveCount) {
   /** The cutover delay of one move. */
   record Sample(String group, double delayMillis) {}
+
+  /** Combines the probes of all {@code shards}, which observed the same moves. */
+  public static CutoverResult mergeShards(List<ShardDrainLoad.Result> shards) {
+    return fromSamples(
+        shards.stream()
+            .flatMap(shard -> shard.cutoverDelaysMillis().stream())
+            .map(delayMillis -> new Sample("all", delayMillis))
+            .toList(),
+        shards.stream().mapToDouble(shard -> shard.cutover().slowestWriteMillis()).max().orElse(0),
+        shards.stream().mapToInt(shard -> shard.cutover().throttledMoveCount()).max().orElse(0));
+  }
 
   static CutoverResult fromSamples(
       Collection<Sample> samples, double slowestWriteMillis, int throttledMoveCount) {

@@ -22,7 +22,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** Drains a namespace and runs sweeps back to back until no copy remains on its disks. */
 final class DrainDriver {
   /** Limits the rate of sweeps that have nothing to do. */
-  private static final Duration SWEEP_PAUSE = Duration.ofMillis(50);
+  static final Duration SWEEP_PAUSE = Duration.ofMillis(50);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.bench.harness.Console;
+import dev.mover.bench.load.LatencyRecorder;
 import dev.mover.bench.load.LoadGenerator;
+import dev.mover.bench.load.OperationKind;
 import dev.mover.bench.load.Timeline;
 import dev.mover.bench.load.WindowResult;
 import dev.mover.bench.resource.Correctness;
@@ -19,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -33,24 +36,45 @@ public record ShardDrainLoad(
     List<String> sourceNamespaces,
     Console console) {
   private static final Logger LOG = LoggerFactory.getLogger(ShardDrainLoad.class);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  private static final Duration START_POLL_INTERVAL = Duration.ofMillis(25);
 
   /**
-   * The probes follow the moves of the first source namespace. {@code cutoverDelaysMillis} has one
-   * value per probed move, for percentiles over all shards.
+   * How the shard takes part in the drain.
+   *
+   * @param startsDrain whether this shard drains and sweeps the first source namespace itself
+   * @param timeout limits the wait for the drain's start, and separately for its end
+   * @param sweepTimeout ends the traffic this long after the drain, although copies remain
+   */
+  public record Options(boolean startsDrain, Duration timeout, Duration sweepTimeout) {}
+
+  /**
+   * The drain of the first source namespace as the shard observed it. Times are since the epoch.
+   */
+  public record ObservedDrain(
+      String state, long movedCount, long movedBytes, long startMillis, long lastSwitchMillis) {}
+
+  /**
+   * The probes follow the moves of the first source namespace. The snapshots and {@code
+   * cutoverDelaysMillis}, which has one value per probed move, give percentiles over all shards.
+   * Client errors exclude the warm-up.
    */
   public record Result(
       WindowResult reference,
       WindowResult duringDrain,
+      Map<OperationKind, LatencyRecorder.Snapshot> referenceSnapshots,
+      Map<OperationKind, LatencyRecorder.Snapshot> drainSnapshots,
+      ObservedDrain drain,
       CutoverResult cutover,
       List<Double> cutoverDelaysMillis,
       Correctness correctness) {}
 
-  /** {@code timeout} limits the wait for the drain's start, and separately for its end. */
-  public Result run(double pushRate, long seed, Path scratchDirectory, Duration timeout)
+  public Result run(double pushRate, long seed, Path scratchDirectory, Options options)
       throws IOException {
     List<TrackedResource> sourceResources =
         population.getResources(TrackedResource.class, Placement.SOURCE);
+    population.loadHistories();
     Timeline timeline = new Timeline(Map::of);
     CutoverProbes probes =
         new CutoverProbes(
@@ -60,6 +84,7 @@ public record ShardDrainLoad(
             timeline);
     Timeline.Phase reference;
     Timeline.Phase duringDrain;
+    ObservedDrain drain;
     try (probes;
         PeriodicTask _ = population.startHealthChecks();
         LoadGenerator load = new LoadGenerator(population, traffic, seed, timeline)) {
@@ -67,23 +92,17 @@ public record ShardDrainLoad(
       probes.startProbes(traffic.probeCount());
       Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(traffic.warmupSeconds()));
       timeline.endPhase();
-      console.printStep("Waiting for a drain of " + sourceNamespaces.getFirst());
-      awaitNamespace(
-          sourceNamespaces.getFirst(),
-          "closed",
-          state -> !state.required("open").asBoolean(),
-          timeout);
+      population.clearClientErrors();
+      awaitDrainStart(options);
       reference = timeline.endPhase();
       probes.followMoves();
-      console.printStep("Waiting for sweeps to empty " + String.join(", ", sourceNamespaces));
-      for (String namespace : sourceNamespaces) {
-        awaitNamespace(
-            namespace, "empty", state -> state.required("copyCount").asLong() == 0, timeout);
-      }
+      drain = followDrain(options);
       duringDrain = timeline.endPhase();
     }
-    Predicate<TrackedResource> isSource =
-        resource -> population.getPlacement(resource) == Placement.SOURCE;
+    Predicate<TrackedResource> isRead =
+        resource ->
+            population.getPlacement(resource) == Placement.SOURCE
+                || Population.hasPushAttempts(resource);
     Set<TrackedResource> clonedSample =
         sourceResources.stream()
             .filter(Population::hasPushAttempts)
@@ -92,27 +111,93 @@ public record ShardDrainLoad(
     return new Result(
         reference.createResult(),
         duringDrain.createResult(),
+        reference.createSnapshots(),
+        duringDrain.createSnapshots(),
+        drain,
         probes.createResult(),
         probes.getDelaysMillis(),
         population.readBack(
-            clonedSample::contains, isSource.or(Population::hasPushAttempts), console));
+            isRead.and(Population::isLargeRepository).or(clonedSample::contains), isRead, console));
   }
 
-  private void awaitNamespace(
-      String namespace, String description, Predicate<JsonNode> condition, Duration timeout)
-      throws IOException {
+  private void awaitDrainStart(Options options) throws IOException {
+    String namespace = sourceNamespaces.getFirst();
+    if (options.startsDrain()) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(traffic.referenceSeconds()));
+      return;
+    }
+    console.printStep("Waiting for a drain of " + namespace);
+    var _ =
+        pollItem(
+                "/namespaces",
+                namespace,
+                state -> !state.required("open").asBoolean(),
+                START_POLL_INTERVAL,
+                options.timeout())
+            .orElseThrow(() -> createTimeoutException("start", options));
+  }
+
+  private ObservedDrain followDrain(Options options) throws IOException {
+    String namespace = sourceNamespaces.getFirst();
+    console.printStep("Waiting for the drain of " + namespace + " to end");
+    long startMillis = System.currentTimeMillis();
+    try (DrainOperator _ = options.startsDrain() ? new DrainOperator(api, namespace) : null) {
+      JsonNode drain =
+          pollItem(
+                  "/drains",
+                  namespace,
+                  state -> !Set.of("RUNNING", "PAUSED").contains(state.required("state").asText()),
+                  POLL_INTERVAL,
+                  options.timeout())
+              .orElseThrow(() -> createTimeoutException("end", options));
+      long lastSwitchMillis = System.currentTimeMillis();
+      console.printStep("Waiting for sweeps to empty " + String.join(", ", sourceNamespaces));
+      for (String source : sourceNamespaces) {
+        if (pollItem(
+                "/namespaces",
+                source,
+                state -> state.required("copyCount").asLong() == 0,
+                POLL_INTERVAL,
+                options.sweepTimeout())
+            .isEmpty()) {
+          console.printStep(source + " still has copies after --sweep-timeout");
+        }
+      }
+      return new ObservedDrain(
+          drain.path("state").asText(),
+          drain.path("movedCount").asLong(),
+          drain.path("movedBytes").asLong(),
+          startMillis,
+          lastSwitchMillis);
+    }
+  }
+
+  private IOException createTimeoutException(String event, Options options) {
+    return new IOException(
+        "the drain of %s did not %s within %d s"
+            .formatted(sourceNamespaces.getFirst(), event, options.timeout().toSeconds()));
+  }
+
+  /** Returns the first state of the item that matches {@code condition} within {@code timeout}. */
+  private Optional<JsonNode> pollItem(
+      String collectionPath,
+      String id,
+      Predicate<JsonNode> condition,
+      Duration interval,
+      Duration timeout) {
+    String path = ApiClient.formatItemPath(collectionPath, id);
     Stopwatch stopwatch = Stopwatch.createStarted();
     while (stopwatch.elapsed().compareTo(timeout) < 0) {
       try {
-        if (condition.test(api.get("/namespaces/" + ApiClient.encodeComponent(namespace)))) {
-          return;
+        JsonNode state = api.get(path);
+        if (condition.test(state)) {
+          return Optional.of(state);
         }
       } catch (IOException e) {
-        LOG.warn("cannot read the state of {}: {}", namespace, e.getMessage());
+        LOG.warn("cannot read {}: {}", path, e.getMessage());
       }
-      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+      Uninterruptibles.sleepUninterruptibly(interval);
     }
-    throw new IOException(
-        "%s is not %s after %d s".formatted(namespace, description, timeout.toSeconds()));
+    return Optional.empty();
   }
 }

@@ -1,7 +1,13 @@
 package dev.mover.bench.load;
 
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.zip.DataFormatException;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
@@ -32,9 +38,39 @@ public final class LatencyRecorder {
     }
   }
 
+  /** A recorder's state for another process. {@code histogram} is in Base64. */
+  public record Snapshot(long offeredCount, long lateCount, String histogram) {}
+
   private final Histogram latencyMicros = new ConcurrentHistogram(3);
   private final LongAdder offeredCount = new LongAdder();
   private final LongAdder lateCount = new LongAdder();
+
+  /** Summarizes the operations of all {@code snapshots}, which cover the same period. */
+  public static Summary mergeSnapshots(List<Snapshot> snapshots, Duration elapsed)
+      throws IOException {
+    LatencyRecorder merged = new LatencyRecorder();
+    for (Snapshot snapshot : snapshots) {
+      merged.offeredCount.add(snapshot.offeredCount());
+      merged.lateCount.add(snapshot.lateCount());
+      try {
+        merged.latencyMicros.add(
+            Histogram.decodeFromCompressedByteBuffer(
+                ByteBuffer.wrap(Base64.getDecoder().decode(snapshot.histogram())), 0));
+      } catch (DataFormatException e) {
+        throw new IOException("a latency histogram is corrupt", e);
+      }
+    }
+    return merged.createSummary(elapsed);
+  }
+
+  Snapshot createSnapshot() {
+    ByteBuffer buffer = ByteBuffer.allocate(latencyMicros.getNeededByteBufferCapacity());
+    int sizeBytes = latencyMicros.encodeIntoCompressedByteBuffer(buffer);
+    return new Snapshot(
+        offeredCount.sum(),
+        lateCount.sum(),
+        Base64.getEncoder().encodeToString(Arrays.copyOf(buffer.array(), sizeBytes)));
+  }
 
   void recordOffer() {
     offeredCount.increment();

@@ -27,6 +27,12 @@ public final class Timeline {
     }
 
     /** Call after the load has stopped. */
+    public Map<OperationKind, LatencyRecorder.Snapshot> createSnapshots() {
+      return Maps.toMap(
+          EnumSet.allOf(OperationKind.class), kind -> window.getRecorder(kind).createSnapshot());
+    }
+
+    /** Call after the load has stopped. */
     public WindowResult createResult() {
       Duration elapsed = Duration.ofNanos(end.timeNanos() - start.timeNanos());
       double elapsedMillis = elapsed.toNanos() / 1e6;

@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
 /** Generates file contents by the size that they occupy in a pack. */
 final class FileContents {
   /** Approximately how much deflate's fastest level shrinks the generated text. */
-  private static final double TEXT_COMPRESSION_RATIO = 2.8;
+  static final double TEXT_COMPRESSION_RATIO = 2.8;
 
   private static final List<String> WORDS =
       List.of(

@@ -8,7 +8,6 @@ import dev.mover.bench.client.SmartHttpClient.RefCommand;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -24,7 +23,7 @@ import org.eclipse.jgit.lib.TreeFormatter;
  * The generated history that a repository starts with: each commit adds one directory of files. It
  * is a function of the seed, so it is generated once for its ids and again to stream its pack.
  */
-final class InitialHistory implements RepositoryHistory {
+final class InitialHistory implements WorkloadHistory {
   private static final int FILES_PER_COMMIT = 16;
   private static final int MAX_COMMIT_COUNT = 256;
   private static final int TYPICAL_FILE_BYTES = 2048;
@@ -63,21 +62,14 @@ final class InitialHistory implements RepositoryHistory {
   }
 
   @Override
-  public ReadBack readBack(
-      GitAccess access, String repository, List<TrackedBranch> branches, Path scratchDirectory)
-      throws IOException {
-    return new RepositoryVerifier(access, repository, createRefCommands(), branches)
-        .verifyClone(scratchDirectory);
-  }
-
-  /** Returns the trees that the last commit shares with its parent. */
-  List<ObjectId> getInheritedTrees() {
+  public List<ObjectId> getInheritedTrees() {
     List<ObjectId> directories = objectIds.get().directories();
     return directories.subList(0, directories.size() - 1);
   }
 
   /** Returns the commands that create the main branch, and tags spread over its commits. */
-  List<RefCommand> createRefCommands() {
+  @Override
+  public List<RefCommand> createRefCommands() {
     List<ObjectId> commits = getCommits();
     List<RefCommand> commands = new ArrayList<>();
     commands.add(new RefCommand("refs/heads/main", ObjectId.zeroId(), commits.getLast()));

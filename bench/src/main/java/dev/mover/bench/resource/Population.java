@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.bench.harness.BenchCluster;
 import dev.mover.bench.harness.Console;
 import dev.mover.bench.resource.TrackedResource.Identity;
@@ -28,6 +29,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -51,6 +53,7 @@ public final class Population implements Closeable {
 
   private final ApiClient api;
   private final Path scratchDirectory;
+  private final Path manifestDirectory;
   private final Shard shard;
   private final int namespaceCount;
   private final GitAccess access;
@@ -69,6 +72,22 @@ public final class Population implements Closeable {
 
   public Population(Workload workload, ApiClient api, Path scratchDirectory, Shard shard)
       throws IOException {
+    this(workload, api, scratchDirectory, shard, scratchDirectory, Optional.empty());
+  }
+
+  /**
+   * @param manifestDirectory where the import saves what later processes cannot derive from a seed
+   * @param existingRepositories a directory of bare repositories, which are added to the source
+   */
+  public Population(
+      Workload workload,
+      ApiClient api,
+      Path scratchDirectory,
+      Shard shard,
+      Path manifestDirectory,
+      Optional<Path> existingRepositories)
+      throws IOException {
+    this.manifestDirectory = manifestDirectory;
     this.api = api;
     this.scratchDirectory = scratchDirectory;
     this.shard = shard;
@@ -77,6 +96,9 @@ public final class Population implements Closeable {
     SplittableRandom seeds = new SplittableRandom(workload.seed());
     workload.repositories().forEach(group -> addRepositories(group, seeds));
     workload.volumes().forEach(group -> addVolumes(group, seeds));
+    if (existingRepositories.isPresent()) {
+      addExistingRepositories(existingRepositories.get(), seeds);
+    }
     // Creation order determines ids, which must not correlate with size.
     Collections.shuffle(resources, seeds);
   }
@@ -140,6 +162,33 @@ public final class Population implements Closeable {
     }
   }
 
+  /** Call after {@link #assumeImported}, so that no measured operation computes a history. */
+  public void loadHistories() throws IOException {
+    ParallelTasks.runAll(
+        Lists.newArrayList(Iterables.filter(resources, TrackedRepository.class)),
+        CONCURRENCY,
+        TrackedRepository::loadHistory);
+  }
+
+  /** Excludes the attempts that have failed so far from the results. */
+  public void clearClientErrors() {
+    access.retryPolicy().clearErrors();
+  }
+
+  /** Makes the source's members write their replicas to files. */
+  public void flushSource() throws IOException {
+    ParallelTasks.runAll(
+        getResources(TrackedResource.class, Placement.SOURCE),
+        shard.concurrency(),
+        this::showCopies);
+  }
+
+  @CanIgnoreReturnValue
+  private JsonNode showCopies(TrackedResource resource) throws IOException {
+    String route = resource instanceof TrackedVolume ? "/volumes" : "/repositories";
+    return api.get(route + "/show", Map.of("name", resource.getIdentity().name())).path("copies");
+  }
+
   public static boolean hasPushAttempts(TrackedResource resource) {
     return resource instanceof TrackedRepository repository && repository.hasPushAttempts();
   }
@@ -150,10 +199,9 @@ public final class Population implements Closeable {
 
   /** Returns the directories of the replicas. Showing a resource also flushes it to them. */
   public List<Path> flushAndLocateReplicas(TrackedResource resource) throws IOException {
-    String route = resource instanceof TrackedVolume ? "/volumes" : "/repositories";
     String name = resource.getIdentity().name();
     for (int attempt = 1; ; attempt++) {
-      JsonNode copies = api.get(route + "/show", Map.of("name", name)).path("copies");
+      JsonNode copies = showCopies(resource);
       List<Path> paths = copies.findValuesAsText("path").stream().map(Path::of).toList();
       if (!paths.isEmpty()
           && paths.stream().allMatch(path -> path.isAbsolute() && Files.exists(path))) {
@@ -176,12 +224,13 @@ public final class Population implements Closeable {
     Set<TrackedResource> sample =
         ImmutableSet.copyOf(Iterables.limit(resources, CLONE_SAMPLE_COUNT));
     return readBack(
-        resource ->
-            sample.contains(resource)
-                || (resource instanceof TrackedRepository repository
-                    && repository.getSizeBytes() > MAX_IN_MEMORY_BYTES),
-        _ -> true,
-        console);
+        resource -> sample.contains(resource) || isLargeRepository(resource), _ -> true, console);
+  }
+
+  /** Returns whether {@code resource} is too large to be read back in memory. */
+  public static boolean isLargeRepository(TrackedResource resource) {
+    return resource instanceof TrackedRepository repository
+        && repository.getSizeBytes() > MAX_IN_MEMORY_BYTES;
   }
 
   /**
@@ -264,14 +313,37 @@ public final class Population implements Closeable {
       if (!shard.containsResource(resourceIndex)) {
         continue;
       }
+      Identity identity = createIdentity(group.name(), group.placement(), seed, resourceIndex);
+      long sizeBytes = group.size().getSizeBytes((index + 0.5) / group.count());
       resources.add(
-          new TrackedRepository(
-              createIdentity(group.name(), group.placement(), seed, resourceIndex),
-              group,
-              group.size().getSizeBytes((index + 0.5) / group.count()),
-              seed,
-              access));
+          group.history() == Workload.HistoryShape.DELTAS
+              ? createPackedRepository(
+                  identity,
+                  sizeBytes,
+                  () -> DeltaPackGenerator.generateContent(seed, sizeBytes, group.refCount()))
+              : new TrackedRepository(identity, group, sizeBytes, seed, access));
     }
+  }
+
+  private void addExistingRepositories(Path directory, SplittableRandom seeds) throws IOException {
+    for (ExistingRepository repository : ExistingRepository.listRepositories(directory)) {
+      long seed = seeds.nextLong();
+      int resourceIndex = generatedCount++;
+      if (shard.containsResource(resourceIndex)) {
+        resources.add(
+            createPackedRepository(
+                createIdentity("existing", Placement.SOURCE, seed, resourceIndex),
+                repository.measureObjectBytes(),
+                () -> repository.createContent(access.stockGit(), scratchDirectory)));
+      }
+    }
+  }
+
+  private TrackedRepository createPackedRepository(
+      Identity identity, long sizeBytes, PackedHistory.ContentSource source) {
+    Path manifestFile = manifestDirectory.resolve(identity.name() + ".json");
+    return new TrackedRepository(
+        identity, sizeBytes, new PackedHistory(source, manifestFile), access);
   }
 
   private void addVolumes(VolumeGroup group, SplittableRandom seeds) {

@@ -40,6 +40,11 @@ public final class RetryPolicy {
     return List.copyOf(errorSamples);
   }
 
+  void clearErrors() {
+    errorCount.set(0);
+    errorSamples.clear();
+  }
+
   void runWithRetries(Attempt attempt) throws IOException {
     callWithRetries(
         () -> {

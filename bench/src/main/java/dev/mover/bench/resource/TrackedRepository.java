@@ -67,7 +67,7 @@ public final class TrackedRepository implements TrackedResource {
         access);
   }
 
-  private TrackedRepository(
+  TrackedRepository(
       Identity identity, long initialBytes, RepositoryHistory history, GitAccess access) {
     this.identity = identity;
     this.initialBytes = initialBytes;
@@ -103,12 +103,17 @@ public final class TrackedRepository implements TrackedResource {
         (commands, pack) -> access.retryPolicy().runWithRetries(() -> sendPack(commands, pack)));
   }
 
+  /** Computes or reads the ids of the imported history, which would delay the first operation. */
+  void loadHistory() {
+    var _ = history.getCommits();
+  }
+
   private CommitRange getImportedRange() {
     List<ObjectId> commits = history.getCommits();
     return new CommitRange(
         commits.size() > 1 ? commits.get(commits.size() - 2) : ObjectId.zeroId(),
         commits.getLast(),
-        ((InitialHistory) history).getInheritedTrees());
+        ((WorkloadHistory) history).getInheritedTrees());
   }
 
   /** Reads the ref advertisement, then pushes one commit in a pack of about {@code packBytes}. */
@@ -195,7 +200,7 @@ public final class TrackedRepository implements TrackedResource {
 
   /** Like {@link #readBack}, for a workload's repository that fits in memory. */
   synchronized ReadBack readBackInMemory() {
-    List<RefCommand> importedRefs = ((InitialHistory) history).createRefCommands();
+    List<RefCommand> importedRefs = ((WorkloadHistory) history).createRefCommands();
     return getWrongAnswers()
         .combineWith(
             new RepositoryVerifier(access, identity.name(), importedRefs, branches)

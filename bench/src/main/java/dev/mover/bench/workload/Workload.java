@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The contents of a workload file; docs/benchmark.md describes the fields. */
 public record Workload(
@@ -33,14 +34,23 @@ public record Workload(
     OTHERS
   }
 
-  /** Repositories that share a size distribution. */
+  /** The kind of history that a group's repositories have. */
+  public enum HistoryShape {
+    /** At most 4,096 files that never change, without deltas. */
+    FILES,
+    /** Many small commits, whose trees and text files are mostly deltas. */
+    DELTAS
+  }
+
+  /** Repositories that share a size distribution. A null {@code history} means FILES. */
   public record RepositoryGroup(
       String name,
       int count,
       Placement placement,
       SizeDistribution size,
       int refCount,
-      double incompressibleFraction) {
+      double incompressibleFraction,
+      @Nullable HistoryShape history) {
     public RepositoryGroup {
       checkArgument(
           name != null && placement != null && size != null,

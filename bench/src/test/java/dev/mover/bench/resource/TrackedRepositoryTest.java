@@ -53,7 +53,8 @@ class TrackedRepositoryTest {
             Placement.SOURCE,
             new SizeDistribution(Map.of(0.0, "1MiB", 1.0, "1MiB")),
             10,
-            0.5);
+            0.5,
+            Workload.HistoryShape.FILES);
     repository =
         new TrackedRepository(
             new TrackedResource.Identity("web", "small", "ns-1"),

@@ -1,0 +1,236 @@
+#!/usr/bin/env bash
+# Runs one machine's part of the fleet benchmark; see docs/benchmark.md. Start it on all machines with the
+# same options, except for --host. The first client collects the files of each run and prints the report.
+# shellcheck source-path=SCRIPTDIR
+set -euo pipefail
+shopt -s nullglob inherit_errexit
+
+SCRIPT_DIRECTORY="$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")"
+source "$SCRIPT_DIRECTORY/options.sh"
+source "$SCRIPT_DIRECTORY/exchange.sh"
+source "$SCRIPT_DIRECTORY/source-member.sh"
+source "$SCRIPT_DIRECTORY/rsync-peers.sh"
+
+READY_TIMEOUT_SECONDS=300
+IMPORT_CONCURRENCY=16
+export MOVER_STARTUP_CACHE=off
+node_process_ids=()
+
+print_step() {
+  [[ "$host" != "${clients[0]}" ]] || printf '[%4d s] %s\n' "$SECONDS" "$1" >&2
+}
+
+# Writes the nodes' configuration and the workload of one shard to $1.
+create_site() {
+  "$SCRIPT_DIRECTORY/../scale/create-topology.sh" "$directory_list" "$gateway_list" "$destination_list" "$source_list" \
+    >"$work_directory/topology.json"
+  "$launcher" cluster configure "$work_directory/topology.json" --output "$1" >/dev/null
+}
+
+write_shard_workload() {
+  jq --argjson shards "${#clients[@]}" --argjson namespaces $((${#destinations[@]} + 1)) --argjson rate "${push_rate:-null}" '
+    .namespaceCount = $namespaces | .traffic.pushRate |= ($rate // .)
+    | .traffic[("gitClientCount", "writtenVolumeCount", "probeCount")] |= (. / $shards | ceil)' \
+    "$workload_file" >"$work_directory/workload.json"
+}
+
+# Prints what a template depends on, other than the build that wrote it.
+describe_population() {
+  echo "$source_list $destination_list $directory_list $gateway_list $client_list"
+  jq --compact-output 'del(.traffic)' "$workload_file"
+  [[ -z "$repositories_directory" ]] || ls "$repositories_directory"
+}
+
+distribute_site() {
+  if [[ "$host" == "${clients[0]}" ]]; then
+    if [[ -n "$template_directory" && -e "$template_directory/site/population" ]]; then
+      describe_population | cmp --silent - "$template_directory/site/population" ||
+        fail "--template $template_directory has other hosts or another workload"
+      cp --archive "$template_directory/site" "$exchange_directory/site"
+    else
+      create_site "$exchange_directory/site"
+    fi
+  fi
+  await_hosts configured
+  rsync --archive "$(format_url "${clients[0]}")/site/" "$site_directory"
+  write_shard_workload
+  MOVER_URL="$(printf 'https://%s:8443,' "${gateways[@]}")"
+  MOVER_TOKEN="$(<"$site_directory/admin.token")"
+  export MOVER_URL="${MOVER_URL%,}" MOVER_TOKEN MOVER_CA_FILE="$site_directory/ca-cert.pem"
+}
+
+start_nodes() {
+  local config_file node_id
+  for config_file in "$site_directory/hosts/$host"/*.json; do
+    node_id="$(basename "$config_file" .json)"
+    jq --arg path "$data_directory/$node_id" '.dataDirectory = $path' "$config_file" >"$config_file.local"
+    MOVER_JAVA_OPTIONS="${node_java_options//%n/$node_id}" "$launcher" node run --config "$config_file.local" \
+      >>"$run_directory/$node_id.log" 2>&1 &
+    node_process_ids+=($!)
+  done
+  [[ "$host" != "${clients[0]}" ]] || await_ready_cluster
+  await_hosts started
+}
+
+await_ready_cluster() {
+  local deadline=$((SECONDS + READY_TIMEOUT_SECONDS)) node_count
+  node_count="$(find "$site_directory/hosts" -name '*.json' | wc -l)"
+  until curl --silent --fail --noproxy '*' --cacert "$MOVER_CA_FILE" --header @<(echo "Authorization: Bearer $MOVER_TOKEN") \
+    "${MOVER_URL%%,*}/api/v1/nodes" | jq '[.items[] | select(.ready)] | length' | grep --quiet --line-regexp "$node_count" &&
+    are_gateways_ready; do
+    ((SECONDS < deadline)) || fail "not all $node_count nodes are ready after $READY_TIMEOUT_SECONDS s"
+    sleep 0.5
+  done
+}
+
+are_gateways_ready() {
+  local url
+  for url in ${MOVER_URL//,/ }; do
+    curl --silent --fail --noproxy '*' --cacert "$MOVER_CA_FILE" "$url/readyz" >/dev/null || return 1
+  done
+}
+
+# Sends signal $1 to this machine's nodes and waits for their exit. Fails if one has exited before.
+stop_nodes() {
+  ((${#node_process_ids[@]} > 0)) || return 0
+  kill -0 "${node_process_ids[@]}" || fail "a node has exited; see its log"
+  {
+    kill "-$1" "${node_process_ids[@]}"
+    wait "${node_process_ids[@]}" || true
+  } 2>/dev/null
+  node_process_ids=()
+}
+
+# Runs "bench shard $1" as this client's shard.
+run_shard() {
+  local shard_index
+  shard_index="$(find_index "$host" "${clients[@]}")"
+  MOVER_JAVA_OPTIONS="-Xms2g -Xmn512m -XX:MaxRAMPercentage=50 -Djava.io.tmpdir=$work_directory ${MOVER_JAVA_OPTIONS:-}" \
+    "$generator" bench shard "$@" --json --workload "$work_directory/workload.json" --manifests "$data_directory/manifests" \
+    --index "$shard_index" --count "${#clients[@]}" ${repositories_directory:+--repositories "$repositories_directory"} &
+  wait $!
+}
+
+import_workload() {
+  print_step "Importing"
+  mkdir "$data_directory"
+  start_nodes
+  [[ "$role" != client ]] || run_shard import --concurrency $((IMPORT_CONCURRENCY / ${#clients[@]} + 1)) >"$run_directory/import-$host.json"
+  await_hosts imported
+  stop_nodes TERM
+  await_hosts stopped
+  [[ -n "$template_directory" ]] || return 0
+  print_step "Saving the template"
+  rm -rf "${template_directory:?}/$host"
+  mkdir -p "$template_directory"
+  cp --archive "$data_directory" "$template_directory/$host"
+  await_hosts saved
+  if [[ "$host" == "${clients[0]}" ]]; then
+    rsync --archive --delete "$exchange_directory/site" "$template_directory"
+    describe_population >"$template_directory/site/population"
+  fi
+  touch "$site_directory/population"
+}
+
+restore_template() {
+  print_step "Copying the template"
+  # Files that the template shares by hard links become independent.
+  cp --recursive --preserve=mode,timestamps --reflink=never "$template_directory/$host" "$data_directory"
+  find "$data_directory" -type f -print0 | xargs -0 --no-run-if-empty --max-procs=8 --max-args=200 sync --data
+  await_hosts restored
+}
+
+run_traffic() {
+  local options=(--concurrency 16 --sweep-timeout "$sweep_timeout")
+  [[ "$host" != "${clients[0]}" ]] || options+=(--start-drain)
+  run_shard drain "${options[@]}" >"$run_directory/shard-$(find_index "$host" "${clients[@]}").json" ||
+    [[ -s "$run_directory/shard-$(find_index "$host" "${clients[@]}").json" ]]
+}
+
+# Prints the report, and records whether the run is valid.
+report_run() {
+  local directory="$output_directory/$run_name"
+  mkdir -p "$directory"
+  cp "$exchange_directory/$run_name"/* "$directory"
+  "$generator" bench shard report "$directory" --json >"$directory/result.json"
+  "$generator" bench shard report "$directory" | tee "$directory/result.txt"
+}
+
+run_benchmark() {
+  run_directory="$work_directory/$run_name"
+  mkdir "$run_directory"
+  if [[ -e "$site_directory/population" ]]; then restore_template; else import_workload; fi
+  print_step "Starting the nodes"
+  start_nodes
+  if [[ "$role" == source ]] && (($(find_index "$host" "${sources[@]}") + 1 == dead_member)); then
+    stop_nodes KILL
+  fi
+  local is_live_member=false
+  [[ "$role" != source ]] || ((${#node_process_ids[@]} == 0)) || is_live_member=true
+
+  print_step "Measuring the source's links and disks"
+  [[ "$role" != source ]] || shape_uplink
+  ! "$is_live_member" || measure_uplink
+  await_hosts uplink-measured
+  ! "$is_live_member" || measure_disk
+  await_hosts disk-measured
+  ! "$runs_peers" || run_peers
+  [[ "$role" != source ]] || list_inodes >"$run_directory/inodes-source-$host.txt"
+  ! "$is_live_member" || { evict_page_cache && start_sampler; }
+  await_hosts prepared
+
+  print_step "Offering the traffic"
+  [[ "$role" != client ]] || run_traffic
+  await_hosts drained 2
+  ! "$is_live_member" || finish_sampling
+  [[ "$role" != source ]] || unshape_uplink
+  [[ "$role" != destination ]] || list_inodes >"$run_directory/inodes-destination-$host.txt"
+  # A signal that lets the JVM exit would also write a flight recording, but takes seconds.
+  stop_nodes "$([[ -n "$node_java_options" ]] && echo TERM || echo KILL)"
+  upload_run_files
+  rm -rf "$data_directory"
+  await_hosts uploaded
+  [[ "$host" != "${clients[0]}" ]] || report_run
+}
+
+clean_up() {
+  local exit_status=$?
+  trap - EXIT
+  set +e
+  if ((exit_status != 0)); then
+    report_failure
+    [[ -z "${run_directory:-}" ]] || { mkdir -p "$output_directory/failed" && cp -r "$run_directory/." "$output_directory/failed"; }
+  fi
+  [[ "$role" != source ]] || unshape_uplink
+  {
+    jobs -p | xargs --no-run-if-empty kill -KILL
+    wait
+  } 2>/dev/null
+  rm -rf "$work_directory"
+  exit "$exit_status"
+}
+
+main() {
+  parse_options "$@"
+  [[ -n "$host" && -n "$output_directory" ]] || fail "--host and --output are required"
+  role="$(find_role)"
+  hash rsync jq curl git ip tc || fail "a required program is not in PATH"
+  ulimit -n "$(ulimit -Hn)"
+  mkdir -p "$parent_directory"
+  work_directory="$(mktemp --directory "$parent_directory/mover-fleet-$host-XXXXXX")"
+  data_directory="$work_directory/data"
+  site_directory="$work_directory/site"
+  trap clean_up EXIT
+  trap 'exit 130' INT TERM
+  run_name=setup
+  start_rsync_daemon
+  distribute_site
+  local run_number
+  for ((run_number = 1; run_number <= run_count; run_number++)); do
+    run_name="run-$run_number"
+    run_benchmark
+  done
+  leave_exchange
+}
+
+main "$@"

@@ -1,0 +1,108 @@
+# shellcheck shell=bash disable=SC2034
+# The options of machine.sh and one-host.sh.
+
+USAGE="usage: one-host.sh [OPTION...]
+       machine.sh --host HOST --source HOSTS --destinations HOSTS --directory-hosts HOSTS
+                  --gateways HOSTS --clients HOSTS --output DIR [OPTION...]
+
+HOSTS is a comma-separated list, and each host is in one list. See docs/benchmark.md.
+
+  --launcher FILE           bin/mover of the build under test (default: the generator's)
+  --generator FILE          bin/mover of the load generator (default: this tree's)
+  --workload NAME|FILE      fleet (default), fleet-small or a workload file
+  --repositories DIR        add the bare repositories in DIR to the source
+  --push-rate N             pushes per second of all clients (default: the workload's)
+  --link-rate RATE[,RATE,RATE]
+                            uplink of all source members or of each: a tc rate, or none
+                            (default: 400mbit on one host, otherwise none)
+  --dead-member 1|2|3       kill this source member before the traffic starts
+  --peers                   measure the rsync peers before the first drain
+  --runs N                  the number of runs (default 1)
+  --template DIR            save the imported cluster in DIR, or start from the one there
+  --sweep-timeout DURATION  end a run this long after the last switch (default 3m)
+  --node-java-options TEXT  JVM options of the nodes, in which %n is the node's id
+  --directory DIR           the parent of the temporary data (default /var/tmp)
+  --output DIR              receives run-N/result.txt, run-N/result.json and the nodes' logs"
+
+fail() {
+  echo "$(basename "$0")${host:+ on $host}: $1" >&2
+  exit 1
+}
+
+# Prints the index of $1 among the other arguments, or returns 1.
+find_index() {
+  local index=0 item
+  for item in "${@:2}"; do
+    [[ "$item" != "$1" ]] || { echo "$index" && return 0; }
+    index=$((index + 1))
+  done
+  return 1
+}
+
+find_role() {
+  ((${#sources[@]} == 3 && ${#directory_hosts[@]} == 3 && ${#destinations[@]} >= 3 && ${#gateways[@]} && ${#clients[@]})) ||
+    fail "expected 3 hosts in --source and --directory-hosts, at least 3 in --destinations, and at least 1 in --gateways and --clients"
+  [[ -z "$(printf '%s\n' "${all_hosts[@]}" | sort | uniq --repeated)" ]] || fail "a host is listed twice: ${all_hosts[*]}"
+  find_index "$host" "${all_hosts[@]}" >/dev/null || fail "--host is in no list"
+  if [[ ",$source_list," == *",$host,"* ]]; then
+    echo source
+  elif [[ ",$destination_list," == *",$host,"* ]]; then
+    echo destination
+  elif [[ ",$client_list," == *",$host,"* ]]; then
+    echo client
+  else
+    echo service
+  fi
+}
+
+parse_options() {
+  host="" source_list="" destination_list="" directory_list="" gateway_list="" client_list=""
+  launcher="" generator="$SCRIPT_DIRECTORY/../../bin/mover" workload_file=fleet repositories_directory="" push_rate=""
+  link_rate_list=none dead_member=0 runs_peers=false run_count=1 template_directory="" sweep_timeout=3m
+  node_java_options="" parent_directory=/var/tmp output_directory=""
+  while (($# > 0)); do
+    case "$1" in
+      --help) echo "$USAGE" && exit 0 ;;
+      --peers) runs_peers=true && shift && continue ;;
+    esac
+    (($# >= 2)) || fail "$1 is unknown or lacks its value; see --help"
+    case "$1" in
+      --host) host="$2" ;;
+      --source) source_list="$2" ;;
+      --destinations) destination_list="$2" ;;
+      --directory-hosts) directory_list="$2" ;;
+      --gateways) gateway_list="$2" ;;
+      --clients) client_list="$2" ;;
+      --launcher) launcher="$(realpath --canonicalize-existing "$2")" ;;
+      --generator) generator="$(realpath --canonicalize-existing "$2")" ;;
+      --workload) workload_file="$2" ;;
+      --repositories) repositories_directory="$(realpath --canonicalize-existing "$2")" ;;
+      --push-rate) push_rate="$2" ;;
+      --link-rate) link_rate_list="$2" ;;
+      --dead-member) dead_member="$2" ;;
+      --runs) run_count="$2" ;;
+      --template) template_directory="$(realpath --canonicalize-missing "$2")" ;;
+      --sweep-timeout) sweep_timeout="$2" ;;
+      --node-java-options) node_java_options="$2" ;;
+      --directory) parent_directory="$(realpath --canonicalize-missing "$2")" ;;
+      --output) output_directory="$(realpath --canonicalize-missing "$2")" ;;
+      *) fail "unknown option $1; see --help" ;;
+    esac
+    shift 2
+  done
+  launcher="${launcher:-$generator}"
+  [[ -f "$workload_file" ]] || workload_file="$SCRIPT_DIRECTORY/../workloads/$workload_file.json"
+  [[ -f "$workload_file" ]] || fail "--workload is neither a file nor a name in bench/workloads"
+  [[ "$run_count" =~ ^[1-9][0-9]*$ && "$push_rate" =~ ^([1-9][0-9]*)?$ ]] || fail "--runs and --push-rate must be positive integers"
+  [[ "$dead_member" =~ ^[0-3]$ ]] || fail "--dead-member must be 1, 2 or 3, but is $dead_member"
+  local rate_pattern='(none|[0-9]+[kmg]bit)'
+  [[ "$link_rate_list" =~ ^$rate_pattern(,$rate_pattern,$rate_pattern)?$ ]] ||
+    fail "--link-rate must be one or three values such as 400mbit or none, but is $link_rate_list"
+  IFS=, read -r -a link_rates <<<"$link_rate_list,$link_rate_list,$link_rate_list"
+  IFS=, read -r -a sources <<<"$source_list"
+  IFS=, read -r -a destinations <<<"$destination_list"
+  IFS=, read -r -a directory_hosts <<<"$directory_list"
+  IFS=, read -r -a gateways <<<"$gateway_list"
+  IFS=, read -r -a clients <<<"$client_list"
+  all_hosts=("${sources[@]}" "${destinations[@]}" "${directory_hosts[@]}" "${gateways[@]}" "${clients[@]}")
+}

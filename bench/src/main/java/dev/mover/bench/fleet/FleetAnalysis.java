@@ -1,0 +1,214 @@
+package dev.mover.bench.fleet;
+
+import dev.mover.bench.drain.CutoverResult;
+import dev.mover.bench.drain.ShardDrainLoad;
+import dev.mover.bench.fleet.FleetResult.Member;
+import dev.mover.bench.fleet.FleetResult.MemberHost;
+import dev.mover.bench.fleet.MemberSamples.Sample;
+import dev.mover.bench.load.LatencyRecorder;
+import dev.mover.bench.load.OperationKind;
+import dev.mover.bench.load.WindowResult;
+import dev.mover.bench.resource.Correctness;
+import dev.mover.bench.resource.ReadBack;
+import dev.mover.runtime.JsonFiles;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** Combines the files that the hosts of one run wrote; bench/fleet/machine.sh lists them. */
+public final class FleetAnalysis {
+  private record PeerTime(String peer, long elapsedMillis) {}
+
+  private final Path directory;
+  private final List<ShardDrainLoad.Result> shards = new ArrayList<>();
+  private final Map<MemberHost, MemberSamples> samplesByHost = new LinkedHashMap<>();
+
+  private FleetAnalysis(Path directory) throws IOException {
+    this.directory = directory;
+    for (Path file : requireFiles("shard-*.json")) {
+      shards.add(JsonFiles.read(file, ShardDrainLoad.Result.class));
+    }
+    for (Path file : requireFiles("member-*.json")) {
+      MemberHost host = JsonFiles.read(file, MemberHost.class);
+      samplesByHost.put(
+          host, MemberSamples.readFile(directory.resolve("samples-" + host.host() + ".txt")));
+    }
+  }
+
+  public static FleetResult analyzeRun(Path directory) throws IOException {
+    return new FleetAnalysis(directory).createResult();
+  }
+
+  private FleetResult createResult() throws IOException {
+    ShardDrainLoad.ObservedDrain drain = shards.getFirst().drain();
+    WindowResult reference =
+        mergeWindows(ShardDrainLoad.Result::reference, ShardDrainLoad.Result::referenceSnapshots);
+    WindowResult duringDrain =
+        mergeWindows(ShardDrainLoad.Result::duringDrain, ShardDrainLoad.Result::drainSnapshots);
+    OptionalLong emptyMillis = findEmptyMillis();
+    long startMillis = drain.startMillis();
+    long endMillis = emptyMillis.orElse(drain.lastSwitchMillis());
+    long referenceStartMillis = startMillis - Math.round(reference.elapsedSeconds() * 1000);
+
+    List<Member> members = new ArrayList<>();
+    double roofline = 0;
+    double referenceSentRate = 0;
+    for (Map.Entry<MemberHost, MemberSamples> entry : samplesByHost.entrySet()) {
+      MemberHost host = entry.getKey();
+      MemberSamples samples = entry.getValue();
+      members.add(
+          new Member(
+              host,
+              samples.computeRate(Sample::sentBytes, startMillis, endMillis),
+              samples.computeRate(Sample::cpuMillis, referenceStartMillis, startMillis) / 1000,
+              samples.computeRate(Sample::cpuMillis, startMillis, endMillis) / 1000));
+      roofline += Math.min(host.uplinkBytesPerSecond(), host.diskBytesPerSecond());
+      referenceSentRate +=
+          samples.computeRate(Sample::sentBytes, referenceStartMillis, startMillis);
+    }
+    double sentRate = members.stream().mapToDouble(Member::sentBytesPerSecond).sum();
+    double elapsedSeconds = (endMillis - startMillis) / 1e3;
+    double movedRate = drain.movedBytes() / elapsedSeconds;
+    Correctness correctness = mergeCorrectness();
+    List<String> violations = findViolations(drain, duringDrain, correctness);
+    return new FleetResult(
+        emptyMillis.isPresent() ? elapsedSeconds : null,
+        (drain.lastSwitchMillis() - startMillis) / 1e3,
+        drain.movedCount(),
+        drain.movedBytes(),
+        movedRate,
+        roofline,
+        100 * movedRate / roofline,
+        sentRate / movedRate,
+        (sentRate - referenceSentRate) / movedRate,
+        members,
+        readPeerSeconds(),
+        reference,
+        duringDrain,
+        CutoverResult.mergeShards(shards),
+        correctness,
+        violations.isEmpty(),
+        violations);
+  }
+
+  private OptionalLong findEmptyMillis() {
+    List<OptionalLong> times =
+        samplesByHost.values().stream().map(MemberSamples::findEmptyMillis).toList();
+    return times.contains(OptionalLong.empty())
+        ? OptionalLong.empty()
+        : times.stream().flatMapToLong(OptionalLong::stream).max();
+  }
+
+  private List<String> findViolations(
+      ShardDrainLoad.ObservedDrain drain, WindowResult duringDrain, Correctness correctness)
+      throws IOException {
+    List<String> violations = new ArrayList<>();
+    if (!drain.state().equals("COMPLETED")) {
+      violations.add("the drain ended in the state " + drain.state());
+    }
+    if (findEmptyMillis().isEmpty()) {
+      violations.add("copies remain on the source's disks");
+    }
+    for (OperationKind kind : List.of(OperationKind.PUSH, OperationKind.VOLUME_WRITE)) {
+      LatencyRecorder.Summary summary = duringDrain.getSummary(kind);
+      if (summary.offeredCount() > 0 && !summary.meetsDeadline()) {
+        violations.add(
+            "%s: %.3f%% of %d were acknowledged within 2 s; 99.9%% are required"
+                .formatted(
+                    kind.getLabel(), summary.computeOnTimePercent(), summary.offeredCount()));
+      }
+    }
+    if (correctness.clientErrorCount() > 0) {
+      violations.add(correctness.clientErrorCount() + " client attempts failed after the warm-up");
+    }
+    if (!correctness.readBack().errors().isEmpty()) {
+      violations.add("the content read back differs from the acknowledged writes");
+    }
+    if (!Collections.disjoint(
+        readLines("inodes-source-*.txt"), readLines("inodes-destination-*.txt"))) {
+      violations.add("a file of a destination has the inode of a file of the source");
+    }
+    return violations;
+  }
+
+  private WindowResult mergeWindows(
+      Function<ShardDrainLoad.Result, WindowResult> getWindow,
+      Function<ShardDrainLoad.Result, Map<OperationKind, LatencyRecorder.Snapshot>> getSnapshots)
+      throws IOException {
+    List<WindowResult> windows = shards.stream().map(getWindow).toList();
+    double elapsedSeconds = windows.getFirst().elapsedSeconds();
+    Map<OperationKind, LatencyRecorder.Summary> operations = new EnumMap<>(OperationKind.class);
+    for (OperationKind kind : OperationKind.values()) {
+      operations.put(
+          kind,
+          LatencyRecorder.mergeSnapshots(
+              shards.stream()
+                  .map(shard -> Objects.requireNonNull(getSnapshots.apply(shard).get(kind)))
+                  .toList(),
+              Duration.ofMillis(Math.round(elapsedSeconds * 1000))));
+    }
+    return new WindowResult(
+        elapsedSeconds,
+        operations,
+        windows.stream().mapToLong(WindowResult::unsentCount).sum(),
+        Map.of(),
+        0,
+        windows.stream().mapToDouble(WindowResult::loadGeneratorCores).sum());
+  }
+
+  private Correctness mergeCorrectness() {
+    List<Correctness> parts = shards.stream().map(ShardDrainLoad.Result::correctness).toList();
+    return new Correctness(
+        parts.stream().map(Correctness::readBack).reduce(ReadBack.EMPTY, ReadBack::combineWith),
+        parts.stream().mapToLong(Correctness::clientErrorCount).sum(),
+        parts.stream().flatMap(part -> part.clientErrorSamples().stream()).toList());
+  }
+
+  private Map<String, Double> readPeerSeconds() throws IOException {
+    Map<String, Double> secondsByPeer = new TreeMap<>();
+    for (Path file : listFiles("peer-*.json")) {
+      PeerTime time = JsonFiles.read(file, PeerTime.class);
+      secondsByPeer.merge(time.peer(), time.elapsedMillis() / 1e3, Math::max);
+    }
+    return secondsByPeer;
+  }
+
+  private Set<String> readLines(String glob) throws IOException {
+    Set<String> lines = new HashSet<>();
+    for (Path file : requireFiles(glob)) {
+      lines.addAll(Files.readAllLines(file));
+    }
+    return lines;
+  }
+
+  private List<Path> requireFiles(String glob) throws IOException {
+    List<Path> files = listFiles(glob);
+    if (files.isEmpty()) {
+      throw new IOException(directory + " has no file " + glob);
+    }
+    return files;
+  }
+
+  private List<Path> listFiles(String glob) throws IOException {
+    List<Path> files = new ArrayList<>();
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory, glob)) {
+      entries.forEach(files::add);
+    }
+    Collections.sort(files);
+    return files;
+  }
+}

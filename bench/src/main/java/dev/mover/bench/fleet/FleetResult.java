@@ -1,0 +1,55 @@
+package dev.mover.bench.fleet;
+
+import dev.mover.bench.drain.CutoverResult;
+import dev.mover.bench.load.WindowResult;
+import dev.mover.bench.resource.Correctness;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of the fleet benchmark. Rates cover the time until the source was empty, or until the
+ * last switch if it never was.
+ *
+ * @param emptySeconds the main number; null if a copy remained on a live member's disk
+ * @param movedBytes the size of one replica of everything moved, as the drain reported it
+ * @param sentBytesPerMovedByte by the interface counters, so it includes the clients' traffic
+ * @param netSentBytesPerMovedByte the same without the sending rate of the reference window
+ * @param peerSeconds the time of each rsync peer that ran
+ * @param violations the reasons why the run does not count
+ */
+public record FleetResult(
+    @Nullable Double emptySeconds,
+    double lastSwitchSeconds,
+    long movedCount,
+    long movedBytes,
+    double movedBytesPerSecond,
+    double rooflineBytesPerSecond,
+    double rooflinePercent,
+    double sentBytesPerMovedByte,
+    double netSentBytesPerMovedByte,
+    List<Member> members,
+    Map<String, Double> peerSeconds,
+    WindowResult reference,
+    WindowResult duringDrain,
+    CutoverResult cutover,
+    Correctness correctness,
+    boolean valid,
+    List<String> violations) {
+  /**
+   * What a source member's host measured before the traffic, the load average included.
+   *
+   * @param copyBytes the size of its replicas' files, without holes
+   */
+  public record MemberHost(
+      String host,
+      long uplinkBytesPerSecond,
+      long diskBytesPerSecond,
+      long copyBytes,
+      boolean supportsReflinks,
+      double loadAverage) {}
+
+  /** A live source member. {@code referenceCores} is its CPU use without a drain. */
+  public record Member(
+      MemberHost host, double sentBytesPerSecond, double referenceCores, double drainCores) {}
+}

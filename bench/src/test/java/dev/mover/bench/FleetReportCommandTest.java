@@ -1,0 +1,131 @@
+package dev.mover.bench;
+
+import static dev.mover.bench.load.OperationKind.PUSH;
+import static dev.mover.bench.load.OperationKind.VOLUME_WRITE;
+import static dev.mover.bench.load.TestPhases.createPhase;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mover.bench.drain.CutoverResult;
+import dev.mover.bench.drain.ShardDrainLoad;
+import dev.mover.bench.fleet.FleetResult;
+import dev.mover.bench.load.Timeline;
+import dev.mover.bench.load.WindowResult;
+import dev.mover.bench.resource.Correctness;
+import dev.mover.bench.resource.ReadBack;
+import dev.mover.runtime.JsonFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The reference window lasts from second 0 to 10, and the drain moves 1,000 MB by second 18. */
+class FleetReportCommandTest {
+  private static final Timeline.Phase FAST_PHASE = createPhase(PUSH, 0, Duration.ZERO);
+  private static final Correctness CORRECT =
+      new Correctness(new ReadBack(5, 0, List.of()), 0, List.of());
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void writeValidRun() throws IOException {
+    writeShard(0, FAST_PHASE, CORRECT);
+    writeShard(1, FAST_PHASE, CORRECT);
+    writeMember(
+        "a",
+        150_000_000,
+        900_000_000,
+        "0 0 0 9\n10000 10000000 1000 9\n15000 610000000 6000 0\n20000 610000000 6000 0\n");
+    writeMember(
+        "b",
+        150_000_000,
+        50_000_000,
+        "0 0 0 9\n10000 0 0 9\n20000 600000000 15000 0\n30000 600000000 15000 0\n");
+    Files.writeString(directory.resolve("inodes-source-a.txt"), "1 7 100.5\n");
+    Files.writeString(directory.resolve("inodes-destination-c.txt"), "1 7 200.5\n");
+  }
+
+  @Test
+  void lastMemberToBeEmptyEndsTheDrainAndTheRooflineSumsEachMembersLowerRate() throws IOException {
+    Files.writeString(
+        directory.resolve("peer-c.json"), "{\"peer\": \"rsync-direct\", \"elapsedMillis\": 25000}");
+    Files.writeString(
+        directory.resolve("peer-d.json"), "{\"peer\": \"rsync-direct\", \"elapsedMillis\": 20000}");
+
+    assertThat(runReport())
+        .contains("1.20; 1.19 without", "25.0 s, 20.0% of the roofline; the drain has 2.50 times")
+        .endsWith(
+            "RESULT valid=true roofline_percent=50.0 sent_per_byte=1.20 push_p99_ms=1/1 volume_p99_ms=1/1"
+                + " cutover_p99_ms=41 source_cores=2.0 last_switch_seconds=8.0 empty_seconds=10.0\n");
+  }
+
+  @Test
+  void percentilesCoverTheOperationsOfAllShards() throws IOException {
+    writeShard(1, createPhase(PUSH, 15, Duration.ofMillis(500)), CORRECT);
+    assertThat(runReport()).contains("push_p99_ms=1/1 ");
+    writeShard(1, createPhase(PUSH, 25, Duration.ofMillis(500)), CORRECT);
+    assertThat(runReport()).contains("push_p99_ms=1/500 ");
+  }
+
+  @Test
+  void lateWritesOfEitherKindInvalidateTheRun() throws IOException {
+    writeShard(1, createPhase(VOLUME_WRITE, 2, Duration.ofSeconds(3)), CORRECT);
+    assertThat(runReport()).contains("valid=true");
+    writeShard(1, createPhase(VOLUME_WRITE, 3, Duration.ofSeconds(3)), CORRECT);
+    assertThat(runReport()).contains("valid=false", "volume write: 99.850% of 2000");
+    writeShard(1, createPhase(PUSH, 3, Duration.ofSeconds(3)), CORRECT);
+    assertThat(runReport()).contains("valid=false", "push: 99.850% of 2000");
+  }
+
+  @Test
+  void failedAttemptOrLostWriteInvalidatesTheRun() throws IOException {
+    writeShard(1, FAST_PHASE, new Correctness(ReadBack.EMPTY, 1, List.of("HTTP 503")));
+    assertThat(runReport()).contains("valid=false", "1 client attempts failed");
+    writeShard(1, FAST_PHASE, new Correctness(new ReadBack(1, 1, List.of("lost")), 0, List.of()));
+    assertThat(runReport()).contains("valid=false", "differs from the acknowledged writes");
+  }
+
+  @Test
+  void sharedInodeInvalidatesTheRun() throws IOException {
+    Files.writeString(directory.resolve("inodes-destination-d.txt"), "1 7 100.5\n");
+    assertThat(runReport()).contains("valid=false", "has the inode of a file of the source");
+  }
+
+  @Test
+  void copyThatRemainsOnOneMemberLeavesNoMainNumber() throws IOException {
+    writeMember("b", 1, 1, "0 0 0 9\n20000 0 0 0\n30000 0 0 1\n");
+    assertThat(runReport()).contains("valid=false", "empty_seconds=never");
+  }
+
+  private String runReport() {
+    return TestCommands.runMover("bench", "shard", "report", directory.toString());
+  }
+
+  private void writeShard(int index, Timeline.Phase duringDrain, Correctness correctness)
+      throws IOException {
+    WindowResult window = new WindowResult(10, Map.of(), 0, Map.of(), 0, 1);
+    JsonFiles.write(
+        directory.resolve("shard-" + index + ".json"),
+        new ShardDrainLoad.Result(
+            window,
+            window,
+            FAST_PHASE.createSnapshots(),
+            duringDrain.createSnapshots(),
+            new ShardDrainLoad.ObservedDrain("COMPLETED", 9, 1_000_000_000, 10_000, 18_000),
+            new CutoverResult(1, 0, 0, 0, Map.of(), 0, 0),
+            List.of(40.0 + index),
+            correctness));
+  }
+
+  private void writeMember(String host, long uplinkRate, long diskRate, String samples)
+      throws IOException {
+    JsonFiles.write(
+        directory.resolve("member-" + host + ".json"),
+        new FleetResult.MemberHost(host, uplinkRate, diskRate, 1_000_000_000, false, 0));
+    Files.writeString(directory.resolve("samples-" + host + ".txt"), samples);
+  }
+}

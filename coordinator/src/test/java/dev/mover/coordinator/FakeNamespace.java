@@ -5,6 +5,7 @@ import dev.mover.directory.DirectoryClient;
 import dev.mover.protocol.CatchUpRequest;
 import dev.mover.protocol.CatchUpResponse;
 import dev.mover.protocol.CommandResult;
+import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyRecords;
 import dev.mover.protocol.CopyState;
@@ -60,7 +61,7 @@ final class FakeNamespace implements Closeable {
         request ->
             InspectResponse.newBuilder()
                 .setRecord(state.getRecord(request.getCopy()))
-                .addReports(createReport())
+                .addReports(createReport(request.getCopy()))
                 .build());
     StorageReport report =
         StorageReport.newBuilder()
@@ -98,7 +99,7 @@ final class FakeNamespace implements Closeable {
     if (request.hasSeal()) {
       command.getSealBuilder().setSourceDigest(DIGEST);
     } else if (request.hasReclaim()) {
-      command.getReclaimBuilder().addMembers(name).addReports(createReport());
+      command.getReclaimBuilder().addMembers(name).addReports(createReport(command.getCopy()));
     }
     return state.apply(command.build());
   }
@@ -131,10 +132,13 @@ final class FakeNamespace implements Closeable {
     return response.build();
   }
 
-  private ReplicaReport createReport() {
+  private ReplicaReport createReport(CopyId id) {
     return ReplicaReport.newBuilder()
         .setNodeId(name)
-        .setCondition(ReplicaReport.Condition.INTACT)
+        .setCondition(
+            state.getRecord(id).getState() == CopyState.DELETED
+                ? ReplicaReport.Condition.MISSING
+                : ReplicaReport.Condition.INTACT)
         .setDigest(DIGEST)
         .build();
   }

@@ -31,7 +31,9 @@ import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.reclaim.DivergenceService;
 import dev.mover.storage.reclaim.InspectionService;
 import dev.mover.storage.reclaim.ReconcileService;
+import dev.mover.storage.reclaim.ReplicaReclaimer;
 import dev.mover.storage.reclaim.ReportCollector;
+import dev.mover.storage.reclaim.ReportService;
 import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.replica.ReplicaLayout;
 import dev.mover.storage.replica.ReplicaMaintenance;
@@ -86,6 +88,8 @@ public final class StorageNode implements Closeable {
   private final SnapshotService snapshots;
   private final NamespaceState state;
   private final IncarnationGate gate;
+  private final InspectionService inspector;
+  private final ReplicaReclaimer reclaimer;
   private final StatusReporter reporter;
   private final ReadService reads;
   private final ReadBatcher readBatcher;
@@ -109,6 +113,8 @@ public final class StorageNode implements Closeable {
     state =
         new NamespaceState(
             dataDirectory, group, replicas, payloads, payloadReplicator, repairer, diskSpace);
+    inspector = new InspectionService(config.id(), replicas);
+    reclaimer = new ReplicaReclaimer(replicas, layout, inspector, state);
     reads = new ReadService(group, state, replicas);
     readBatcher = new ReadBatcher(reads, replicas);
     gate =
@@ -149,9 +155,9 @@ public final class StorageNode implements Closeable {
 
   private void registerMethods(RpcServer server, ClusterSecret secret) {
     WriterThrottle throttle = new WriterThrottle();
-    InspectionService inspections = new InspectionService(group, replicas);
+    ReportService inspections = new ReportService(group, inspector, reclaimer);
     ReportCollector reports = new ReportCollector(group, state, replicas);
-    ReconcileService reconciliation = new ReconcileService(group, replicas, layout);
+    ReconcileService reconciliation = new ReconcileService(group, replicas, layout, reclaimer);
     RecordQueries queries = new RecordQueries(group, state, replicas);
     WriteService writes =
         new WriteService(
@@ -222,7 +228,7 @@ public final class StorageNode implements Closeable {
         HOUSEKEEPING_INTERVAL,
         () -> {
           snapshots.closeExpiredSessions();
-          replicas.unlinkDeletedReplicas();
+          reclaimer.finishAllDeletions();
           LogStatus status = group.getStatus();
           payloads.deleteUnusedPayloads(status.firstRetainedIndex(), status.appliedIndex());
         });

@@ -18,6 +18,8 @@ final class FailpointCatalog {
           "storage.fetchPayload",
           "storage.installCheckpoint",
           "storage.writeCheckpoint",
+          "storage.beforeRecheck",
+          "storage.compareStamp",
           "storage.beforeUnlink",
           "storage.flush",
           "storage.optionalFlush",

@@ -12,6 +12,7 @@ import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.Receipt;
+import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.namespace.Admission;
 import dev.mover.protocol.namespace.ReceiptLog;
@@ -61,10 +62,16 @@ final class SimulatedNamespace {
   }
 
   InspectResponse inspectCopy(CopyId id) {
-    return InspectResponse.newBuilder()
-        .setRecord(log.getRecord(id))
-        .addAllReports(log.getFiles(id).inspectReplicas(InspectRequest.Depth.CONTENT))
-        .build();
+    InspectResponse.Builder response = InspectResponse.newBuilder().setRecord(log.getRecord(id));
+    if (response.getRecord().getState() != CopyState.DELETED) {
+      return response
+          .addAllReports(log.getFiles(id).inspectReplicas(InspectRequest.Depth.CONTENT))
+          .build();
+    }
+    for (String member : CopyFiles.MEMBERS) {
+      response.addReportsBuilder().setNodeId(member).setCondition(ReplicaReport.Condition.MISSING);
+    }
+    return response.build();
   }
 
   AccessResponse serveRead(CopyId id) {

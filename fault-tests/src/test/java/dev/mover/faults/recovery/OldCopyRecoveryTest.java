@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -190,8 +191,10 @@ final class OldCopyRecoveryTest extends RecoveryTestBase {
     Path replica = locateReplica(volume, nodeId);
     Path trash = cluster.getDisk(nodeId).dataDirectory().resolve("trash");
     cluster.getFailpoints(nodeId).setAction("storage.beforeUnlink", Action.HALT);
-    sweepOldCopy(moveUnderLoad(volume), "COMPLETED");
+    String movePath = moveUnderLoad(volume);
+    gateway.postJson("/sweeps", Map.of());
     awaitHalt(nodeId, "storage.beforeUnlink");
+    assertMoveState(movePath, "SWITCHED");
     assertThat(trash).isNotEmptyDirectory();
 
     cluster.getFailpoints(nodeId).setAction("storage.apply.SEAL", Action.BLOCK);
@@ -202,6 +205,7 @@ final class OldCopyRecoveryTest extends RecoveryTestBase {
     waitUntil(
         "both directories are unlinked",
         () -> Files.notExists(replica) && MoreFiles.listFiles(trash).isEmpty());
+    sweepOldCopy(movePath, "COMPLETED");
   }
 
   @Test
@@ -240,13 +244,6 @@ final class OldCopyRecoveryTest extends RecoveryTestBase {
 
     assertThat(readLog(nodeId)).contains(STATE_TRANSFER_MESSAGE);
     sweepOldCopy(movePath, isModified ? "DIVERGED" : "COMPLETED");
-  }
-
-  /** After this call, a restart of {@code nodeId} redoes every later entry. */
-  private void blockCheckpoints(String nodeId) throws IOException {
-    cluster.getFailpoints(nodeId).setAction("storage.writeCheckpoint", Action.BLOCK);
-    var _ = createResource(Kind.VOLUME, source, 4096);
-    awaitFailpoint(nodeId, "storage.writeCheckpoint");
   }
 
   private void killWithUnflushedWrites(

@@ -10,6 +10,7 @@ import dev.mover.cli.cluster.LocalCluster;
 import dev.mover.cli.cluster.LocalNode;
 import dev.mover.faults.fixture.GatewayClient;
 import dev.mover.faults.injection.FaultCluster;
+import dev.mover.faults.injection.NodeFailpoints;
 import dev.mover.faults.injection.Polling;
 import dev.mover.faults.injection.ProxyNetwork;
 import dev.mover.faults.recovery.TestResource.Kind;
@@ -199,6 +200,13 @@ abstract class RecoveryTestBase {
 
   String readMetrics() {
     return gateway.sendRequest("GET", "/api/v1/metrics", "").body();
+  }
+
+  /** After this call, a restart of {@code nodeId} redoes every later entry. */
+  void blockCheckpoints(String nodeId) throws IOException {
+    cluster.getFailpoints(nodeId).setAction("storage.writeCheckpoint", NodeFailpoints.Action.BLOCK);
+    var _ = createResource(Kind.VOLUME, source, 4096);
+    awaitFailpoint(nodeId, "storage.writeCheckpoint");
   }
 
   /** Returns what the node has logged since the test began. */

@@ -39,7 +39,7 @@ final class CopyInspector {
       Route route = location.getRoute();
       InspectResponse response;
       try {
-        response = inspectCopy(resource.getId(), route, includeReplicas);
+        response = inspectCopy(resource.getId(), location, includeReplicas);
       } catch (RpcException e) {
         copies.add(new CopyView(route.getNamespace(), route.getEpoch(), "UNKNOWN", 0, List.of()));
         continue;
@@ -63,8 +63,9 @@ final class CopyInspector {
     return ResourceView.from(resource, closed, copies);
   }
 
-  private InspectResponse inspectCopy(String resourceId, Route route, boolean includeReplicas)
-      throws RpcException {
+  private InspectResponse inspectCopy(
+      String resourceId, CopyLocation location, boolean includeReplicas) throws RpcException {
+    Route route = location.getRoute();
     GroupClient namespace = namespaces.getClient(route.getNamespace());
     CopyId id = CopyId.newBuilder().setResourceId(resourceId).setEpoch(route.getEpoch()).build();
     CopyRecord copy =
@@ -72,7 +73,8 @@ final class CopyInspector {
             .call(
                 StorageMethods.GET_COPIES, CopyIds.newBuilder().addIds(id).build(), RECORD_TIMEOUT)
             .getRecords(0);
-    return includeReplicas && hasFiles(copy)
+    // Only an inspection shows a replica that its member has kept of a DELETED copy.
+    return (hasFiles(copy) ? includeReplicas : location.getRole() == CopyLocation.Role.DIVERGED)
         ? namespace.call(
             StorageMethods.INSPECT, InspectRequest.newBuilder().setCopy(id).build(), FLUSH_TIMEOUT)
         : InspectResponse.newBuilder().setRecord(copy).build();

@@ -10,16 +10,15 @@ import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyIds;
-import dev.mover.protocol.CopyState;
 import dev.mover.protocol.DivergedEntry;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NodeAddress;
-import dev.mover.protocol.ReconcileRequest;
 import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.namespace.ReclaimRules;
 import dev.mover.rpc.GroupClient;
 import dev.mover.rpc.NamespaceLocator;
 import dev.mover.rpc.RpcCall;
@@ -114,12 +113,17 @@ record DivergedCopy(MoveRecord move, InspectResponse inspection, NamespaceLocato
             .setResolve(NamespaceCommand.Resolve.newBuilder().addAllExpectedReports(getReports()))
             .build();
     CommandResult result = getSourceClient().call(StorageMethods.EXECUTE, command, BULK_TIMEOUT);
-    if (result.getRecord().getState() != CopyState.DELETED) {
+    if (!result.getRejection().isEmpty() || !unlinkReplicas()) {
       throw HttpError.refused(
-          "a replica changed or became unreachable during the operation, so the old copy is kept; run 'move diff' again");
+          "a replica changed or became unreachable during the operation, so it is kept; run 'move diff' again");
     }
-    getSourceClient()
-        .call(StorageMethods.RECONCILE, ReconcileRequest.getDefaultInstance(), BULK_TIMEOUT);
+  }
+
+  /** Returns whether every member has unlinked its replica. Each checks its files first. */
+  private boolean unlinkReplicas() throws IOException {
+    InspectRequest request = InspectRequest.newBuilder().setCopy(getId()).build();
+    return ReclaimRules.isUnlinked(
+        getSourceClient().call(StorageMethods.INSPECT, request, BULK_TIMEOUT).getReportsList());
   }
 
   private GroupClient getSourceClient() {

@@ -9,6 +9,7 @@ import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.ResourceKind;
+import dev.mover.protocol.namespace.ReclaimRules;
 import dev.mover.rpc.NamespaceLocator;
 import dev.mover.rpc.RpcException;
 import java.io.IOException;
@@ -143,7 +144,10 @@ final class DivergenceRoutes {
     DivergedCopy copy = DivergedCopy.inspectSource(move, namespaces);
     if (copy.inspection().getRecord().getState() == CopyState.DELETED) {
       throw HttpError.refused(
-          "move " + id + " is already resolved; the next sweep marks it COMPLETED");
+          ReclaimRules.isUnlinked(copy.getReports())
+              ? "move " + id + " is already resolved; the next sweep marks it COMPLETED"
+              : "move %s has no modified replica on the nodes that answer; start or replace the others, then run 'sweep run'"
+                  .formatted(id));
     }
     return copy;
   }

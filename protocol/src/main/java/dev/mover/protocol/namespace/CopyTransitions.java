@@ -239,25 +239,15 @@ final class CopyTransitions {
             .map(ReplicaReport::getNodeId)
             .toList();
     List<ReplicaReport> mismatches =
-        reclaim.getReportsList().stream().filter(this::isMismatch).toList();
+        reclaim.getReportsList().stream()
+            .filter(report -> ReclaimRules.isMismatch(copy, report))
+            .toList();
     return applyIf(
         hasState(QUARANTINED)
             && reclaim.getMembersCount() > 0
             && reporters.containsAll(reclaim.getMembersList()),
         "Reclaim needs a QUARANTINED copy and a report from every member",
         enterState(mismatches.isEmpty() ? DELETED : DIVERGED).addAllMismatches(mismatches));
-  }
-
-  /** A missing replica, or an unmodified one at an older version, holds nothing to lose. */
-  private boolean isMismatch(ReplicaReport report) {
-    return switch (report.getCondition()) {
-      case MISSING -> false;
-      case INTACT ->
-          report.getVersion() > copy.getVersion()
-              || (report.getVersion() == copy.getVersion()
-                  && !report.getDigest().equals(copy.getDigest()));
-      case MODIFIED, UNREACHABLE, CONDITION_UNSPECIFIED, UNRECOGNIZED -> true;
-    };
   }
 
   private CommandResult applyPurge(NamespaceCommand.Purge purge, long timeMillis) {
@@ -278,9 +268,12 @@ final class CopyTransitions {
             && reports.stream().allMatch(CopyTransitions::isAnswered)
             && Set.copyOf(reports).equals(Set.copyOf(resolve.getExpectedReportsList()));
     return applyIf(
-        hasState(DIVERGED) && isUnchanged,
+        (hasState(DIVERGED) || (hasState(DELETED) && copy.hasSuccessor())) && isUnchanged,
         "Resolve needs a DIVERGED copy whose replicas are all as the operator saw them",
-        enterState(DELETED).clearMismatches());
+        enterState(DELETED)
+            .clearMismatches()
+            .clearResolvedReports()
+            .addAllResolvedReports(reports));
   }
 
   private static boolean isAnswered(ReplicaReport report) {

@@ -13,9 +13,11 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -28,6 +30,7 @@ public final class NamespaceStateMachine {
   private final Map<CopyId, ReceiptLog> receiptLogs = new ConcurrentHashMap<>();
   private final BackupState backup = new BackupState();
   private final AtomicLong unnamedCopyCount = new AtomicLong();
+  private volatile Function<CopyId, Optional<CopyRecord>> tombstoneLookup = _ -> Optional.empty();
 
   /** Returns the state that {@link #createCheckpoint} captured. */
   public static NamespaceStateMachine fromCheckpoint(List<CopyCheckpoint> copies) {
@@ -75,10 +78,24 @@ public final class NamespaceStateMachine {
   /** Returns the copy's record, whose state is ABSENT if the namespace has none. */
   public CopyRecord getRecord(CopyId id) {
     CopyRecord record = records.get(id);
-    return record != null ? record : CopyRecord.newBuilder().setId(id).build();
+    return record != null
+        ? record
+        : tombstoneLookup.apply(id).orElseGet(() -> CopyRecord.newBuilder().setId(id).build());
   }
 
-  /** Returns a live view of all records in id order, tombstones included. */
+  /** Names the store of the DELETED records that this object does not hold. */
+  public void setTombstoneLookup(Function<CopyId, Optional<CopyRecord>> lookup) {
+    tombstoneLookup = lookup;
+  }
+
+  /**
+   * Drops a DELETED record that the lookup now finds, unless it has changed. Any thread may call.
+   */
+  public void evictTombstone(CopyRecord tombstone) {
+    records.remove(tombstone.getId(), tombstone);
+  }
+
+  /** Returns a live view of all records in id order, without the evicted tombstones. */
   public Collection<CopyRecord> getRecords() {
     return getRecordsAfter(CopyId.getDefaultInstance());
   }

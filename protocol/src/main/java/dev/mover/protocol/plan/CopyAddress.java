@@ -12,6 +12,10 @@ record CopyAddress(String namespace, CopyId id) {
     this(route.getNamespace(), Copies.createId(resourceId, route.getEpoch()));
   }
 
+  Route getRoute() {
+    return Route.newBuilder().setNamespace(namespace).setEpoch(id.getEpoch()).build();
+  }
+
   Step createStep(UnaryOperator<NamespaceCommand.Builder> operation) {
     return new Step.Execute(
         namespace, operation.apply(NamespaceCommand.newBuilder().setCopy(id)).build());

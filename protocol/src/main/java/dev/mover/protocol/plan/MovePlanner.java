@@ -196,7 +196,6 @@ final class MovePlanner {
                 AbortMove.newBuilder()
                     .setMoveId(move.getId())
                     .setReason(reason.isEmpty() ? "aborted by a previous coordinator" : reason)
-                    .setDestinationDiscarded(isDiscarded())
                     .setPermanent(view.permanentFailure())
                     .setProgress(view.progress())));
   }

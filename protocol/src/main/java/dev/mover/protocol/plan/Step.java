@@ -26,7 +26,7 @@ public sealed interface Step {
   record AppendRemainder(String namespace, CopyId copy, long timeoutMillis)
       implements NamespaceStep {}
 
-  /** Checks every stored byte of every replica. */
+  /** Checks every stored byte of every replica, or that those of a DELETED copy are unlinked. */
   record Inspect(String namespace, CopyId copy) implements NamespaceStep {}
 
   record UpdateDirectory(DirectoryCommand command) implements Step {}

@@ -16,6 +16,7 @@ import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.Route;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.namespace.ReclaimRules;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -37,7 +38,8 @@ import java.util.stream.Collectors;
  * </pre>
  *
  * <p>A deletion needs both columns, so absence from either is never a reason to delete. The
- * directory releases the name when it records the deletion of the last copy.
+ * directory releases the name when it records the deletion of the last copy, so RecordDeleted
+ * follows an inspection that finds no replica on any member.
  *
  * @param inspections the replica reports that this sweep has collected
  */
@@ -71,7 +73,7 @@ record SweepPlanner(
       case ABORTED -> planAbortedCopy(address, copy);
       case DIVERGED ->
           switch (copy.getState()) {
-            case DELETED -> planRecordDeleted(copy, "divergence resolved");
+            case DELETED -> planRecordDeleted(address, copy, "divergence resolved");
             default -> new Plan.Wait(describeDivergence(copy) + "; see `move diff " + moveId + "`");
           };
       case ROLE_UNSPECIFIED, UNRECOGNIZED -> keepUnexplained("in an unknown role", copy);
@@ -98,7 +100,7 @@ record SweepPlanner(
 
   private Plan planCurrentCopy(CopyAddress address, CopyRecord copy) {
     if (copy.getPurged()) {
-      return planRecordDeleted(copy, "purged after sweep.deletedRetention");
+      return planRecordDeleted(address, copy, "purged after sweep.deletedRetention");
     }
     if (!resource.getOpenMoveId().isEmpty() || copy.getPinEpoch() != 0) {
       return new Plan.Wait(("source of the open move " + resource.getOpenMoveId()).strip());
@@ -134,10 +136,10 @@ record SweepPlanner(
         .orElseGet(() -> address.planCommand(command -> command.setPurge(purge)));
   }
 
-  private static Plan planAbortedCopy(CopyAddress address, CopyRecord copy) {
+  private Plan planAbortedCopy(CopyAddress address, CopyRecord copy) {
     return switch (copy.getState()) {
       case ABSENT, STAGING -> address.planDiscard();
-      case DELETED -> planRecordDeleted(copy, "staging copy of an aborted move");
+      case DELETED -> planRecordDeleted(address, copy, "staging copy of an aborted move");
       default -> keepUnexplained("as aborted", copy);
     };
   }
@@ -157,7 +159,7 @@ record SweepPlanner(
                   () ->
                       address.planCommand(
                           command -> command.setReclaim(Reclaim.getDefaultInstance())));
-      case DELETED -> planRecordDeleted(copy, "old copy; it matched the sealed digest");
+      case DELETED -> planRecordDeleted(address, copy, "old copy; it matched the sealed digest");
       case DIVERGED ->
           Plan.updateDirectory(
               DirectoryCommand.newBuilder()
@@ -188,17 +190,12 @@ record SweepPlanner(
       CopyAddress address = new CopyAddress(resource.getId(), route);
       return Optional.of(Plan.runStep(new Step.Inspect(address.namespace(), address.id())));
     }
-    List<ReplicaReport> defects =
-        reports.stream()
-            .filter(report -> report.getCondition() != ReplicaReport.Condition.INTACT)
-            .toList();
+    String defects = describeReports(reports, ReplicaReport.Condition.INTACT);
     if (Copies.isCurrent(current) && !reports.isEmpty() && defects.isEmpty()) {
       return Optional.empty();
     }
     String condition =
-        Copies.isCurrent(current)
-            ? "not intact: " + describeReports(defects)
-            : current.getState().name();
+        Copies.isCurrent(current) ? "not intact: " + defects : current.getState().name();
     return Optional.of(
         new Plan.Wait("the current copy in %s is %s".formatted(route.getNamespace(), condition)));
   }
@@ -211,7 +208,17 @@ record SweepPlanner(
         : Optional.of(new Plan.Wait(status + " until " + Instant.ofEpochMilli(endMillis)));
   }
 
-  private static Plan planRecordDeleted(CopyRecord copy, String detail) {
+  /** The directory lists a copy, and so keeps the name, until no member has files of it. */
+  private Plan planRecordDeleted(CopyAddress address, CopyRecord copy, String detail) {
+    List<ReplicaReport> reports = inspections.get(address.getRoute());
+    if (reports == null) {
+      return Plan.runStep(new Step.Inspect(address.namespace(), address.id()));
+    }
+    if (!ReclaimRules.isUnlinked(reports)) {
+      return new Plan.Wait(
+          "deleted, but not yet unlinked on "
+              + describeReports(reports, ReplicaReport.Condition.MISSING));
+    }
     return Plan.updateDirectory(
         DirectoryCommand.newBuilder()
             .setRecordDeleted(
@@ -229,6 +236,13 @@ record SweepPlanner(
   private static String describeDivergence(CopyRecord copy) {
     return "the old copy differs from its sealed digest: "
         + describeReports(copy.getMismatchesList());
+  }
+
+  /** Describes the reports whose condition is not {@code expected}. */
+  private static String describeReports(
+      List<ReplicaReport> reports, ReplicaReport.Condition expected) {
+    return describeReports(
+        reports.stream().filter(report -> report.getCondition() != expected).toList());
   }
 
   private static String describeReports(List<ReplicaReport> reports) {

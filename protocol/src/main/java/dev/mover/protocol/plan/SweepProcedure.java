@@ -93,7 +93,7 @@ public final class SweepProcedure {
           Step step = steps.getFirst();
           if (step.equals(previousStep)) {
             keepCopy(route, previousFailure);
-          } else if (dryRun && !(step instanceof Step.ReadCopy)) {
+          } else if (dryRun && !isAllowedInDryRun(route, step)) {
             reportDryRun(route, step, nowMillis);
           } else {
             previousStep = step;
@@ -110,7 +110,9 @@ public final class SweepProcedure {
   public void acceptReply(Step step, Reply reply) {
     switch (reply) {
       case Reply.CopyReply(CommandResult result) -> {
-        records.put(getRoute(step, result.getRecord()), result.getRecord());
+        Route route = getRoute(step, result.getRecord());
+        records.put(route, result.getRecord());
+        inspections.remove(route);
         previousFailure = result.getRejection();
       }
       case Reply.InspectReply(InspectResponse response) -> {
@@ -153,13 +155,24 @@ public final class SweepProcedure {
     if (result.hasResource()) {
       resource = result.getResource();
     }
-    if (command.hasRecordDeleted() && result.getRejection().isEmpty()) {
+    if (command.hasRecordDeleted() && result.getRejection().isEmpty() && !wasDiscardedByMove()) {
       reclaimedCopies.add(
           describeCopy(
               pendingRoutes.getFirst(),
               Objects.requireNonNull(initialState),
               command.getRecordDeleted().getDetail()));
     }
+  }
+
+  private boolean wasDiscardedByMove() {
+    return initialState == CopyState.DELETED
+        && !Copies.wasActivated(Objects.requireNonNull(records.get(pendingRoutes.getFirst())));
+  }
+
+  /** The inspection of a DELETED copy only waits for what its members do by themselves. */
+  private boolean isAllowedInDryRun(Route route, Step step) {
+    return step instanceof Step.ReadCopy
+        || (step instanceof Step.Inspect && getState(route) == CopyState.DELETED);
   }
 
   private void reportDryRun(Route route, Step step, long nowMillis) {

@@ -9,6 +9,7 @@ import dev.mover.protocol.Change;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.CopyState;
 import dev.mover.protocol.Digest;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
@@ -47,6 +48,7 @@ final class ScriptedCluster {
       new DirectoryStateMachine(new InMemoryKeyValueStore());
   private final Map<String, NamespaceStateMachine> namespaces = new HashMap<>();
   final Set<String> unreachableNamespaces = new HashSet<>();
+  final Set<String> laggingNamespaces = new HashSet<>();
   final Set<String> modifiedNamespaces = new HashSet<>();
   ByteString sourceDigest = DIGEST;
   long nowMillis = 1_000;
@@ -230,6 +232,15 @@ final class ScriptedCluster {
   }
 
   private ReplicaReport createReport(String namespace, CopyRecord copy) {
+    if (copy.getState() == CopyState.DELETED) {
+      return ReplicaReport.newBuilder()
+          .setNodeId(namespace)
+          .setCondition(
+              laggingNamespaces.contains(namespace)
+                  ? ReplicaReport.Condition.UNREACHABLE
+                  : ReplicaReport.Condition.MISSING)
+          .build();
+    }
     return ReplicaReport.newBuilder()
         .setNodeId(namespace)
         .setVersion(copy.getVersion())

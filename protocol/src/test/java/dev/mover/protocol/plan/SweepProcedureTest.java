@@ -8,6 +8,7 @@ import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.SweptCopy;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -25,7 +26,8 @@ final class SweepProcedureTest {
         .containsExactly("retained until 1970-01-01T00:00:11Z");
     expireRetention();
     assertThat(cluster.runSweep(createSweep()))
-        .containsExactly("READ", "READ", "INSPECT", "QUARANTINE", "RECLAIM", "RECORD_DELETED");
+        .containsExactly(
+            "READ", "READ", "INSPECT", "QUARANTINE", "RECLAIM", "INSPECT", "RECORD_DELETED");
     assertThat(cluster.readMove(move).getState()).isEqualTo(MoveRecord.State.COMPLETED);
   }
 
@@ -133,6 +135,24 @@ final class SweepProcedureTest {
     expireRetention();
     assertThat(cluster.runSweep(createSweep(), 2)).endsWith("PURGE");
     assertThat(cluster.getResource().getClosed()).isTrue();
+    assertThat(runSweep().isNameReleased()).isTrue();
+  }
+
+  @Test
+  void keepsTheNameUntilEveryMemberHasUnlinkedEveryCopy() {
+    closeResource();
+    moveTo("ns-2");
+    expireRetention();
+    for (String namespace : List.of("ns-2", "ns-1")) {
+      cluster.laggingNamespaces.add(namespace);
+    }
+    for (String namespace : List.of("ns-2", "ns-1")) {
+      SweepProcedure sweep = runSweep();
+      assertThat(sweep.isNameReleased()).isFalse();
+      assertThat(sweep.getKeptCopies().getFirst().getReason())
+          .contains("not yet unlinked on " + namespace);
+      cluster.laggingNamespaces.remove(namespace);
+    }
     assertThat(runSweep().isNameReleased()).isTrue();
   }
 

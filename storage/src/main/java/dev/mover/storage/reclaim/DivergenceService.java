@@ -86,7 +86,7 @@ public final class DivergenceService {
         });
   }
 
-  private static List<Path> listPaths(Path directory) throws IOException {
+  static List<Path> listPaths(Path directory) throws IOException {
     try (Stream<Path> paths = Files.walk(directory)) {
       return paths.sorted().toList();
     } catch (UncheckedIOException e) {

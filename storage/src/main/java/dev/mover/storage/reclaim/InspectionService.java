@@ -1,15 +1,12 @@
 package dev.mover.storage.reclaim;
 
+import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.runtime.Failpoints;
-import dev.mover.storage.peer.InspectReplicaRequest;
-import dev.mover.storage.peer.InspectReplicasRequest;
-import dev.mover.storage.peer.NamespaceGroup;
-import dev.mover.storage.peer.ReplicaReports;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaFault;
 import dev.mover.storage.replica.ReplicaHandle;
@@ -21,61 +18,101 @@ import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.storage.transfer.ReplicaRepairer;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Reports what this member finds in the files of a copy. */
 public final class InspectionService {
-  private final NamespaceGroup group;
+  /** A report about an old copy, and the stamp of its files from before they were read. */
+  record StampedReport(ReplicaReport report, FileStamp stamp) {}
 
+  private final String nodeId;
   private final ReplicaSet replicas;
+  private final Map<CopyId, StampedReport> lastReports = new ConcurrentHashMap<>();
 
-  public InspectionService(NamespaceGroup group, ReplicaSet replicas) {
-    this.group = group;
-
+  public InspectionService(String nodeId, ReplicaSet replicas) {
+    this.nodeId = nodeId;
     this.replicas = replicas;
   }
 
-  /** Inspects one replica after another. A failure affects only that replica's report. */
-  public ReplicaReports inspectReplicas(InspectReplicasRequest batch) throws IOException {
-    ReplicaReports.Builder reports = ReplicaReports.newBuilder();
-    for (InspectReplicaRequest request : batch.getRequestsList()) {
-      awaitApplied(request);
-      try {
-        reports.addReports(createReport(request));
-      } catch (IOException e) {
-        reports.addReports(reportFailure(group.getNodeId(), e));
-      }
+  ReplicaReport inspectReplica(InspectRequest request) throws IOException {
+    Replica replica = replicas.findReplica(request.getCopy()).orElse(null);
+    if (replica == null) {
+      return ReplicaReport.newBuilder()
+          .setNodeId(nodeId)
+          .setCondition(ReplicaReport.Condition.MISSING)
+          .build();
     }
-    return reports.build();
+    CopyState state = replica.getRecord().getState();
+    boolean precedesDeletion =
+        (state == CopyState.QUARANTINED || state == CopyState.DIVERGED)
+            && request.getDepth() != InspectRequest.Depth.LOCATION;
+    return precedesDeletion
+        ? createStampedReport(replica, request.getDepth()).report()
+        : createReport(replica, request.getDepth());
   }
 
-  static ReplicaReport reportFailure(String nodeId, IOException failure) {
-    return ReplicaReport.newBuilder()
-        .setNodeId(nodeId)
-        .setCondition(ReplicaReport.Condition.UNREACHABLE)
-        .setDetail(String.valueOf(failure.getMessage()))
-        .build();
+  /** Returns the last report about an old copy, if a change since then would alter its stamp. */
+  Optional<StampedReport> findLastReport(CopyId id) {
+    return Optional.ofNullable(lastReports.get(id));
   }
 
-  private void awaitApplied(InspectReplicaRequest request) throws IOException {
-    group.checkReady();
-    group.getLog().awaitApplied(request.getMinimumIndex(), NamespaceGroup.CALL_TIMEOUT);
+  void dropReport(CopyId id) {
+    lastReports.remove(id);
   }
 
-  private ReplicaReport createReport(InspectReplicaRequest request) throws IOException {
-    ReplicaReport.Builder report = ReplicaReport.newBuilder().setNodeId(group.getNodeId());
-    Replica replica = replicas.findReplica(request.getRequest().getCopy()).orElse(null);
-    if (replica == null || replica.getRecord().getState() == CopyState.DELETED) {
-      return report.setCondition(ReplicaReport.Condition.MISSING).build();
+  /**
+   * Reports the replica of a DELETED old copy as it is now. Every byte is read, unless the stamp of
+   * the last report shows that none has changed.
+   */
+  StampedReport recheckReplica(Replica replica) throws IOException {
+    StampedReport last = lastReports.get(replica.getId());
+    if (last != null
+        && Files.exists(replica.getPath())
+        && last.stamp().matches(replica.getPath())) {
+      return last;
     }
+    StampedReport checked = createStampedReport(replica, InspectRequest.Depth.CONTENT);
+    if (checked.report().getCondition() != ReplicaReport.Condition.UNREACHABLE
+        || replica.getFault().isEmpty()) {
+      return checked;
+    }
+    // It awaits a repair, but the other members may have unlinked their replicas.
+    replica.verifyFlushedVersion();
+    boolean isCorrupt = replica.getFault().filter(ReplicaFault::isCorruption).isPresent();
+    return new StampedReport(
+        checked.report().toBuilder()
+            .setCondition(
+                isCorrupt ? ReplicaReport.Condition.MODIFIED : ReplicaReport.Condition.MISSING)
+            .build(),
+        checked.stamp());
+  }
+
+  private StampedReport createStampedReport(Replica replica, InspectRequest.Depth depth)
+      throws IOException {
+    replicas.relocateReplica(replica);
+    FileStamp stamp = FileStamp.take(replica.getPath());
+    StampedReport checked = new StampedReport(createReport(replica, depth), stamp);
+    lastReports.remove(replica.getId());
+    if (stamp.isSettled()
+        && checked.report().getCondition() != ReplicaReport.Condition.UNREACHABLE) {
+      lastReports.put(replica.getId(), checked);
+    }
+    return checked;
+  }
+
+  private ReplicaReport createReport(Replica replica, InspectRequest.Depth depth)
+      throws IOException {
+    ReplicaReport.Builder report = ReplicaReport.newBuilder().setNodeId(nodeId);
     try {
       replicas.relocateReplica(replica);
-      readReplica(replica, request.getRequest().getDepth(), report);
+      readReplica(replica, depth, report);
     } catch (CorruptCopyException | ReplicaUnavailableException e) {
       report.setCondition(classifyFailure(replica)).setDetail(String.valueOf(e.getMessage()));
     }
     if (replica.getRecord().getState() == CopyState.DIVERGED
-        && request.getRequest().getDepth() != InspectRequest.Depth.LOCATION
+        && depth != InspectRequest.Depth.LOCATION
         && Files.isDirectory(replica.getPath())) {
       report.setFingerprint(DivergenceService.computeFingerprint(replica));
     }

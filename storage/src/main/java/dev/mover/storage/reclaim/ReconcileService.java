@@ -22,11 +22,14 @@ public final class ReconcileService {
   private final NamespaceGroup group;
   private final ReplicaSet replicas;
   private final ReplicaLayout layout;
+  private final ReplicaReclaimer reclaimer;
 
-  public ReconcileService(NamespaceGroup group, ReplicaSet replicas, ReplicaLayout layout) {
+  public ReconcileService(
+      NamespaceGroup group, ReplicaSet replicas, ReplicaLayout layout, ReplicaReclaimer reclaimer) {
     this.group = group;
     this.replicas = replicas;
     this.layout = layout;
+    this.reclaimer = reclaimer;
   }
 
   /** Runs on the leader. */
@@ -51,7 +54,7 @@ public final class ReconcileService {
   public ReconcileResponse reconcileMember(ReconcileMemberRequest request) throws IOException {
     group.checkReady();
     group.getLog().awaitApplied(request.getMinimumIndex(), NamespaceGroup.CALL_TIMEOUT);
-    replicas.unlinkDeletedReplicas();
+    reclaimer.finishAllDeletions();
     ReconcileResponse.Builder response = ReconcileResponse.newBuilder();
     if (request.getRequest().getScanDirectories()) {
       List<Path> entries = layout.listEntries();
@@ -70,9 +73,7 @@ public final class ReconcileService {
   }
 
   private boolean isUnexplained(Path path) {
-    return ReplicaLayout.parseName(String.valueOf(path.getFileName()))
-            .flatMap(replicas::findReplica)
-            .isEmpty()
+    return ReplicaLayout.parseEntry(path).flatMap(replicas::findReplica).isEmpty()
         && Files.exists(path, LinkOption.NOFOLLOW_LINKS);
   }
 

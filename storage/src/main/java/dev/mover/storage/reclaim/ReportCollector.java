@@ -4,6 +4,7 @@ import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.ReplicaReport;
+import dev.mover.protocol.namespace.ReclaimRules;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.RequestBatcher;
 import dev.mover.storage.peer.InspectReplicasRequest;
@@ -69,7 +70,14 @@ public final class ReportCollector {
     }
     long latencyMillis = group.getWriteLatencyMillis();
     return responses.stream()
-        .map(response -> response.setWriteLatencyMillis(latencyMillis).build())
+        .map(
+            response ->
+                response
+                    .setRecord(
+                        ReclaimRules.includeKeptReplicas(
+                            response.getRecord(), response.getReportsList()))
+                    .setWriteLatencyMillis(latencyMillis)
+                    .build())
         .toList();
   }
 
@@ -85,7 +93,7 @@ public final class ReportCollector {
           .getReportsList();
     } catch (RpcException e) {
       return Collections.nCopies(
-          request.getRequestsCount(), InspectionService.reportFailure(member.getNodeId(), e));
+          request.getRequestsCount(), ReportService.reportFailure(member.getNodeId(), e));
     }
   }
 }

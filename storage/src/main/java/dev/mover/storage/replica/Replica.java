@@ -335,6 +335,10 @@ public final class Replica {
     }
   }
 
+  void runExclusively(ReplicaLock.Action action) throws IOException {
+    lock.runExclusively("a reader holds it", action);
+  }
+
   /** Renames the directory to where the record's state requires it, once no reader holds it. */
   void relocate() throws IOException {
     if (files.isAtExpectedPath()) {

@@ -9,6 +9,7 @@ import dev.mover.runtime.Failpoints;
 import dev.mover.runtime.ParallelTasks;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
@@ -28,6 +29,15 @@ public final class ReplicaLayout {
       Pattern.compile("([0-9a-f]{32})-([1-9][0-9]{0,17})");
   private static final int UNLINK_CONCURRENCY = 12;
 
+  /** Marks a quarantined directory whose files are being compared for the last time. */
+  private static final String RECHECK_SUFFIX = ".recheck";
+
+  /** A test of the files below a directory. */
+  @FunctionalInterface
+  public interface DirectoryCondition {
+    boolean holdsFor(Path directory) throws IOException;
+  }
+
   private final Path copiesDirectory;
   private final Path quarantineDirectory;
   private final Path trashDirectory;
@@ -39,6 +49,7 @@ public final class ReplicaLayout {
     for (Path directory : List.of(copiesDirectory, quarantineDirectory, trashDirectory)) {
       DurableFiles.createDirectories(directory);
     }
+    recoverInterruptedDeletions();
   }
 
   /** Returns the copy that a replica's directory name identifies, or empty for any other name. */
@@ -49,10 +60,19 @@ public final class ReplicaLayout {
         : Optional.empty();
   }
 
+  /** Returns the copy that an entry of {@link #listEntries} belongs to by its name. */
+  public static Optional<CopyId> parseEntry(Path entry) {
+    return parseName(String.valueOf(entry.getFileName()).replace(RECHECK_SUFFIX, ""));
+  }
+
   /** Returns where the replica is, or where it would be created. */
   public Path locateReplica(CopyId id) {
     Path quarantined = quarantineDirectory.resolve(Copies.formatId(id));
     return Files.exists(quarantined) ? quarantined : copiesDirectory.resolve(Copies.formatId(id));
+  }
+
+  public boolean isQuarantined(CopyId id) {
+    return locateReplica(id).startsWith(quarantineDirectory);
   }
 
   /** Returns where the replica belongs in the state of {@code record}. */
@@ -85,13 +105,68 @@ public final class ReplicaLayout {
         StandardCopyOption.ATOMIC_MOVE);
   }
 
-  /** Unlinks everything that was in the trash at the call. */
+  /**
+   * Moves a replica's directory, if it has one, to the trash unless it fails {@code condition}. The
+   * directory is renamed first, so that nothing is written at its path after the test.
+   */
+  boolean moveToTrashIf(CopyId id, DirectoryCondition condition) throws IOException {
+    Path path = locateReplica(id);
+    if (Files.notExists(path, LinkOption.NOFOLLOW_LINKS)) {
+      return true;
+    }
+    Path recheckedPath = quarantineDirectory.resolve(Copies.formatId(id) + RECHECK_SUFFIX);
+    Files.move(path, recheckedPath, StandardCopyOption.ATOMIC_MOVE);
+    boolean isDeleted = false;
+    try {
+      Failpoints.reach("storage.compareStamp");
+      isDeleted = condition.holdsFor(recheckedPath);
+      return isDeleted;
+    } finally {
+      Files.move(
+          recheckedPath, isDeleted ? getTrashPath(id) : path, StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+
+  /** Unlinks the directories that the DELETED copies {@code ids} have in the trash. */
+  public void unlinkReplicas(List<CopyId> ids) throws IOException {
+    unlinkEntries(ids.stream().map(this::getTrashPath).filter(Files::exists).toList());
+  }
+
+  /** Unlinks the entries of the trash that {@link #unlinkReplicas} is not responsible for. */
   public synchronized void emptyTrash() throws IOException {
-    List<Path> entries = MoreFiles.listFiles(trashDirectory);
+    unlinkEntries(
+        MoreFiles.listFiles(trashDirectory).stream().filter(entry -> !isReplica(entry)).toList());
+  }
+
+  private void unlinkEntries(List<Path> entries) throws IOException {
     if (!entries.isEmpty()) {
       DurableFiles.sync(List.of(copiesDirectory, quarantineDirectory, trashDirectory));
       Failpoints.reach("storage.beforeUnlink");
       ParallelTasks.runAll(entries, UNLINK_CONCURRENCY, DurableFiles::deleteGradually);
     }
+  }
+
+  /** Redo may create a replica again, and must find its name free in the trash. */
+  private void recoverInterruptedDeletions() throws IOException {
+    for (Path entry : MoreFiles.listFiles(trashDirectory)) {
+      if (isReplica(entry)) {
+        moveToTrash(entry);
+      }
+    }
+    for (Path entry : MoreFiles.listFiles(quarantineDirectory)) {
+      String name = String.valueOf(entry.getFileName());
+      Path original = entry.resolveSibling(name.replace(RECHECK_SUFFIX, ""));
+      if (isReplica(original) && Files.notExists(original, LinkOption.NOFOLLOW_LINKS)) {
+        Files.move(entry, original, StandardCopyOption.ATOMIC_MOVE);
+      }
+    }
+  }
+
+  private Path getTrashPath(CopyId id) {
+    return trashDirectory.resolve(Copies.formatId(id));
+  }
+
+  private static boolean isReplica(Path entry) {
+    return parseName(String.valueOf(entry.getFileName())).isPresent();
   }
 }

@@ -7,7 +7,6 @@ import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
-import dev.mover.runtime.ParallelTasks;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.ResourceStore;
 import java.io.IOException;
@@ -16,21 +15,15 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The replicas of one storage node: one for each copy that is not yet deleted and in the trash. */
 public final class ReplicaSet {
-  private static final Logger LOG = LoggerFactory.getLogger(ReplicaSet.class);
-  private static final int RELOCATION_CONCURRENCY = 16;
   private static final int OLD_COPY_FLUSHES_PER_SECOND = 8;
 
   private final ReplicaContext context;
   private final Map<CopyId, Replica> replicas = new ConcurrentHashMap<>();
-  private final Set<Replica> deletedReplicas = ConcurrentHashMap.newKeySet();
 
   public ReplicaSet(
       ReplicaLayout layout,
@@ -86,25 +79,27 @@ public final class ReplicaSet {
     replica.relocate();
     if (isDeleted) {
       replicas.remove(replica.getId(), replica);
-      deletedReplicas.remove(replica);
     }
   }
 
-  /** Unlinks the DELETED copies that no reader holds. */
-  public void unlinkDeletedReplicas() throws IOException {
-    // After a crash, redo may have created a replica whose name is still taken in the trash.
-    context.layout().emptyTrash();
-    ParallelTasks.runAll(
-        List.copyOf(deletedReplicas),
-        RELOCATION_CONCURRENCY,
-        replica -> {
-          try {
-            relocateReplica(replica);
-          } catch (ReplicaUnavailableException e) {
-            LOG.debug("Deletion is deferred", e);
+  /**
+   * Moves the replica to the trash and passes it the record {@code deleted}, if its files pass
+   * {@code condition} while nothing uses them. Returns whether it did.
+   */
+  public boolean deleteReplicaIf(
+      Replica replica, CopyRecord deleted, ReplicaLayout.DirectoryCondition condition)
+      throws IOException {
+    replica.runExclusively(
+        () -> {
+          if (context.layout().moveToTrashIf(replica.getId(), condition)) {
+            replica.advance(deleted, List.of());
           }
         });
-    context.layout().emptyTrash();
+    return replica.getRecord().getState() == CopyState.DELETED;
+  }
+
+  public ReplicaLayout getLayout() {
+    return context.layout();
   }
 
   /** Passes a committed record, and the changes that led to it, to the copy's replica. */
@@ -112,9 +107,6 @@ public final class ReplicaSet {
   public Replica advanceReplica(CopyRecord record, List<Change> changes) {
     Replica replica = getOrAddReplica(record);
     replica.advance(record, changes);
-    if (record.getState() == CopyState.DELETED) {
-      deletedReplicas.add(replica);
-    }
     return replica;
   }
 

@@ -17,11 +17,11 @@ import dev.mover.protocol.Payload;
 import dev.mover.protocol.Receipt;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.namespace.NamespaceStateMachine;
+import dev.mover.protocol.namespace.ReclaimRules;
 import dev.mover.replication.ReplicatedStateMachine;
 import dev.mover.rpc.RpcCall;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcServer;
-import dev.mover.runtime.DurableFiles;
 import dev.mover.runtime.Failpoints;
 import dev.mover.runtime.Fatal;
 import dev.mover.storage.payload.PayloadReplicator;
@@ -34,9 +34,9 @@ import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.transfer.ReplicaRepairer;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -50,13 +50,12 @@ import java.util.function.Supplier;
  * crash the records restart from that file, and each replica skips the changes that it has.
  */
 public final class NamespaceState implements ReplicatedStateMachine<CommandResult> {
-  private static final String CHECKPOINT_FILE_NAME = "checkpoint";
   private static final int MIN_SHARED_COMMAND_BYTES = 1 << 20;
 
   /** Payloads stay on disk until the log is truncated, so they trigger a checkpoint too. */
   private static final long MAX_PAYLOAD_BYTES_PER_CHECKPOINT = 512 << 20;
 
-  private final Path checkpointFile;
+  private final CheckpointStore checkpoints;
   private final NamespaceGroup group;
   private final ReplicaSet replicas;
   private final PayloadStore payloads;
@@ -66,6 +65,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   private final UnflushedReplicas unflushedReplicas;
   private final AtomicLong writeCount = new AtomicLong();
   private final Map<CopyId, Cutover> cutovers = new ConcurrentHashMap<>();
+  private final Map<CopyId, CopyRecord> pendingDeletions = new ConcurrentHashMap<>();
 
   private volatile NamespaceStateMachine records = new NamespaceStateMachine();
   private volatile long durableIndex;
@@ -83,7 +83,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
       ReplicaRepairer repairer,
       DiskSpace diskSpace)
       throws IOException {
-    this.checkpointFile = dataDirectory.resolve(CHECKPOINT_FILE_NAME);
+    this.checkpoints = new CheckpointStore(dataDirectory, replicas.getLayout());
     this.group = group;
     this.replicas = replicas;
     this.payloads = payloads;
@@ -91,14 +91,13 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     this.diskSpace = diskSpace;
     this.repairer = repairer;
     this.unflushedReplicas = new UnflushedReplicas(group, Runtime.getRuntime().maxMemory() / 5);
-    NamespaceCheckpoint.load(checkpointFile).ifPresent(this::installCheckpoint);
+    records.setTombstoneLookup(getTombstones()::findTombstone);
+    checkpoints.loadCheckpoint().ifPresent(this::installCheckpoint);
   }
 
   /** Returns the log index of a stopped member's checkpoint, or 0. */
   public static long readDurableIndex(Path dataDirectory) throws IOException {
-    return NamespaceCheckpoint.load(dataDirectory.resolve(CHECKPOINT_FILE_NAME))
-        .map(NamespaceCheckpoint::index)
-        .orElse(0L);
+    return CheckpointStore.readHeader(dataDirectory.resolve(CheckpointStore.FILE_NAME)).getIndex();
   }
 
   public void registerMethods(RpcServer server) {
@@ -112,7 +111,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
                 "no checkpoint has reached index " + request.getIndex());
           }
           exchange.respond(Empty.getDefaultInstance());
-          Files.copy(checkpointFile, exchange.getResponseBody());
+          checkpoints.sendCheckpoint(exchange.getResponseBody());
         });
   }
 
@@ -123,7 +122,27 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
 
   /** Returns whether the log has held state, which only a confirmed incarnation can write. */
   public boolean isEstablished() {
-    return !records.getRecords().isEmpty() || !records.getBackup().getDirectoryId().isEmpty();
+    return !records.getRecords().isEmpty()
+        || getTombstones().getExtent().entryCount() > 0
+        || !records.getBackup().getDirectoryId().isEmpty();
+  }
+
+  public TombstoneStore getTombstones() {
+    return checkpoints.getTombstones();
+  }
+
+  /** Returns a live view of the DELETED copies whose replica this member has yet to unlink. */
+  public Map<CopyId, CopyRecord> getPendingDeletions() {
+    return Collections.unmodifiableMap(pendingDeletions);
+  }
+
+  /** Moves the records of unlinked copies from memory to the tombstones. */
+  public void completeDeletions(List<CopyRecord> unlinkedCopies) throws IOException {
+    getTombstones().addTombstones(unlinkedCopies);
+    for (CopyRecord record : unlinkedCopies) {
+      records.evictTombstone(record);
+      pendingDeletions.remove(record.getId(), record);
+    }
   }
 
   public Collection<Cutover> getCutovers() {
@@ -149,9 +168,9 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
         change -> change.getPayloadsList().forEach(payload -> retainPayload(payload, index)));
     CommandResult result = records.apply(command);
     if (result.getRejection().isEmpty() && result.hasRecord()) {
-      Replica replica = publishRecord(result.getRecord(), changes);
+      publishRecord(result.getRecord(), changes);
       if (!changes.isEmpty() || command.hasVerify()) {
-        unflushedReplicas.addReplica(replica, bytes.size());
+        unflushedReplicas.addReplica(replicas.getReplica(command.getCopy()), bytes.size());
       }
       writeCount.addAndGet(changes.size());
     }
@@ -212,7 +231,8 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
                 NamespaceGroup.CALL_TIMEOUT)) {
       call.awaitResponse();
       checkpoint =
-          NamespaceCheckpoint.parse(call.getResponseBody().readAllBytes(), peer.getNodeId());
+          checkpoints.receiveCheckpoint(
+              call.getResponseBody(), peer.getNodeId(), id -> replicas.findReplica(id).isPresent());
     }
     repairer.catchUpReplicas(
         checkpoint.copies().stream().map(CopyCheckpoint::getRecord).toList(), peer);
@@ -253,7 +273,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     diskSpace.refresh();
     diskSpace.awaitWritable();
     Failpoints.reach("storage.writeCheckpoint");
-    DurableFiles.replace(checkpointFile, checkpoint.toBytes());
+    checkpoints.saveCheckpoint(checkpoint);
     durableIndex = index;
     return checkpoint;
   }
@@ -269,14 +289,14 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   private void installCheckpoint(NamespaceCheckpoint checkpoint) {
     NamespaceStateMachine installed = NamespaceStateMachine.fromCheckpoint(checkpoint.copies());
     installed.getBackup().restoreCheckpoint(checkpoint.directoryBackup());
+    installed.setTombstoneLookup(getTombstones()::findTombstone);
     records = installed;
     durableIndex = checkpoint.index();
     records.getRecords().forEach(record -> publishRecord(record, List.of()));
     repairer.scheduleChecks(checkpoint.faultyReplicas());
   }
 
-  @CanIgnoreReturnValue
-  private Replica publishRecord(CopyRecord record, List<Change> changes) {
+  private void publishRecord(CopyRecord record, List<Change> changes) {
     if (record.getState() == CopyState.PAUSED || record.getState() == CopyState.SEALED) {
       cutovers.merge(
           record.getId(),
@@ -285,6 +305,15 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     } else {
       cutovers.remove(record.getId());
     }
-    return replicas.advanceReplica(record, changes);
+    if (record.getState() != CopyState.DELETED) {
+      replicas.advanceReplica(record, changes);
+      return;
+    }
+    // Once a deletion is pending, only the reclaimer advances the replica.
+    if (!pendingDeletions.containsKey(record.getId())
+        && getTombstones().findTombstone(record.getId()).isEmpty()) {
+      replicas.advanceReplica(ReclaimRules.getRecordBeforeUnlink(record), changes);
+    }
+    pendingDeletions.put(record.getId(), record);
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hashing;
+import com.google.common.io.ByteSource;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import dev.mover.protocol.CopyCheckpoint;
@@ -15,6 +16,7 @@ import dev.mover.protocol.namespace.Copies;
 import dev.mover.storage.peer.CheckpointHeader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import net.jqwik.api.ForAll;
@@ -32,12 +34,12 @@ final class NamespaceCheckpointTest {
 
   @Test
   void roundTripPreservesContent() throws IOException {
-    assertThat(NamespaceCheckpoint.parse(CHECKPOINT.toBytes(), "test")).isEqualTo(CHECKPOINT);
+    assertThat(parse(CHECKPOINT.toBytes(0), "test")).isEqualTo(CHECKPOINT);
   }
 
   @Test
   void everyTruncationAndBitFlipIsRefused() throws IOException {
-    byte[] bytes = CHECKPOINT.toBytes();
+    byte[] bytes = CHECKPOINT.toBytes(0);
     for (int bitIndex = 0; bitIndex < bytes.length * 8; bitIndex++) {
       byte[] modified = bytes.clone();
       modified[bitIndex / 8] ^= (byte) (1 << (bitIndex % 8));
@@ -64,23 +66,29 @@ final class NamespaceCheckpointTest {
   void mutationWithValidChecksumIsRefusedOrWellFormed(
       @ForAll @IntRange(max = 1000) int offset, @ForAll byte value, @ForAll boolean isTruncated)
       throws IOException {
-    byte[] bytes = CHECKPOINT.toBytes();
+    byte[] bytes = CHECKPOINT.toBytes(0);
     int length = bytes.length - Integer.BYTES;
     bytes[offset % length] = value;
     byte[] mutated =
         appendChecksum(Arrays.copyOf(bytes, isTruncated ? offset % length + 1 : length));
     NamespaceCheckpoint parsed;
     try {
-      parsed = NamespaceCheckpoint.parse(mutated, "test");
+      parsed = parse(mutated, "test");
     } catch (IOException e) {
-      assertThat(mutated).isNotEqualTo(CHECKPOINT.toBytes());
+      assertThat(mutated).isNotEqualTo(CHECKPOINT.toBytes(0));
       return;
     }
-    assertThat(NamespaceCheckpoint.parse(parsed.toBytes(), "test")).isEqualTo(parsed);
+    assertThat(parse(parsed.toBytes(0), "test")).isEqualTo(parsed);
+  }
+
+  private static NamespaceCheckpoint parse(byte[] bytes, String origin) throws IOException {
+    List<CopyCheckpoint> copies = new ArrayList<>();
+    return NamespaceCheckpoint.fromHeader(
+        CheckpointFormat.read(ByteSource.wrap(bytes), origin, copies::add), copies);
   }
 
   private static void assertRefused(byte[] bytes, String message) {
-    assertThatThrownBy(() -> NamespaceCheckpoint.parse(bytes, "node-1"))
+    assertThatThrownBy(() -> parse(bytes, "node-1"))
         .isInstanceOf(IOException.class)
         .hasMessageContainingAll("node-1", message);
   }

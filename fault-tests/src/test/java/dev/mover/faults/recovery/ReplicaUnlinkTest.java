@@ -1,0 +1,214 @@
+package dev.mover.faults.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.mover.faults.injection.NodeFailpoints.Action;
+import dev.mover.faults.recovery.TestResource.Kind;
+import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.Settings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What happens between the decision to delete a copy and each member's unlink, and afterwards. */
+final class ReplicaUnlinkTest extends RecoveryTestBase {
+  private static final String RECLAIM_FAILPOINT = "storage.beforePropose.RECLAIM";
+
+  @ParameterizedTest
+  @CsvSource({"REPOSITORY,false", "REPOSITORY,true", "VOLUME,false", "VOLUME,true"})
+  void replicaEditedAfterItsReportIsKeptUntilResolved(Kind kind, boolean isStoppedMeanwhile)
+      throws IOException {
+    String nodeId = source.awaitFollower();
+    TestResource resource = createResource(kind, source, MEBIBYTE);
+    Path replica = locateReplica(resource, nodeId);
+    String movePath = moveResource(resource);
+    CompletableFuture<JsonNode> sweep = sweepUntilReported();
+
+    if (isStoppedMeanwhile) {
+      cluster.killNode(nodeId);
+    }
+    addForeignWriteWithOldTime(resource, getQuarantinePath(replica));
+    source.clearFailpoint(RECLAIM_FAILPOINT);
+    var _ = sweep.join();
+    if (isStoppedMeanwhile) {
+      assertMoveState(movePath, "SWITCHED");
+      source.startMembers();
+    }
+
+    sweepOldCopy(movePath, "DIVERGED");
+    cluster.killNode(nodeId);
+    source.startMembers();
+    assertThat(gateway.postJson("/sweeps", Map.of()).get("divergedCount").asInt()).isEqualTo(1);
+    assertThat(locateReplica(resource, nodeId)).isEqualTo(replica);
+    assertThat(resource.hasForeignWrite(replica)).isTrue();
+    JsonNode diff = gateway.getJson(movePath + "/diff");
+    assertThat(diff.get(kind == Kind.VOLUME ? "ranges" : "refs").findValuesAsText("node"))
+        .containsExactly(nodeId);
+    JsonNode resolution =
+        gateway.postJson(
+            movePath + "/resolve",
+            Map.of("action", "save", "fingerprint", diff.get("fingerprint").asText()));
+    assertThat(resolution.get("saved").findValuesAsText("node")).containsExactly(nodeId);
+    assertMoveState(movePath, "COMPLETED");
+    assertThat(replica).doesNotExist();
+  }
+
+  @Test
+  void replicaEditedAfterItsReportForResolveIsKept() throws IOException {
+    List<String> nodeIds = source.getMemberIds();
+    TestResource volume = createResource(Kind.VOLUME, source, MEBIBYTE);
+    Path lateEdit = locateReplica(volume, nodeIds.getLast());
+    String movePath = moveResource(volume);
+    volume.addForeignWrite(locateReplica(volume, nodeIds.getFirst()));
+    sweepOldCopy(movePath, "DIVERGED");
+    String leaderId = source.awaitLeader();
+    source.setFailpoint("storage.beforePropose.RESOLVE", Action.BLOCK);
+    CompletableFuture<Integer> status =
+        CompletableFuture.supplyAsync(() -> discardOldCopy(movePath));
+    awaitFailpoint(leaderId, "storage.beforePropose.RESOLVE");
+
+    addForeignWriteWithOldTime(volume, lateEdit);
+    source.clearFailpoint("storage.beforePropose.RESOLVE");
+
+    assertThat(status.join()).isEqualTo(409);
+    assertThat(volume.hasForeignWrite(lateEdit)).isTrue();
+    assertMoveState(movePath, "DIVERGED");
+    assertThat(discardOldCopy(movePath)).isEqualTo(200);
+    assertThat(lateEdit).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void unmodifiedReplicaIsUnlinkedWithoutASecondRead(Kind kind) throws IOException {
+    TestResource resource = createResource(kind, source, MEBIBYTE);
+    var _ = locateReplica(resource, source.awaitLeader());
+    String movePath = moveResource(resource);
+    CompletableFuture<JsonNode> sweep = sweepUntilReported();
+
+    source.setFailpoint("storage.verifyReplica", Action.THROW);
+    source.clearFailpoint(RECLAIM_FAILPOINT);
+
+    assertThat(sweep.join().get("kept")).isEmpty();
+    assertMoveState(movePath, "COMPLETED");
+    assertThat(source.getMemberIds())
+        .noneMatch(id -> cluster.getFailpoints(id).isReached("storage.verifyReplica"));
+  }
+
+  @Test
+  void deletionFinishesAfterCrashInTheLastComparison() throws IOException {
+    String nodeId = source.awaitFollower();
+    TestResource repository = createResource(Kind.REPOSITORY, source, 4096);
+    Path replica = locateReplica(repository, nodeId);
+    String movePath = moveResource(repository);
+    cluster.getFailpoints(nodeId).setAction("storage.compareStamp", Action.HALT);
+    gateway.postJson("/sweeps", Map.of());
+    awaitHalt(nodeId, "storage.compareStamp");
+
+    source.startMembers();
+
+    sweepOldCopy(movePath, "COMPLETED");
+    assertThat(DurableFiles.getParent(getQuarantinePath(replica))).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void filesPutBackAfterTheUnlinkAreNeverDeleted(boolean redoesDeletion) throws IOException {
+    String nodeId = source.awaitFollower();
+    if (redoesDeletion) {
+      blockCheckpoints(nodeId);
+    }
+    TestResource repository = createResource(Kind.REPOSITORY, source, 4096);
+    Path replica = locateReplica(repository, nodeId);
+    sweepOldCopy(moveResource(repository), "COMPLETED");
+    long index = source.getCommitIndex();
+    waitUntil(
+        "the deletion is checkpointed",
+        () -> redoesDeletion || cluster.getGroupStatus(nodeId).getDurableIndex() >= index);
+    Path file = Files.writeString(Files.createDirectory(replica).resolve("backup"), "content");
+
+    cluster.killNode(nodeId);
+    source.startMembers();
+
+    assertThat(gateway.postJson("/sweeps", Map.of()).get("unexplained").findValuesAsText("path"))
+        .containsExactly(replica.toString());
+    assertThat(file).hasContent("content");
+    DurableFiles.deleteRecursively(replica);
+  }
+
+  /** The stopped member holds the current copy, or the destination of a cancelled move. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nameIsKeptUntilAStoppedMemberHasUnlinkedItsReplica(boolean holdsStagingCopy)
+      throws IOException {
+    TestGroup namespace = holdsStagingCopy ? destination : source;
+    String nodeId = namespace.awaitFollower();
+    TestResource repository = createResource(Kind.REPOSITORY, source, 4096);
+    String movePath = holdMove(repository);
+    waitUntil("it has a replica", () -> Files.exists(locateReplica(repository, nodeId)));
+    Path replica = locateReplica(repository, nodeId);
+    cluster.killNode(nodeId);
+    gateway.postJson(movePath + "/cancel", Map.of());
+    waitUntil(
+        "the move is aborted",
+        () -> gateway.getJson(movePath).get("state").asText().equals("ABORTED"));
+    Map<String, String> name = Map.of("name", repository.getName());
+    gateway.postJson("/repositories/delete", name);
+
+    JsonNode sweep = gateway.postJson("/sweeps", Map.of());
+
+    assertThat(sweep.get("kept").toString()).contains("not yet unlinked on " + nodeId);
+    assertThat(replica).exists();
+    assertThat(gateway.tryPostJson("/repositories", name).body()).contains("is reserved");
+    namespace.startMembers();
+    assertThat(gateway.postJson("/sweeps", Map.of()).get("releasedNameCount").asInt()).isEqualTo(1);
+    assertThat(replica).doesNotExist();
+    gateway.postJson("/repositories", name);
+  }
+
+  @Override
+  Settings createSettings() {
+    return super.createSettings().with("sweep.deletedRetention", "0s");
+  }
+
+  /** Starts a sweep that stops once every member has reported its replica of the old copy. */
+  private CompletableFuture<JsonNode> sweepUntilReported() throws IOException {
+    String leaderId = source.awaitLeader();
+    source.setFailpoint(RECLAIM_FAILPOINT, Action.BLOCK);
+    CompletableFuture<JsonNode> sweep =
+        CompletableFuture.supplyAsync(() -> gateway.postJson("/sweeps", Map.of()));
+    awaitFailpoint(leaderId, RECLAIM_FAILPOINT);
+    return sweep;
+  }
+
+  private int discardOldCopy(String movePath) {
+    String fingerprint = gateway.getJson(movePath + "/diff").get("fingerprint").asText();
+    return gateway
+        .tryPostJson(movePath + "/resolve", Map.of("action", "discard", "fingerprint", fingerprint))
+        .statusCode();
+  }
+
+  /** A volume's data file keeps its size and its modification time. */
+  private static void addForeignWriteWithOldTime(TestResource resource, Path replica)
+      throws IOException {
+    Path file = resource.getKind() == Kind.VOLUME ? replica.resolve("data") : replica;
+    FileTime modificationTime = Files.getLastModifiedTime(file);
+    resource.addForeignWrite(replica);
+    Files.setLastModifiedTime(file, modificationTime);
+  }
+
+  private static Path getQuarantinePath(Path replica) {
+    return DurableFiles.getParent(replica)
+        .resolveSibling("quarantine")
+        .resolve(replica.getFileName());
+  }
+}

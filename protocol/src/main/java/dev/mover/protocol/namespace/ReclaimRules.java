@@ -1,0 +1,74 @@
+package dev.mover.protocol.namespace;
+
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.CopyState;
+import dev.mover.protocol.ReplicaReport;
+import java.util.List;
+
+/**
+ * Decides from members' reports whether the files of an old copy may be unlinked.
+ *
+ * <p>Reclaim and Resolve rest on reports that are outdated when the entry is applied. So DELETED
+ * only permits each member to unlink its replica if {@link #mayUnlink} holds for its files at that
+ * time. Otherwise the member keeps them, and the copy counts as DIVERGED until the next Resolve.
+ */
+public final class ReclaimRules {
+  private ReclaimRules() {}
+
+  /** A missing replica, or an unmodified one at an older version, holds nothing to lose. */
+  static boolean isMismatch(CopyRecord copy, ReplicaReport report) {
+    return switch (report.getCondition()) {
+      case MISSING -> false;
+      case INTACT ->
+          report.getVersion() > copy.getVersion()
+              || (report.getVersion() == copy.getVersion()
+                  && !report.getDigest().equals(copy.getDigest()));
+      case MODIFIED, UNREACHABLE, CONDITION_UNSPECIFIED, UNRECOGNIZED -> true;
+    };
+  }
+
+  /** Returns whether a replica of a DELETED old copy is unmodified, or as the operator saw it. */
+  public static boolean mayUnlink(CopyRecord deleted, ReplicaReport report) {
+    return !isMismatch(deleted, report)
+        || (!report.getFingerprint().isEmpty()
+            && deleted.getResolvedReportsList().stream()
+                .anyMatch(
+                    resolved ->
+                        resolved.getNodeId().equals(report.getNodeId())
+                            && resolved.getFingerprint().equals(report.getFingerprint())));
+  }
+
+  /**
+   * Returns the record that a member's replica of a DELETED copy follows until it is unlinked. An
+   * old copy stays in its previous state, in which its files can be verified.
+   */
+  public static CopyRecord getRecordBeforeUnlink(CopyRecord deleted) {
+    if (!deleted.hasSuccessor()) {
+      return deleted;
+    }
+    return deleted.toBuilder()
+        .setState(
+            deleted.getResolvedReportsCount() > 0 ? CopyState.DIVERGED : CopyState.QUARANTINED)
+        .build();
+  }
+
+  /**
+   * Returns {@code copy}, as DIVERGED if it is DELETED and a member has kept a modified replica.
+   */
+  public static CopyRecord includeKeptReplicas(CopyRecord copy, List<ReplicaReport> reports) {
+    List<ReplicaReport> kept =
+        reports.stream()
+            .filter(report -> report.getCondition() == ReplicaReport.Condition.MODIFIED)
+            .toList();
+    return copy.getState() == CopyState.DELETED && copy.hasSuccessor() && !kept.isEmpty()
+        ? copy.toBuilder().setState(CopyState.DIVERGED).addAllMismatches(kept).build()
+        : copy;
+  }
+
+  /** Returns whether an inspection of a DELETED copy proves that no member has files of it. */
+  public static boolean isUnlinked(List<ReplicaReport> reports) {
+    return !reports.isEmpty()
+        && reports.stream()
+            .allMatch(report -> report.getCondition() == ReplicaReport.Condition.MISSING);
+  }
+}

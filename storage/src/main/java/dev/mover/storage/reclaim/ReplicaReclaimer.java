@@ -1,0 +1,205 @@
+package dev.mover.storage.reclaim;
+
+import com.google.common.collect.Iterables;
+import dev.mover.protocol.CopyId;
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.CopyState;
+import dev.mover.protocol.ReplicaReport;
+import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.namespace.ReclaimRules;
+import dev.mover.runtime.Failpoints;
+import dev.mover.runtime.ParallelTasks;
+import dev.mover.storage.replica.Replica;
+import dev.mover.storage.replica.ReplicaLayout;
+import dev.mover.storage.replica.ReplicaSet;
+import dev.mover.storage.replica.ReplicaUnavailableException;
+import dev.mover.storage.state.NamespaceState;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Unlinks this member's replicas of DELETED copies. Thread-safe.
+ *
+ * <ol>
+ *   <li>A replica of an old copy is checked again, and kept unless {@link ReclaimRules#mayUnlink}.
+ *   <li>The directory is renamed into the trash and unlinked.
+ *   <li>The tombstone is stored. From then on no record explains files at the replica's path, even
+ *       during redo, so they are never deleted.
+ * </ol>
+ *
+ * <p>After a crash before the last step, the checkpoint or the log starts the deletion again.
+ */
+public final class ReplicaReclaimer {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaReclaimer.class);
+  private static final int CONCURRENCY = 16;
+
+  /** Bounds the time between a replica's last check and its unlink. */
+  private static final int MAX_BATCH_SIZE = 64;
+
+  private final ReplicaSet replicas;
+  private final ReplicaLayout layout;
+  private final InspectionService inspector;
+  private final NamespaceState state;
+  private final Map<CopyId, CompletableFuture<Void>> runningDeletions = new ConcurrentHashMap<>();
+  private final Map<CopyId, KeptReplica> keptReplicas = new ConcurrentHashMap<>();
+
+  /** A replica that failed its last check under {@code record}. Resolve changes the record. */
+  private record KeptReplica(CopyRecord record, String detail) {}
+
+  public ReplicaReclaimer(
+      ReplicaSet replicas,
+      ReplicaLayout layout,
+      InspectionService inspector,
+      NamespaceState state) {
+    this.replicas = replicas;
+    this.layout = layout;
+    this.inspector = inspector;
+    this.state = state;
+  }
+
+  /** Empties the trash, and finishes every deletion that is not deferred. */
+  public void finishAllDeletions() throws IOException {
+    layout.emptyTrash();
+    for (List<CopyId> batch :
+        Iterables.partition(state.getPendingDeletions().keySet(), MAX_BATCH_SIZE)) {
+      finishDeletions(batch);
+    }
+  }
+
+  /** Returns once each DELETED copy among {@code ids} is unlinked, kept or deferred. */
+  void finishDeletions(List<CopyId> ids) throws IOException {
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    List<CompletableFuture<Void>> concurrentDeletions = new ArrayList<>();
+    List<CopyId> claimedIds = new ArrayList<>();
+    for (CopyId id : ids) {
+      if (state.getPendingDeletions().containsKey(id)) {
+        CompletableFuture<Void> running = runningDeletions.putIfAbsent(id, completion);
+        if (running == null) {
+          claimedIds.add(id);
+        } else {
+          concurrentDeletions.add(running);
+        }
+      }
+    }
+    try {
+      deleteReplicas(claimedIds);
+    } finally {
+      claimedIds.forEach(runningDeletions::remove);
+      completion.complete(null);
+    }
+    concurrentDeletions.forEach(CompletableFuture::join);
+  }
+
+  /**
+   * Reports a copy whose deletion is unfinished: MODIFIED if its replica is kept. Returns empty for
+   * any other copy.
+   */
+  Optional<ReplicaReport> reportPendingDeletion(CopyId id) throws IOException {
+    if (!state.getPendingDeletions().containsKey(id)) {
+      return Optional.empty();
+    }
+    KeptReplica kept = keptReplicas.get(id);
+    if (kept == null) {
+      throw new ReplicaUnavailableException(id, "it is not unlinked yet");
+    }
+    return Optional.of(
+        inspector.recheckReplica(replicas.getReplica(id)).report().toBuilder()
+            .setCondition(ReplicaReport.Condition.MODIFIED)
+            .setDetail(kept.detail())
+            .build());
+  }
+
+  private void deleteReplicas(List<CopyId> ids) throws IOException {
+    Queue<CopyRecord> trashedCopies = new ConcurrentLinkedQueue<>();
+    ParallelTasks.runAll(
+        ids,
+        CONCURRENCY,
+        id -> {
+          CopyRecord record = state.getPendingDeletions().get(id);
+          try {
+            if (record != null && moveToTrash(record)) {
+              trashedCopies.add(record);
+            }
+          } catch (ReplicaUnavailableException e) {
+            LOG.debug("Deletion is deferred", e);
+          } catch (IOException e) {
+            LOG.warn("The deletion of {} is deferred: {}", Copies.formatId(id), e.toString());
+          }
+        });
+    if (!trashedCopies.isEmpty()) {
+      layout.unlinkReplicas(trashedCopies.stream().map(CopyRecord::getId).toList());
+      state.completeDeletions(List.copyOf(trashedCopies));
+    }
+  }
+
+  /** Returns whether the copy has no replica outside the trash. */
+  private boolean moveToTrash(CopyRecord record) throws IOException {
+    Replica replica = replicas.findReplica(record.getId()).orElse(null);
+    if (replica == null) {
+      return true;
+    }
+    if (replica.getRecord().getState() != CopyState.DELETED
+        && !deleteIfUnmodified(replica, record)) {
+      return false;
+    }
+    replicas.relocateReplica(replica);
+    inspector.dropReport(record.getId());
+    return true;
+  }
+
+  private boolean deleteIfUnmodified(Replica replica, CopyRecord record) throws IOException {
+    KeptReplica kept = keptReplicas.get(record.getId());
+    if (kept != null && kept.record().equals(record)) {
+      return false;
+    }
+    keptReplicas.remove(record.getId());
+    Failpoints.reach("storage.beforeRecheck", record.getId().getResourceId());
+    Optional<InspectionService.StampedReport> last = inspector.findLastReport(replica.getId());
+    if (last.isPresent() && deleteIfPermitted(replica, record, last.get())) {
+      return true;
+    }
+    // A check that has to flush the replica outdates its own stamp. The second one does not.
+    for (int attemptCount = 0; attemptCount < 2; attemptCount++) {
+      InspectionService.StampedReport checked = inspector.recheckReplica(replica);
+      if (deleteIfPermitted(replica, record, checked)) {
+        return true;
+      }
+      if (checked.report().getCondition() == ReplicaReport.Condition.UNREACHABLE) {
+        return false;
+      }
+      if (!ReclaimRules.mayUnlink(record, checked.report())) {
+        keepReplica(replica, record, checked.report());
+        return false;
+      }
+    }
+    return false;
+  }
+
+  private boolean deleteIfPermitted(
+      Replica replica, CopyRecord record, InspectionService.StampedReport checked)
+      throws IOException {
+    return ReclaimRules.mayUnlink(record, checked.report())
+        && replicas.deleteReplicaIf(replica, record, checked.stamp()::matches);
+  }
+
+  private void keepReplica(Replica replica, CopyRecord record, ReplicaReport report)
+      throws IOException {
+    String detail =
+        "it changed after the deletion of the copy was decided: "
+            + (report.getDetail().isEmpty() ? "its digest differs" : report.getDetail());
+    replicas.advanceReplica(record.toBuilder().setState(CopyState.DIVERGED).build(), List.of());
+    inspector.dropReport(record.getId());
+    keptReplicas.put(record.getId(), new KeptReplica(record, detail));
+    replicas.relocateReplica(replica);
+    LOG.warn("Keeping {}, because {}", replica.getPath(), detail);
+  }
+}

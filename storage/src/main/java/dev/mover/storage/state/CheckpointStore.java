@@ -1,0 +1,148 @@
+package dev.mover.storage.state;
+
+import com.google.common.io.ByteSource;
+import com.google.common.io.MoreFiles;
+import dev.mover.protocol.CopyCheckpoint;
+import dev.mover.protocol.CopyId;
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.CopyState;
+import dev.mover.runtime.DurableFiles;
+import dev.mover.storage.peer.CheckpointHeader;
+import dev.mover.storage.replica.ReplicaLayout;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * This member's checkpoint file and its {@link TombstoneStore}, which together hold every record. A
+ * checkpoint lists a DELETED copy only while this member has yet to unlink its replica.
+ */
+final class CheckpointStore {
+  static final String FILE_NAME = "checkpoint";
+  private static final int TOMBSTONE_BATCH_SIZE = 4096;
+
+  private final Path file;
+  private final Path receivedFile;
+  private final ReplicaLayout layout;
+  private final TombstoneStore tombstones;
+
+  CheckpointStore(Path dataDirectory, ReplicaLayout layout) throws IOException {
+    this.layout = layout;
+    file = dataDirectory.resolve(FILE_NAME);
+    receivedFile = dataDirectory.resolve("checkpoint.received");
+    Files.deleteIfExists(receivedFile);
+    tombstones = new TombstoneStore(dataDirectory, readHeader(file).getTombstoneBytes());
+  }
+
+  /** Returns the header of a checkpoint file, or the default one if the file does not exist. */
+  static CheckpointHeader readHeader(Path file) throws IOException {
+    return Files.exists(file)
+        ? CheckpointFormat.read(MoreFiles.asByteSource(file), file.toString(), _ -> {})
+        : CheckpointHeader.getDefaultInstance();
+  }
+
+  TombstoneStore getTombstones() {
+    return tombstones;
+  }
+
+  /**
+   * A file with every tombstone does not say which deletions are unfinished, so only a quarantined
+   * directory counts as a replica. Any other may have been put back.
+   */
+  Optional<NamespaceCheckpoint> loadCheckpoint() throws IOException {
+    if (Files.notExists(file)) {
+      return Optional.empty();
+    }
+    boolean isLocal = readHeader(file).getFormatVersion() == CheckpointFormat.LOCAL_VERSION;
+    return Optional.of(
+        readCheckpoint(file, file.toString(), id -> isLocal || layout.isQuarantined(id)));
+  }
+
+  void saveCheckpoint(NamespaceCheckpoint checkpoint) throws IOException {
+    DurableFiles.replace(file, checkpoint.toBytes(tombstones.getExtent().sizeBytes()));
+  }
+
+  /** Writes the stored checkpoint and every tombstone, in the format that all builds read. */
+  void sendCheckpoint(OutputStream output) throws IOException {
+    List<CopyCheckpoint> copies = new ArrayList<>();
+    CheckpointHeader header =
+        CheckpointFormat.read(
+            ByteSource.wrap(Files.readAllBytes(file)), file.toString(), copies::add);
+    copies.removeIf(copy -> isSuperseded(copy.getRecord()));
+    // Read last, so that it includes the tombstone of every copy that was left out.
+    TombstoneStore.Extent extent = tombstones.getExtent();
+    CheckpointFormat.write(
+        header.toBuilder()
+            .setFormatVersion(CheckpointFormat.COMPLETE_VERSION)
+            .setCopyCount(copies.size() + extent.entryCount())
+            .clearTombstoneBytes()
+            .build(),
+        consumer -> {
+          for (CopyCheckpoint copy : copies) {
+            consumer.acceptCopy(copy);
+          }
+          tombstones.visitEntries(
+              0,
+              extent,
+              (_, record) -> {
+                consumer.acceptCopy(CopyCheckpoint.newBuilder().setRecord(record).build());
+                return true;
+              });
+        },
+        output);
+  }
+
+  /** Reads what {@link #sendCheckpoint} wrote. It stores the tombstones but not the checkpoint. */
+  NamespaceCheckpoint receiveCheckpoint(
+      InputStream input, String origin, Predicate<CopyId> hasReplica) throws IOException {
+    try {
+      Files.copy(input, receivedFile, StandardCopyOption.REPLACE_EXISTING);
+      return readCheckpoint(
+          receivedFile,
+          origin,
+          id -> hasReplica.test(id) || Files.exists(layout.locateReplica(id)));
+    } finally {
+      Files.deleteIfExists(receivedFile);
+    }
+  }
+
+  /** Moves each DELETED copy to the tombstones, unless it {@code needsUnlink}. */
+  private NamespaceCheckpoint readCheckpoint(
+      Path source, String origin, Predicate<CopyId> needsUnlink) throws IOException {
+    Map<CopyId, CopyCheckpoint> copies = new LinkedHashMap<>();
+    List<CopyRecord> batch = new ArrayList<>();
+    CheckpointHeader header =
+        CheckpointFormat.read(
+            MoreFiles.asByteSource(source),
+            origin,
+            copy -> {
+              CopyRecord record = copy.getRecord();
+              if (record.getState() == CopyState.DELETED && !needsUnlink.test(record.getId())) {
+                copies.remove(record.getId());
+                batch.add(record);
+              } else if (!isSuperseded(record)) {
+                copies.put(record.getId(), copy);
+              }
+              if (batch.size() == TOMBSTONE_BATCH_SIZE) {
+                tombstones.addTombstones(batch);
+                batch.clear();
+              }
+            });
+    tombstones.addTombstones(batch);
+    return NamespaceCheckpoint.fromHeader(header, List.copyOf(copies.values()));
+  }
+
+  private boolean isSuperseded(CopyRecord record) {
+    return record.getState() != CopyState.DELETED
+        && tombstones.findTombstone(record.getId()).isPresent();
+  }
+}

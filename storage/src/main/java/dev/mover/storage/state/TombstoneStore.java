@@ -1,0 +1,223 @@
+package dev.mover.storage.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.CountingInputStream;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.mover.protocol.CopyId;
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.namespace.Copies;
+import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.Fatal;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInput;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The records of the DELETED copies of which this member has no replica, kept for ever in an
+ * append-only file. Each entry is a length, a CRC32C and a {@link CopyRecord}; the last entry of a
+ * copy counts. Thread-safe.
+ *
+ * <p>The file may be ahead of the checkpoint. Redo then finds the tombstone in place of the copy's
+ * earlier states, and its guards reject the entries that led to it.
+ */
+public final class TombstoneStore {
+  private static final int ENTRY_HEADER_BYTES = 2 * Integer.BYTES;
+  private static final int MAX_RECORD_BYTES = 64 << 20;
+
+  /** Tombstones in the order of their deletion. A copy may appear again, with a later record. */
+  public record Page(List<CopyRecord> records, long nextCursor) {}
+
+  /** The durable entries at one time. */
+  record Extent(long sizeBytes, long entryCount) {}
+
+  /** Receives the record at an offset of the file, and returns whether to continue. */
+  @FunctionalInterface
+  interface EntryVisitor {
+    boolean visitEntry(long offset, CopyRecord record) throws IOException;
+  }
+
+  private final Path path;
+
+  /** Unlike a channel, these files stay open when a thread that uses them is interrupted. */
+  private final RandomAccessFile reader;
+
+  private final RandomAccessFile writer;
+  private final TombstoneIndex index = new TombstoneIndex();
+  private volatile Extent extent = new Extent(0, 0);
+
+  /**
+   * Opens the file and drops a torn end, whose deletions the checkpoint or the log still has.
+   *
+   * @param requiredBytes the size when the checkpoint was written
+   */
+  TombstoneStore(Path dataDirectory, long requiredBytes) throws IOException {
+    path = dataDirectory.resolve("tombstones");
+    writer = new RandomAccessFile(path.toFile(), "rw");
+    reader = new RandomAccessFile(path.toFile(), "r");
+    AtomicLong entryCount = new AtomicLong();
+    long sizeBytes =
+        scanEntries(
+            0,
+            writer.length(),
+            (offset, record) -> {
+              index.addOffset(computeHash(record.getId()), offset);
+              entryCount.incrementAndGet();
+              return true;
+            });
+    if (sizeBytes < requiredBytes) {
+      throw new IOException(
+          "%s is damaged at byte %d; the checkpoint needs its first %d bytes"
+              .formatted(path, sizeBytes, requiredBytes));
+    }
+    writer.setLength(sizeBytes);
+    writer.getFD().sync();
+    DurableFiles.syncDirectory(dataDirectory);
+    extent = new Extent(sizeBytes, entryCount.get());
+  }
+
+  /** Halts on a read failure, since a guard that misses a tombstone could revive its copy. */
+  public Optional<CopyRecord> findTombstone(CopyId id) {
+    synchronized (index) {
+      try {
+        for (long offset : index.findOffsets(computeHash(id))) {
+          reader.seek(offset);
+          CopyRecord record = readEntry(reader).orElseThrow(() -> createDamageException(offset));
+          if (record.getId().equals(id)) {
+            return Optional.of(record);
+          }
+        }
+        return Optional.empty();
+      } catch (IOException e) {
+        throw Fatal.halt("cannot read " + path, e);
+      }
+    }
+  }
+
+  /** Reads up to {@code limit} records after {@code cursor}, which is 0 for the first page. */
+  public Page readPage(long cursor, int limit) throws IOException {
+    List<CopyRecord> records = new ArrayList<>();
+    long nextCursor =
+        visitEntries(cursor, extent, (_, record) -> records.size() < limit && records.add(record));
+    return new Page(records, nextCursor);
+  }
+
+  Extent getExtent() {
+    return extent;
+  }
+
+  /** Makes {@code records} durable. It skips those that are stored already. */
+  synchronized void addTombstones(Collection<CopyRecord> records) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    DataOutputStream output = new DataOutputStream(bytes);
+    Map<Long, CopyId> idsByOffset = new HashMap<>();
+    for (CopyRecord record : records) {
+      if (!findTombstone(record.getId()).equals(Optional.of(record))) {
+        idsByOffset.put(extent.sizeBytes() + bytes.size(), record.getId());
+        byte[] content = record.toByteArray();
+        output.writeInt(content.length);
+        output.writeInt(Hashing.crc32c().hashBytes(content).asInt());
+        output.write(content);
+      }
+    }
+    if (idsByOffset.isEmpty()) {
+      return;
+    }
+    // After a failure, the next call overwrites what this one has written.
+    writer.seek(extent.sizeBytes());
+    writer.write(bytes.toByteArray());
+    try {
+      writer.getFD().sync();
+    } catch (IOException e) {
+      throw Fatal.halt("cannot flush " + path, e);
+    }
+    synchronized (index) {
+      idsByOffset.forEach((offset, id) -> index.addOffset(computeHash(id), offset));
+    }
+    extent =
+        new Extent(extent.sizeBytes() + bytes.size(), extent.entryCount() + idsByOffset.size());
+  }
+
+  /** Returns the offset of the entry that {@code visitor} refused, or the end of {@code end}. */
+  @CanIgnoreReturnValue
+  long visitEntries(long startOffset, Extent end, EntryVisitor visitor) throws IOException {
+    AtomicBoolean isRefused = new AtomicBoolean();
+    long offset =
+        scanEntries(
+            startOffset,
+            end.sizeBytes(),
+            (entryOffset, record) -> {
+              isRefused.set(!visitor.visitEntry(entryOffset, record));
+              return !isRefused.get();
+            });
+    if (offset < end.sizeBytes() && !isRefused.get()) {
+      throw createDamageException(offset);
+    }
+    return offset;
+  }
+
+  /** Returns the offset at which it stopped, which may be that of an invalid entry. */
+  private long scanEntries(long startOffset, long endOffset, EntryVisitor visitor)
+      throws IOException {
+    try (InputStream file = Files.newInputStream(path)) {
+      file.skipNBytes(Math.min(startOffset, endOffset));
+      CountingInputStream counter = new CountingInputStream(new BufferedInputStream(file));
+      DataInputStream input = new DataInputStream(counter);
+      long offset = startOffset;
+      while (offset + ENTRY_HEADER_BYTES < endOffset) {
+        Optional<CopyRecord> record = readEntry(input);
+        if (record.isEmpty() || !visitor.visitEntry(offset, record.get())) {
+          break;
+        }
+        offset = startOffset + counter.getCount();
+      }
+      return offset;
+    }
+  }
+
+  /** Returns empty if the entry is truncated or does not match its checksum. */
+  private static Optional<CopyRecord> readEntry(DataInput input) throws IOException {
+    try {
+      byte[] header = new byte[ENTRY_HEADER_BYTES];
+      input.readFully(header);
+      int length = ByteBuffer.wrap(header).getInt(0);
+      if (length <= 0 || length > MAX_RECORD_BYTES) {
+        return Optional.empty();
+      }
+      byte[] content = new byte[length];
+      input.readFully(content);
+      return Hashing.crc32c().hashBytes(content).asInt()
+              == ByteBuffer.wrap(header).getInt(Integer.BYTES)
+          ? Optional.of(CopyRecord.parseFrom(content))
+          : Optional.empty();
+    } catch (EOFException e) {
+      return Optional.empty();
+    }
+  }
+
+  private IOException createDamageException(long offset) {
+    return new IOException(path + " is damaged at byte " + offset);
+  }
+
+  private static int computeHash(CopyId id) {
+    return Hashing.murmur3_32_fixed().hashString(Copies.formatId(id), UTF_8).asInt();
+  }
+}

@@ -1,0 +1,63 @@
+package dev.mover.storage.reclaim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class FileStampTest {
+  @TempDir Path root;
+  private Path directory;
+  private Path file;
+
+  @BeforeEach
+  void createTree() throws IOException {
+    directory = root.resolve("replica");
+    file = Files.createDirectories(directory.resolve("refs")).resolve("main");
+    Files.writeString(file, "first");
+  }
+
+  @Test
+  void stampSurvivesARenameOfTheDirectory() throws IOException {
+    FileStamp stamp = FileStamp.take(directory);
+
+    assertThat(stamp.isSettled()).isTrue();
+    assertThat(stamp.matches(Files.move(directory, root.resolve("renamed")))).isTrue();
+  }
+
+  /** Each write follows the previous one by less than a tick of the file system's clock. */
+  @Test
+  void writeThatKeepsSizeAndModificationTimeChangesTheStamp() throws IOException {
+    FileTime modificationTime = Files.getLastModifiedTime(file);
+    for (int writeIndex = 0; writeIndex < 20; writeIndex++) {
+      FileStamp stamp = FileStamp.take(directory);
+
+      Files.writeString(file, "%05d".formatted(writeIndex), StandardOpenOption.WRITE);
+      Files.setLastModifiedTime(file, modificationTime);
+
+      assertThat(stamp.matches(directory)).isFalse();
+    }
+  }
+
+  @Test
+  void addedOrRemovedEntryChangesTheStamp() throws IOException {
+    FileStamp stamp = FileStamp.take(directory);
+    Files.createDirectory(directory.resolve("added"));
+    assertThat(stamp.matches(directory)).isFalse();
+
+    stamp = FileStamp.take(directory);
+    Files.delete(file);
+    assertThat(stamp.matches(directory)).isFalse();
+  }
+
+  @Test
+  void stampOfAnAbsentDirectoryMatchesNoFiles() throws IOException {
+    assertThat(FileStamp.take(root.resolve("absent")).matches(directory)).isFalse();
+  }
+}

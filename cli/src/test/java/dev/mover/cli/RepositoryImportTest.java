@@ -3,19 +3,22 @@ package dev.mover.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.Splitter;
 import dev.mover.cli.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.eclipse.jgit.internal.storage.file.FileRepository;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Imports repositories made by stock git and compares the stored replica using stock git. */
 final class RepositoryImportTest {
@@ -25,6 +28,7 @@ final class RepositoryImportTest {
 
   @BeforeAll
   static void startCluster() throws IOException {
+    JGitEnvironment.isolateConfiguration();
     runner = new CommandRunner(clusterDirectory);
     runner.runJson(
         "cluster up --namespaces 1 --gateways 1 --replicas 1 --set gateway.maxPushSize=1MiB");
@@ -126,6 +130,7 @@ final class RepositoryImportTest {
         Files.createDirectories(work.resolve(".git/lfs/objects")).resolve("object"), "content");
     Files.writeString(work.resolve(".git/refs/heads/corrupt"), "not an object id");
     Files.createFile(work.resolve(".git/refs/heads/truncated"));
+    Files.writeString(work.resolve(".git/refs/heads/trunk (copy)"), detachedId);
 
     CommandRunner.Result result =
         runner.runCommand("repo import " + work + " --name acme/omissions");
@@ -137,6 +142,7 @@ final class RepositoryImportTest {
             "symbolic ref refs/heads/alias",
             "refs/heads/corrupt is not imported",
             "refs/heads/truncated is imported with its older value",
+            "refs/heads/trunk (copy) is not imported",
             "HEAD is detached");
     assertThat(result.exitStatus()).isZero();
     assertThat(runGit(getReplicaPath("acme/omissions"), "rev-parse refs/imported/detached-head"))
@@ -169,9 +175,35 @@ final class RepositoryImportTest {
 
   @Test
   void importsALinkedWorkTreeWithItsOwnHead() throws Exception {
-    runGit(createRepository("primary"), "worktree add -b feature ../linked");
+    runScript(
+        createRepository("primary"),
+        """
+        git worktree add -b feature ../linked
+        git update-ref refs/bisect/bad HEAD
+        git -C ../linked update-ref refs/worktree/own HEAD
+        """);
     runner.runJson("repo import " + directory.resolve("linked") + " --name acme/linked");
     assertReplicaMatches("acme/linked", directory.resolve("linked"));
+  }
+
+  /** Git before 2.45 has no reftables, so JGit converts a clone that stands in for each stack. */
+  @Test
+  void importsALinkedWorkTreeWithReftables() throws Exception {
+    Path primary = createRepository("primary");
+    runScript(primary, "git worktree add -b feature ../linked; git clone --bare ../linked ../own");
+    String expectedRefs = runGit(primary, "for-each-ref");
+    for (Path gitDirectory : List.of(primary.resolve(".git"), directory.resolve("own"))) {
+      try (FileRepository repository = new FileRepository(gitDirectory.toFile())) {
+        repository.convertRefStorage("reftable", false, false);
+      }
+    }
+    runScript(directory, "mv own/reftable own/HEAD primary/.git/worktrees/linked/");
+
+    runner.runJson("repo import " + directory.resolve("linked") + " --name acme/reftable");
+
+    Path replica = getReplicaPath("acme/reftable");
+    assertThat(runGit(replica, "for-each-ref")).isEqualTo(expectedRefs);
+    assertThat(runGit(replica, "symbolic-ref HEAD")).contains("refs/heads/feature");
   }
 
   @Test
@@ -195,6 +227,107 @@ final class RepositoryImportTest {
     assertThat(runner.runJson(command).get(0).get("sentBytes").asLong())
         .isBetween(200_000L, 700_000L);
     assertReplicaMatches("acme/large", work);
+  }
+
+  @Test
+  void importsARepositoryInsideABareOneOrNamesIt() throws Exception {
+    createRepository("source");
+    runGit(directory, "init --bare hosted/team");
+    runGit(directory, "clone --bare source hosted/team/tools.git");
+    runGit(directory, "clone source hosted/checkout.git");
+
+    assertThat(
+            runner
+                .runJson("repo import " + directory.resolve("hosted") + " --name nested")
+                .findValuesAsText("name"))
+        .containsExactly("nested/checkout", "nested/team", "nested/team/tools");
+    assertThat(
+            runner
+                .runCommand("repo import --dry-run " + directory.resolve("hosted/team"))
+                .standardError())
+        .contains("tools.git is inside the repository");
+  }
+
+  @Test
+  void warnsOfAnLfsPointerThatOnlyTheHistoryHas() throws Exception {
+    Path work = createRepository("work");
+    Files.writeString(
+        work.resolve("model.bin"),
+        "version https://git-lfs.github.com/spec/v1\noid sha256:" + "a".repeat(64) + "\nsize 8\n");
+    runScript(work, "git add -A; git commit -m add; git rm model.bin; git commit -m remove");
+
+    assertThat(runner.runJson("repo import " + work + " --name acme/lfs").toString())
+        .contains("LFS pointers, such as model.bin");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
+          empty-tree => git branch pages $(git commit-tree -m root $(git hash-object -t tree /dev/null))
+          gerrit => git update-ref refs/meta/config HEAD; git symbolic-ref HEAD refs/meta/config
+          linked-head => git branch other; git pack-refs --all; ln -sf refs/heads/other HEAD
+          head-without-space => git branch other; echo ref:refs/heads/other >HEAD
+          latin-1 => git branch $(printf 'a\\377'); git pack-refs --all; git branch $(printf 'b\\377')
+          unsorted => git branch a; git pack-refs --all; grep -v '#' packed-refs | tac >p; mv p packed-refs
+          index-version-1 => git -c pack.indexVersion=1 repack -ad
+          quoted-alternate => mv objects ../shared; mkdir -p objects/info; echo '"../../shared"' >objects/info/alternates
+          """)
+  void importsALayoutThatGitAccepts(String name, String script) throws Exception {
+    Path gitDirectory = createRepository("work").resolve(".git");
+    runScript(gitDirectory, script);
+
+    runner.runJson("repo import " + gitDirectory + " --name layout/" + name + " --dry-run");
+    JsonNode results = runner.runJson("repo import " + gitDirectory + " --name layout/" + name);
+
+    assertThat(results.at("/0/warnings")).isEmpty();
+    String listRefs = "git for-each-ref | od -c; git symbolic-ref HEAD";
+    assertThat(runScript(getReplicaPath("layout/" + name), listRefs))
+        .isEqualTo(runScript(gitDirectory, listRefs));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
+          branch-at-tag => must point at a commit => git tag -am t v1; git rev-parse v1 >refs/heads/release
+          directory-and-file => is a directory of => git tag v1; echo $(git rev-parse HEAD) refs/tags/v1/fix >packed-refs
+          missing-blob => Missing => rm -f objects/$(git rev-parse HEAD:work | sed 's,..,&/,')
+          wrong-type => malformed tag => printf 'object %s\\ntype commit\\ntag x' $(git rev-parse HEAD) | git hash-object -t tag -w --literally --stdin >refs/tags/x
+          """)
+  void dryRunRefusesWhatTheImportRefuses(String name, String expectedError, String script)
+      throws Exception {
+    Path gitDirectory = createRepository("work").resolve(".git");
+    runScript(gitDirectory, script);
+    String command = "repo import " + gitDirectory + " --name refused/" + name;
+
+    runner.assertFailure(command + " --dry-run", 1, expectedError);
+    assertThat(runner.runJson("repo list --prefix refused/" + name)).isEmpty();
+    runner.assertFailure(command, 1, expectedError);
+  }
+
+  @Test
+  void dryRunRefusesANameThatIsInUse() throws Exception {
+    runner.runJson("repo import " + createRepository("first") + " --name used/repository");
+    runner.runJson("volume create used/volume --size 1MiB");
+    String command = "repo import --dry-run " + createRepository("second") + " --name ";
+
+    runner.assertFailure(command + "used/repository", 1, "already exists with different refs");
+    runner.assertFailure(command + "USED/repository", 1, "case-insensitively");
+    runner.assertFailure(command + "used/volume", 1, "volume");
+    runner.assertFailure(command + "unused --namespace absent", 1, "absent");
+  }
+
+  @Test
+  void setHeadRefusesAMissingBranchUnlessForced() throws Exception {
+    runner.runJson("repo import " + createRepository("work") + " --name acme/head");
+
+    runner.assertFailure("repo set-head acme/head turnk", 1, "does not exist");
+    runner.runJson("repo set-head acme/head future --force");
+
+    assertThat(runGit(getReplicaPath("acme/head"), "symbolic-ref HEAD")).contains("future");
   }
 
   private static void assertReplicaMatches(String name, Path source) throws Exception {
@@ -225,18 +358,25 @@ final class RepositoryImportTest {
   }
 
   private static String runGit(Path workingDirectory, String arguments) throws Exception {
-    ProcessBuilder builder =
-        new ProcessBuilder(
-            Splitter.on(' ')
-                .splitToList(
-                    "git -c user.name=test -c user.email=test@example.invalid " + arguments));
+    return runScript(workingDirectory, "git " + arguments);
+  }
+
+  private static String runScript(Path workingDirectory, String script) throws Exception {
+    ProcessBuilder builder = new ProcessBuilder("bash", "-ec", script);
     builder
         .environment()
-        .putAll(Map.of("GIT_CONFIG_GLOBAL", "/dev/null", "GIT_CONFIG_NOSYSTEM", "1"));
+        .putAll(
+            Map.of(
+                "GIT_CONFIG_GLOBAL",
+                "/dev/null",
+                "GIT_CONFIG_NOSYSTEM",
+                "1",
+                "GIT_CONFIG_PARAMETERS",
+                "'user.name=test' 'user.email=test@example.invalid'"));
     Process process =
         builder.directory(workingDirectory.toFile()).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    assertThat(process.waitFor()).as("git %s: %s", arguments, output).isZero();
+    assertThat(process.waitFor()).as("%s: %s", script, output).isZero();
     return output;
   }
 }

@@ -5,10 +5,12 @@ import dev.mover.cli.Converters.CountConverter;
 import dev.mover.cli.Converters.SizeConverter;
 import dev.mover.cli.UsageException;
 import dev.mover.cli.api.ApiClient;
+import dev.mover.cli.api.ApiException;
 import dev.mover.cli.importer.ImportResult;
 import dev.mover.cli.importer.ImportResult.Status;
 import dev.mover.cli.importer.RepositoryFinder;
 import dev.mover.cli.importer.RepositoryImporter;
+import dev.mover.cli.output.ErrorMessages;
 import dev.mover.cli.output.Output;
 import dev.mover.cli.output.ProgressBar;
 import dev.mover.runtime.Sizes;
@@ -56,7 +58,9 @@ final class RepositoryImportCommand extends BaseCommand {
       description = "A larger repository is sent in resumable stages (default ${DEFAULT-VALUE}).")
   private long stageBytes;
 
-  @Option(names = "--dry-run", description = "Only report what cannot be imported.")
+  @Option(
+      names = "--dry-run",
+      description = "Run every check of the import without modifying the cluster.")
   private boolean dryRun;
 
   @Override
@@ -65,15 +69,7 @@ final class RepositoryImportCommand extends BaseCommand {
       throw new UsageException("--stage-size must be greater than zero");
     }
     Output output = getOutput();
-    if (!dryRun) {
-      // Fails once, and not for every repository, if the cluster, the token or the namespace is
-      // wrong.
-      connect()
-          .get(
-              namespace == null
-                  ? "/namespaces"
-                  : ApiClient.formatItemPath("/namespaces", namespace));
-    }
+    ApiClient client = dryRun ? tryConnectForDryRun() : connectAndCheck();
     RepositoryImporter importer = new RepositoryImporter(concurrency);
     List<ImportResult> results =
         importer.inspectAll(
@@ -88,7 +84,9 @@ final class RepositoryImportCommand extends BaseCommand {
             "warning: " + inspection.name() + " cannot be imported: " + inspection.error());
       }
     }
-    if (!dryRun) {
+    if (dryRun) {
+      results = importer.runDryRun(results, client, stageBytes);
+    } else {
       int totalCount = results.size();
       try (ProgressBar progress = output.startProgress()) {
         results =
@@ -109,6 +107,27 @@ final class RepositoryImportCommand extends BaseCommand {
       }
     }
     printResults(results);
+  }
+
+  /** Fails once, and not for every repository, if the cluster, token or namespace is wrong. */
+  private ApiClient connectAndCheck() throws IOException {
+    ApiClient client = connect();
+    client.get(
+        namespace == null ? "/namespaces" : ApiClient.formatItemPath("/namespaces", namespace));
+    return client;
+  }
+
+  /** A dry run also works before the cluster exists. A refusal by a running one is an error. */
+  private @Nullable ApiClient tryConnectForDryRun() throws ApiException {
+    try {
+      return connectAndCheck();
+    } catch (ApiException e) {
+      throw e;
+    } catch (IOException | UsageException e) {
+      getOutput()
+          .printNotice("warning: existing names are not checked: " + ErrorMessages.describe(e));
+      return null;
+    }
   }
 
   private void printResults(List<ImportResult> results) throws IOException {

@@ -77,6 +77,25 @@ public final class RepositoryImporter {
         });
   }
 
+  /** Like {@link #importAll}, but modifies nothing and leaves each success IMPORTABLE. */
+  public List<ImportResult> runDryRun(
+      List<ImportResult> inspections, @Nullable ApiClient client, long stageBytes)
+      throws IOException {
+    return mapInParallel(
+        inspections,
+        inspection -> {
+          if (inspection.status() != Status.IMPORTABLE) {
+            return inspection;
+          }
+          try (SourceRepository repository = SourceRepository.open(Path.of(inspection.path()))) {
+            new RepositoryTransfer(inspection.name(), repository, stageBytes).runDryRun(client);
+            return inspection;
+          } catch (IOException | RuntimeException e) {
+            return inspection.withError(ErrorMessages.describe(e));
+          }
+        });
+  }
+
   private static ImportResult inspectSource(ImportSource source) {
     Optional<String> violation = ResourceNames.findViolation(source.name());
     if (violation.isPresent()) {
@@ -89,7 +108,7 @@ public final class RepositoryImporter {
           Status.IMPORTABLE,
           repository.refs().values().size(),
           0,
-          repository.warnings(),
+          repository.collectAllWarnings(),
           null);
     } catch (IOException | RuntimeException e) {
       return createFailure(source, ErrorMessages.describe(e));
@@ -105,9 +124,8 @@ public final class RepositoryImporter {
     LongAdder sentBytes = new LongAdder();
     try (SourceRepository repository = SourceRepository.open(Path.of(inspection.path()))) {
       Status status =
-          new RepositoryTransfer(
-                  client, inspection.name(), repository, progress.andThen(sentBytes::add))
-              .transfer(namespace, stageBytes);
+          new RepositoryTransfer(inspection.name(), repository, stageBytes)
+              .transfer(client, namespace, progress.andThen(sentBytes::add));
       return inspection.withStatus(status, sentBytes.sum());
     } catch (IOException | RuntimeException e) {
       return inspection.withError(ErrorMessages.describe(e));

@@ -1,10 +1,13 @@
 package dev.mover.cli.importer;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.api.ApiException;
 import dev.mover.cli.api.RequestFields;
+import dev.mover.git.wire.PacketLines;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -35,45 +38,68 @@ import org.jspecify.annotations.Nullable;
 final class RepositoryTransfer {
   static final String CHECKPOINT_PREFIX = "refs/import-checkpoints/";
 
-  private final ApiClient client;
   private final String name;
   private final SourceRepository source;
-  private final RemoteRepository remote;
-  private final LongConsumer progress;
+  private final long stageBytes;
 
-  RepositoryTransfer(
-      ApiClient client, String name, SourceRepository source, LongConsumer progress) {
-    this.client = client;
+  RepositoryTransfer(String name, SourceRepository source, long stageBytes) {
     this.name = name;
     this.source = source;
-    this.remote = new RemoteRepository(client, name);
-    this.progress = progress;
+    this.stageBytes = stageBytes;
   }
 
   /** Returns IMPORTED, or UNCHANGED if the repository already has the source's refs and HEAD. */
-  ImportResult.Status transfer(@Nullable String namespace, long stageBytes) throws IOException {
-    createIfAbsent(namespace);
+  ImportResult.Status transfer(ApiClient client, @Nullable String namespace, LongConsumer progress)
+      throws IOException {
+    createIfAbsent(client, namespace);
+    RemoteRepository remote = new RemoteRepository(client, name);
     RemoteRepository.Advertisement existing = remote.listRefs();
-    String headTarget = source.refs().headTarget();
-    if (!existing.refs().isEmpty()
+    if (matchesSource(existing)) {
+      return ImportResult.Status.UNCHANGED;
+    }
+    Set<ObjectId> checkpoints = requireOnlyCheckpoints(existing.refs());
+    client.post(
+        "/repositories/set-head",
+        Map.of("name", name, "branch", PacketLines.decodeText(source.refs().headTarget())));
+    pushRefs(new PushSender(source.repository(), remote, progress), checkpoints);
+    return ImportResult.Status.IMPORTED;
+  }
+
+  /**
+   * Throws what {@link #transfer} would, but sends the pushes to a {@link ScratchRepository}.
+   *
+   * @param client the cluster, which is only read, or null if none is selected
+   */
+  void runDryRun(@Nullable ApiClient client) throws IOException {
+    if (client != null && checkExistingName(client)) {
+      RemoteRepository.Advertisement existing = new RemoteRepository(client, name).listRefs();
+      if (matchesSource(existing)) {
+        return;
+      }
+      requireOnlyCheckpoints(existing.refs());
+    }
+    try (ScratchRepository scratch = new ScratchRepository()) {
+      pushRefs(new PushSender(source.repository(), scratch, _ -> {}), new HashSet<>());
+    }
+  }
+
+  private boolean matchesSource(RemoteRepository.Advertisement existing) {
+    return !existing.refs().isEmpty()
         && existing.refs().equals(source.refs().values())
         && existing
             .headTarget()
             .filter(existing.refs()::containsKey)
-            .equals(Optional.of(headTarget).filter(existing.refs()::containsKey))) {
-      return ImportResult.Status.UNCHANGED;
-    }
-    Set<ObjectId> checkpoints = requireOnlyCheckpoints(existing.refs());
-    client.post("/repositories/set-head", Map.of("name", name, "branch", headTarget));
+            .equals(Optional.of(source.refs().headTarget()).filter(existing.refs()::containsKey));
+  }
+
+  private void pushRefs(PushSender sender, Set<ObjectId> checkpoints) throws IOException {
     for (ObjectId commit :
         selectCheckpoints(Math.ceilDiv(source.computeObjectBytes(), stageBytes))) {
       if (!checkpoints.contains(commit)) {
-        remote.push(
-            source.repository(),
+        sender.push(
             List.of(
                 new ReceiveCommand(ObjectId.zeroId(), commit, CHECKPOINT_PREFIX + commit.name())),
-            checkpoints,
-            progress);
+            checkpoints);
         checkpoints.add(commit);
       }
     }
@@ -87,30 +113,60 @@ final class RepositoryTransfer {
             commands.add(
                 new ReceiveCommand(commit, ObjectId.zeroId(), CHECKPOINT_PREFIX + commit.name())));
     if (!commands.isEmpty()) {
-      remote.push(source.repository(), commands, checkpoints, progress);
+      sender.push(commands, checkpoints);
     }
-    return ImportResult.Status.IMPORTED;
   }
 
-  private void createIfAbsent(@Nullable String namespace) throws IOException {
+  private void createIfAbsent(ApiClient client, @Nullable String namespace) throws IOException {
     try {
       client.post(
           "/repositories",
           new RequestFields().add("name", name).add("namespace", namespace).toMap());
     } catch (ApiException refusal) {
-      JsonNode existing;
       try {
-        existing = client.get("/repositories/show", Map.of("name", name, "replicas", false));
+        if (checkExistingName(client)) {
+          return;
+        }
       } catch (ApiException lookupFailure) {
         refusal.addSuppressed(lookupFailure);
-        throw refusal;
       }
-      if (existing.path("closed").asBoolean() || !existing.path("name").asText().equals(name)) {
-        throw refusal;
-      }
+      throw refusal;
     }
   }
 
+  /** Returns whether the repository exists, and throws if something else has its name. */
+  private boolean checkExistingName(ApiClient client) throws IOException {
+    JsonNode existing = findResource(client, "/repositories/show");
+    if (existing == null) {
+      if (findResource(client, "/volumes/show") != null) {
+        throw new IOException("a volume named " + name + " already exists");
+      }
+      return false;
+    }
+    String existingName = existing.path("name").asText();
+    if (existing.path("closed").asBoolean()) {
+      throw new IOException(
+          "a deleted repository named " + existingName + " already exists and is not yet purged");
+    }
+    if (!existingName.equals(name)) {
+      throw new IOException(
+          "repository " + existingName + " already exists; names are compared case-insensitively");
+    }
+    return true;
+  }
+
+  private @Nullable JsonNode findResource(ApiClient client, String path) throws IOException {
+    try {
+      return client.get(path, Map.of("name", name, "replicas", false));
+    } catch (ApiException e) {
+      if (e.getStatus() != HttpURLConnection.HTTP_NOT_FOUND) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
+  @CanIgnoreReturnValue
   private Set<ObjectId> requireOnlyCheckpoints(Map<String, ObjectId> remoteRefs)
       throws IOException {
     for (Map.Entry<String, ObjectId> ref : remoteRefs.entrySet()) {

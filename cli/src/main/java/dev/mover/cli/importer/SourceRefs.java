@@ -2,27 +2,29 @@ package dev.mover.cli.importer;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.google.common.base.CharMatcher;
+import com.google.common.base.Utf8;
+import dev.mover.git.refs.RefNames;
+import dev.mover.git.wire.PacketLines;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
-import org.eclipse.jgit.internal.storage.file.FileReftableDatabase;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectIdRef;
+import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.lib.Ref;
 import org.eclipse.jgit.lib.Repository;
 import org.eclipse.jgit.revwalk.RevWalk;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The refs that a repository has after its import.
+ * The refs that a repository has after its import. Names and warnings are binary strings.
  *
  * @param headTarget the ref to which HEAD points; it is absent from {@code values} if HEAD is
  *     unborn
@@ -32,102 +34,83 @@ record SourceRefs(SortedMap<String, ObjectId> values, String headTarget) {
   private static final List<String> CONVENTIONAL_BRANCHES =
       List.of("refs/heads/main", "refs/heads/master");
 
-  /** Reads every ref, and passes each one that is omitted or converted to {@code warnings}. */
-  static SourceRefs read(Repository repository, Consumer<String> warnings) throws IOException {
-    List<Ref> refs = listRefs(repository);
-    SortedMap<String, ObjectId> values = new TreeMap<>();
-    // JGit skips a loose ref that it cannot resolve, so the files are listed independently.
-    Set<String> unreadableNames = new TreeSet<>();
-    if (!usesReftable(repository)) {
-      unreadableNames.addAll(
-          SourceRepository.listFiles(repository.getCommonDirectory().toPath(), "refs"));
-    } else if (!Files.isSameFile(
-        repository.getDirectory().toPath(), repository.getCommonDirectory().toPath())) {
-      warnings.accept(
-          "the HEAD of a linked work tree with reftables is not imported; HEAD is that of the main work tree");
-    }
-    for (Ref ref : refs) {
-      ObjectId id = ref.getObjectId();
-      if (id == null || ref.getName().contains("\uFFFD") || isIgnoredByGit(ref.getName())) {
-        unreadableNames.add(ref.getName());
-        continue;
-      }
-      if (!repository.getObjectDatabase().has(id)) {
-        throw new IOException(
-            ref.getName()
-                + " points to the missing object "
-                + id.name()
-                + "; check objects/info/alternates and run 'git fsck'");
-      }
-      if (ref.isSymbolic()) {
-        warnings.accept(
-            "symbolic ref "
-                + ref.getName()
-                + " is imported as a plain ref with the value of "
-                + ref.getLeaf().getName());
-      }
-      values.put(ref.getName(), id);
-      if (unreadableNames.remove(ref.getName()) && ref.getStorage() == Ref.Storage.PACKED) {
-        warnings.accept(
-            ref.getName()
-                + " is imported with its older value from packed-refs: its file is corrupt or unreadable");
+  /**
+   * Resolves every ref, and passes each one that is omitted or converted to {@code warnings}.
+   *
+   * @throws IOException if a storage node would refuse a ref that git accepts
+   */
+  static SourceRefs resolve(StoredRefs stored, Repository repository, Consumer<String> warnings)
+      throws IOException {
+    NavigableMap<String, ObjectId> values = new TreeMap<>();
+    for (String name : stored.getNames()) {
+      ObjectId id = stored.findValue(name);
+      if (RefNames.INVALID_NAME.equals(RefNames.findProblem(name))) {
+        warnings.accept(name + " is not imported: its name is invalid, and git ignores it too");
+      } else if (id == null) {
+        warnings.accept(name + " is not imported: it is corrupt or a dangling symbolic ref");
+      } else {
+        String leafName = stored.findLeafName(name);
+        if (!name.equals(leafName)) {
+          warnings.accept(
+              "symbolic ref " + name + " is imported as a plain ref with the value of " + leafName);
+        }
+        values.put(name, id);
       }
     }
-    unreadableNames.stream()
-        .filter(name -> !isIgnoredByGit(name))
-        .forEach(
-            name ->
-                warnings.accept(
-                    name
-                        + " is not imported: it is corrupt, a dangling symbolic ref, or its name is not UTF-8"));
-    Ref head = repository.exactRef(Constants.HEAD);
-    if (head == null) {
+    SourceRefs refs = resolveHead(stored, repository, values, warnings);
+    try (ObjectReader reader = repository.newObjectReader()) {
+      for (Map.Entry<String, ObjectId> ref : values.entrySet()) {
+        String problem = findProblem(ref.getKey(), ref.getValue(), values, reader);
+        if (problem != null) {
+          throw new IOException(PacketLines.decodeText(ref.getKey() + ": " + problem));
+        }
+      }
+    }
+    return refs;
+  }
+
+  private static @Nullable String findProblem(
+      String name, ObjectId id, NavigableMap<String, ObjectId> values, ObjectReader reader)
+      throws IOException {
+    String nextName = values.ceilingKey(name + '/');
+    if (nextName != null && nextName.startsWith(name + '/')) {
+      return "its name is a directory of the ref " + nextName + "; delete one of them";
+    }
+    if (!reader.has(id)) {
+      return "it points to the missing object "
+          + id.name()
+          + "; check objects/info/alternates and run 'git fsck'";
+    }
+    String problem = RefNames.findProblem(name);
+    return problem != null || !RefNames.isBranch(name)
+        ? problem
+        : RefNames.findTargetProblem(name, reader.open(id).getType());
+  }
+
+  private static SourceRefs resolveHead(
+      StoredRefs stored,
+      Repository repository,
+      SortedMap<String, ObjectId> values,
+      Consumer<String> warnings)
+      throws IOException {
+    String target = stored.findLeafName(Constants.HEAD);
+    ObjectId id = stored.findValue(Constants.HEAD);
+    if (Constants.HEAD.equals(target) && id != null) {
+      return attachHead(repository, id, values, warnings);
+    }
+    if (target == null || RefNames.findProblem(target) != null) {
       throw new IOException("HEAD is corrupt");
     }
-    return head.isSymbolic()
-        ? new SourceRefs(values, head.getLeaf().getName())
-        : attachHead(
-            repository, Objects.requireNonNull(head.getObjectId()), refs, values, warnings);
-  }
-
-  /**
-   * Returns each ref once, with its latest value.
-   *
-   * <p>Git sorts names as bytes, but JGit merges loose refs, packed refs and reftables as if they
-   * were sorted as UTF-16. Where the orders differ, it also lists overwritten and deleted values.
-   */
-  private static List<Ref> listRefs(Repository repository) throws IOException {
-    SortedMap<String, Ref> refs = new TreeMap<>();
-    for (Ref ref : repository.getRefDatabase().getRefsByPrefix(Constants.R_REFS)) {
-      String name = ref.getName();
-      if (!usesReftable(repository) || CharMatcher.ascii().matchesAllOf(name)) {
-        refs.merge(name, ref, (first, second) -> first.getStorage().isLoose() ? first : second);
-        continue;
-      }
-      Ref latest = repository.exactRef(name);
-      if (latest != null) {
-        refs.put(name, latest);
-      } else if (ISO_8859_1.newEncoder().canEncode(name)) {
-        // JGit has decoded a name that is not UTF-8 as Latin-1. A ref without an id is reported.
-        refs.put(name, new ObjectIdRef.Unpeeled(Ref.Storage.NEW, name, null));
-      }
+    if (!Utf8.isWellFormed(target.getBytes(ISO_8859_1))) {
+      throw new IOException("HEAD points to a ref whose name is not UTF-8");
     }
-    return List.copyOf(refs.values());
-  }
-
-  private static boolean usesReftable(Repository repository) {
-    return repository.getRefDatabase() instanceof FileReftableDatabase;
-  }
-
-  private static boolean isIgnoredByGit(String name) {
-    return name.endsWith(Constants.LOCK_SUFFIX) || name.contains("/.");
+    return new SourceRefs(values, target);
   }
 
   /** Selects a branch for a detached HEAD, and adds a ref for its commit if no ref reaches it. */
   private static SourceRefs attachHead(
       Repository repository,
       ObjectId headId,
-      List<Ref> refs,
       SortedMap<String, ObjectId> values,
       Consumer<String> warnings)
       throws IOException {
@@ -143,7 +126,10 @@ record SourceRefs(SortedMap<String, ObjectId> values, String headTarget) {
     try (RevWalk walk = new RevWalk(repository)) {
       if (!walk.isMergedIntoAny(
           walk.parseCommit(headId),
-          refs.stream().filter(ref -> values.containsKey(ref.getName())).toList())) {
+          values.entrySet().stream()
+              .<Ref>map(
+                  ref -> new ObjectIdRef.Unpeeled(Ref.Storage.PACKED, ref.getKey(), ref.getValue()))
+              .toList())) {
         String name =
             values.containsKey(DETACHED_HEAD_REF)
                 ? DETACHED_HEAD_REF + "-" + headId.name()

@@ -3,6 +3,7 @@ package dev.mover.cli.importer;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
 import dev.mover.cli.JGitEnvironment;
+import dev.mover.git.wire.PacketLines;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileVisitOption;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.eclipse.jgit.errors.ConfigInvalidException;
 import org.eclipse.jgit.lib.Config;
@@ -46,19 +48,40 @@ record SourceRepository(Repository repository, SourceRefs refs, List<String> war
   /** Opens {@code gitDirectory}, or throws with the reason why it cannot be imported. */
   static SourceRepository open(Path gitDirectory) throws IOException {
     Path directory = resolveGitFile(gitDirectory);
-    // A linked work tree has its own HEAD, and shares everything else.
+    // A linked work tree has its own HEAD and a few refs, and shares everything else.
     Path commonDirectory = FS.DETECTED.getCommonDir(directory.toFile()).toPath();
-    requireSupportedFormat(commonDirectory);
+    Config config = requireSupportedFormat(commonDirectory);
     Repository repository =
-        new FileRepositoryBuilder().setGitDir(directory.toFile()).setBare().build();
+        new FileRepositoryBuilder()
+            .setGitDir(commonDirectory.toFile())
+            .addAlternateObjectDirectories(
+                AlternateDirectories.listDirectories(commonDirectory.resolve(Constants.OBJECTS)))
+            .setBare()
+            .build();
     try {
       List<String> warnings = findOmittedContent(commonDirectory);
-      return new SourceRepository(
-          repository, SourceRefs.read(repository, warnings::add), List.copyOf(warnings));
+      Consumer<String> refWarnings = warning -> warnings.add(PacketLines.decodeText(warning));
+      boolean usesReftable = "reftable".equals(config.getString("extensions", null, "refstorage"));
+      StoredRefs stored = StoredRefs.read(directory, commonDirectory, usesReftable, refWarnings);
+      SourceRefs refs = SourceRefs.resolve(stored, repository, refWarnings);
+      return new SourceRepository(repository, refs, List.copyOf(warnings));
     } catch (IOException | RuntimeException e) {
       repository.close();
       throw e;
     }
+  }
+
+  /** Returns {@link #warnings} and those that need a traversal of the whole history. */
+  List<String> collectAllWarnings() throws IOException {
+    List<String> allWarnings = new ArrayList<>(warnings);
+    LfsPointers.findPointer(repository, refs.values().values())
+        .ifPresent(
+            path ->
+                allWarnings.add(
+                    "the history has LFS pointers, such as "
+                        + path
+                        + "; their content is not imported and stays on the LFS server"));
+    return allWarnings;
   }
 
   /** Returns the size of the repository's own object files, without its alternates. */
@@ -82,7 +105,7 @@ record SourceRepository(Repository repository, SourceRefs refs, List<String> war
         : path;
   }
 
-  private static void requireSupportedFormat(Path directory) throws IOException {
+  private static Config requireSupportedFormat(Path directory) throws IOException {
     if (!RepositoryFinder.isGitDirectory(directory)) {
       throw new IOException(
           directory + " is not a git repository: HEAD or objects is missing or unreadable");
@@ -101,6 +124,7 @@ record SourceRepository(Repository repository, SourceRefs refs, List<String> war
       throw new IOException(
           "the history is shallow; run 'git fetch --unshallow' in the source first");
     }
+    return config;
   }
 
   /** Format version 1 forbids reading a repository with an unknown extension. JGit reads it. */
@@ -161,7 +185,7 @@ record SourceRepository(Repository repository, SourceRefs refs, List<String> war
   }
 
   /** Returns the files below {@code subdirectory}, relative to {@code directory}. */
-  static List<String> listFiles(Path directory, String subdirectory) throws IOException {
+  private static List<String> listFiles(Path directory, String subdirectory) throws IOException {
     if (!Files.isDirectory(directory.resolve(subdirectory))) {
       return List.of();
     }

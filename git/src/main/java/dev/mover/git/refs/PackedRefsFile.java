@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Git's packed-refs file. Every operation streams, so memory does not depend on its size. */
 final class PackedRefsFile {
+  static final String UNSORTED_PROBLEM = " out of order";
+
   private static final String HEADER = "# pack-refs with: sorted \n";
   private static final int NAME_OFFSET = Constants.OBJECT_ID_STRING_LENGTH + 1;
 
@@ -53,7 +55,7 @@ final class PackedRefsFile {
           continue;
         }
         if (ref.getName().compareTo(previousName) <= 0) {
-          problems.accept("packed-refs has " + ref.getName() + " out of order");
+          problems.accept("packed-refs has " + ref.getName() + UNSORTED_PROBLEM);
         }
         previousName = ref.getName();
         refs.accept(ref);

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 public final class RefNames {
   public static final String DEFAULT_BRANCH = "refs/heads/main";
 
+  /** The problem of a name that git rejects too. Any other problem is a limit of the store. */
+  public static final String INVALID_NAME = "invalid ref name";
+
   private static final int MAX_NAME_BYTES = 2048;
 
   /** A file name has at most 255 bytes, and git appends ".lock" to it. */
@@ -36,17 +39,24 @@ public final class RefNames {
         || name.contains("..")
         || name.contains("@{")
         || name.endsWith(".")) {
-      return "invalid ref name";
+      return INVALID_NAME;
     }
     for (String component : COMPONENTS.split(name)) {
       if (component.isEmpty() || isReservedComponent(component)) {
-        return "invalid ref name";
+        return INVALID_NAME;
       }
       if (component.length() > MAX_COMPONENT_BYTES) {
         return "ref name has a component longer than " + MAX_COMPONENT_BYTES + " bytes";
       }
     }
     return null;
+  }
+
+  /** Returns why {@code name} cannot point at an object of {@code objectType}, or null. */
+  public static @Nullable String findTargetProblem(String name, int objectType) {
+    return isBranch(name) && objectType != Constants.OBJ_COMMIT
+        ? "a branch must point at a commit"
+        : null;
   }
 
   /** Returns whether git ignores a file with this name below refs/. */

@@ -1,7 +1,5 @@
 package dev.mover.git.store;
 
-import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
-
 import com.google.protobuf.ByteString;
 import dev.mover.git.pack.PackReceiver;
 import dev.mover.git.pack.ReceivedPack;
@@ -32,7 +30,6 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.ObjectId;
-import org.jspecify.annotations.Nullable;
 
 /** A push whose pack is valid and complete. Only the checks against the current refs remain. */
 final class PreparedPush implements RepositoryWrite {
@@ -125,21 +122,16 @@ final class PreparedPush implements RepositoryWrite {
       }
       String problem = RefNames.findProblem(update.name());
       if (problem == null && !update.isDeletion()) {
-        problem = findTargetProblem(update, receiver.findType(update.newId()));
+        OptionalInt type = receiver.findType(update.newId());
+        problem =
+            type.isEmpty()
+                ? "missing necessary objects"
+                : RefNames.findTargetProblem(update.name(), type.getAsInt());
       }
       if (problem != null) {
         rejections.put(index, problem);
       }
     }
-  }
-
-  private static @Nullable String findTargetProblem(RefUpdate update, OptionalInt targetType) {
-    if (targetType.isEmpty()) {
-      return "missing necessary objects";
-    }
-    return RefNames.isBranch(update.name()) && targetType.getAsInt() != OBJ_COMMIT
-        ? "a branch must point at a commit"
-        : null;
   }
 
   private void addPack(ReceivedPack pack, PayloadFiles files) throws IOException {

@@ -1,0 +1,168 @@
+package dev.mover.cli.importer;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.ImmutableList;
+import dev.mover.git.refs.ForeignRefFiles;
+import dev.mover.git.wire.PacketLines;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.eclipse.jgit.internal.storage.io.BlockSource;
+import org.eclipse.jgit.internal.storage.reftable.RefCursor;
+import org.eclipse.jgit.internal.storage.reftable.ReftableReader;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.Ref;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The refs and HEAD that git sees in a git directory, with names as binary strings.
+ *
+ * <p>JGit's ref database is not used. It ignores the refs of a linked work tree, misreads symbolic
+ * links, skips corrupt files silently, and merges names in an order that differs from git's.
+ */
+final class StoredRefs {
+  private static final String SYMBOLIC_PREFIX = "ref:";
+
+  /** Git's limit. */
+  private static final int MAX_SYMBOLIC_DEPTH = 5;
+
+  /** Each work tree has its own refs with these prefixes, and its own HEAD. */
+  private static final ImmutableList<String> WORK_TREE_PREFIXES =
+      ImmutableList.of("refs/bisect/", "refs/rewritten/", "refs/worktree/");
+
+  /** What a loose file would hold for each ref. */
+  private final SortedMap<String, String> contents;
+
+  private StoredRefs(SortedMap<String, String> contents) {
+    this.contents = contents;
+  }
+
+  static StoredRefs read(
+      Path gitDirectory, Path commonDirectory, boolean usesReftable, Consumer<String> warnings)
+      throws IOException {
+    SortedMap<String, String> contents = readDirectory(commonDirectory, usesReftable, warnings);
+    if (!Files.isSameFile(gitDirectory, commonDirectory)) {
+      SortedMap<String, String> own = readDirectory(gitDirectory, usesReftable, warnings);
+      own.keySet().removeIf(name -> !belongsToWorkTree(name));
+      contents.keySet().removeIf(StoredRefs::belongsToWorkTree);
+      contents.putAll(own);
+    }
+    return new StoredRefs(contents);
+  }
+
+  /** Returns the names below refs/. */
+  Set<String> getNames() {
+    return contents.subMap(Constants.R_REFS, Constants.R_REFS + Character.MAX_VALUE).keySet();
+  }
+
+  /** Follows symbolic refs and returns the last name, which need not exist, or null for a cycle. */
+  @Nullable String findLeafName(String name) {
+    String current = name;
+    for (int depth = 0; depth <= MAX_SYMBOLIC_DEPTH; depth++) {
+      String content = contents.getOrDefault(current, "");
+      if (!content.startsWith(SYMBOLIC_PREFIX)) {
+        return current;
+      }
+      current = content.substring(SYMBOLIC_PREFIX.length()).strip();
+    }
+    return null;
+  }
+
+  /** Returns the value to which {@code name} resolves, or null if it is dangling or corrupt. */
+  @Nullable ObjectId findValue(String name) {
+    String leafName = findLeafName(name);
+    return leafName == null ? null : parseId(contents.getOrDefault(leafName, ""));
+  }
+
+  private static boolean belongsToWorkTree(String name) {
+    return name.equals(Constants.HEAD) || WORK_TREE_PREFIXES.stream().anyMatch(name::startsWith);
+  }
+
+  /** Like git, ignores whatever follows the id after white space. */
+  private static @Nullable ObjectId parseId(String content) {
+    int end = CharMatcher.whitespace().indexIn(content);
+    String digits = end < 0 ? content : content.substring(0, end);
+    return ObjectId.isId(digits) && !digits.equals(ObjectId.zeroId().name())
+        ? ObjectId.fromString(digits)
+        : null;
+  }
+
+  private static SortedMap<String, String> readDirectory(
+      Path directory, boolean usesReftable, Consumer<String> warnings) throws IOException {
+    return usesReftable ? readReftables(directory) : readFiles(directory, warnings);
+  }
+
+  private static SortedMap<String, String> readFiles(Path directory, Consumer<String> warnings)
+      throws IOException {
+    ForeignRefFiles files = ForeignRefFiles.read(directory);
+    SortedMap<String, String> contents = new TreeMap<>(files.packed());
+    files
+        .loose()
+        .forEach(
+            (name, content) -> {
+              if (parseId(content) == null
+                  && !content.startsWith(SYMBOLIC_PREFIX)
+                  && contents.containsKey(name)) {
+                warnings.accept(
+                    name
+                        + " is imported with its older value from packed-refs: its file is corrupt");
+              } else {
+                contents.put(name, content);
+              }
+            });
+    return contents;
+  }
+
+  private static SortedMap<String, String> readReftables(Path directory) throws IOException {
+    SortedMap<String, String> contents = new TreeMap<>();
+    Path tableDirectory = directory.resolve(Constants.REFTABLE);
+    // The list starts with the oldest table.
+    for (String fileName : Files.readAllLines(tableDirectory.resolve(Constants.TABLES_LIST))) {
+      try (FileInputStream input = new FileInputStream(tableDirectory.resolve(fileName).toFile());
+          ReftableReader table = new ReftableReader(BlockSource.from(input))) {
+        applyTable(table, contents);
+      }
+    }
+    return contents;
+  }
+
+  private static void applyTable(ReftableReader table, Map<String, String> contents)
+      throws IOException {
+    table.setIncludeDeletes(true);
+    try (RefCursor cursor = table.allRefs()) {
+      while (cursor.next()) {
+        Ref ref = cursor.getRef();
+        String name = recoverBinaryName(ref.getName(), table);
+        if (cursor.wasDeleted()) {
+          contents.remove(name);
+        } else if (ref.isSymbolic()) {
+          contents.put(name, SYMBOLIC_PREFIX + PacketLines.encodeText(ref.getTarget().getName()));
+        } else {
+          contents.put(name, Objects.requireNonNull(ref.getObjectId()).name());
+        }
+      }
+    }
+  }
+
+  /** JGit decodes a name as Latin-1 if it is not UTF-8, and then cannot find it by that name. */
+  private static String recoverBinaryName(String name, ReftableReader table) throws IOException {
+    if (!CharMatcher.ascii().matchesAllOf(name) && ISO_8859_1.newEncoder().canEncode(name)) {
+      try (RefCursor cursor = table.seekRef(name)) {
+        if (!cursor.next()) {
+          return name;
+        }
+      }
+    }
+    return PacketLines.encodeText(name);
+  }
+}

@@ -28,6 +28,7 @@ import dev.mover.runtime.Addresses;
 import dev.mover.runtime.NodeConfig;
 import dev.mover.runtime.PeriodicTask;
 import dev.mover.runtime.Settings;
+import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.tls.TlsTrust;
 import dev.mover.storage.WriteCredentials;
 import dev.mover.volume.nbd.NbdServer;
@@ -114,7 +115,8 @@ public final class GatewayNode implements Closeable {
                 Addresses.resolve(nbdAddress),
                 tlsContext,
                 volumeRouter,
-                authenticator::authenticateExport));
+                authenticator::authenticateExport,
+                MemoryBudget.PROCESS));
     metrics.registerNbdServer(nbdServer);
     ApiRoutes api =
         new ApiRoutes(

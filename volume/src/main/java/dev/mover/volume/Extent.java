@@ -11,6 +11,9 @@ public record Extent(long lengthBytes, boolean allocated) {
   /** The most extents in one response. */
   public static final int MAX_COUNT = 8192;
 
+  /** The heap that the longest list and its encoding need. */
+  public static final int MAX_LIST_MEMORY_BYTES = MAX_COUNT * 48;
+
   public static void writeList(List<Extent> extents, DataOutputStream output) throws IOException {
     output.writeInt(extents.size());
     for (Extent extent : extents) {

@@ -9,6 +9,7 @@ import dev.mover.protocol.Attributes;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.ReadRequest;
 import dev.mover.protocol.ResourceRoute;
+import dev.mover.protocol.Route;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.WriterFence;
 import dev.mover.rpc.NamespaceLocator;
@@ -76,6 +77,11 @@ public final class Router implements ResourceAccess {
     SecureRandom random = new SecureRandom();
     requestIdPrefix = random.nextLong();
     requestIdSuffix = new AtomicLong(random.nextLong());
+  }
+
+  @Override
+  public String findCachedNamespace(String resourceId) {
+    return context.routes().findCachedRoute(resourceId).map(Route::getNamespace).orElse("");
   }
 
   @Override

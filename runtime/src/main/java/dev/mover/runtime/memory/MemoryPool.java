@@ -10,10 +10,12 @@ package dev.mover.runtime.memory;
  */
 public enum MemoryPool {
   HTTP_BODIES(1, 25, "request bodies of git clients"),
+  NBD_CONNECTIONS(0, 25, "stream buffers of NBD connections"),
   NBD_PAYLOADS(1, 28, "payloads of NBD requests and replies"),
   RPC_QUEUES(1, 8, "calls that wait for a handler thread"),
   TRANSFER_BUFFERS(2, 12, "buffers of copies between nodes"),
   RESPONSES(2, 16, "fetch responses that clients are reading"),
+  VOLUME_READS(1, 16, "volume data that is being read and sent to gateways"),
   PREPARED_WRITES(2, 12, "validated writes that wait for their commit"),
   /** Its holders wait for no client and no other node, so its queue always advances. */
   WORK(4, 54, "validation of pushes, enumeration of fetches, large ref updates and pack merges"),
@@ -22,6 +24,7 @@ public enum MemoryPool {
   MOVE_JOURNALS(1, 12, "recent changes of copies that are moving"),
   UNFLUSHED_CHANGES(5, 36, "applied changes that wait for a checkpoint"),
   VOLUME_WRITEBACK(1, 7, "volume data that is being written to disk"),
+  VOLUME_IO_BUFFERS(0, 8, "native buffers for the files of volumes"),
   OPEN_REPLICAS(2, 12, "open replicas"),
   RECEIPTS(1, 8, "receipts of recent writes"),
   BLOCK_CACHE(6, 6, "cached blocks of pack files"),

@@ -22,6 +22,9 @@ public interface ResourceAccess {
     void writeTo(OutputStream output) throws IOException;
   }
 
+  /** Returns the namespace that requests go to first, or "" if it is unknown. Does not block. */
+  String findCachedNamespace(String resourceId);
+
   /** Sends {@code body} to {@link CopyStore#prepareWrite} and returns the committed outcome. */
   ByteString write(String resourceId, WriterFence fence, RequestBody body) throws IOException;
 

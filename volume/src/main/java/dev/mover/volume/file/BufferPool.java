@@ -1,35 +1,59 @@
 package dev.mover.volume.file;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.runtime.DirectIo;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
 import java.lang.foreign.MemorySegment;
-import java.util.Deque;
-import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.LinkedBlockingDeque;
 
-/** A bounded set of aligned native buffers, allocated on first use. Thread-safe. */
+/**
+ * Aligned native buffers of one size, allocated on demand while the memory budget has capacity. A
+ * buffer is held for one transfer, so a wait for one is short. Thread-safe.
+ */
 final class BufferPool {
-  private final int bufferBytes;
-  private final Semaphore permits;
-  private final Deque<MemorySegment> idleBuffers = new ConcurrentLinkedDeque<>();
+  /** Allocated whatever the budget holds, so that file I/O always advances. */
+  private static final int MIN_BUFFER_COUNT = 4;
 
-  BufferPool(int bufferBytes, int maxCount) {
+  private final int bufferBytes;
+  private final BlockingDeque<MemorySegment> idleBuffers = new LinkedBlockingDeque<>();
+  private int bufferCount;
+
+  BufferPool(int bufferBytes) {
     this.bufferBytes = bufferBytes;
-    permits = new Semaphore(maxCount, true);
   }
 
   int getBufferBytes() {
     return bufferBytes;
   }
 
-  /** Waits until a buffer is free. */
+  /** Waits until a buffer is free, if no other can be allocated. */
   MemorySegment acquireBuffer() {
-    permits.acquireUninterruptibly();
     MemorySegment buffer = idleBuffers.pollFirst();
-    return buffer != null ? buffer : MemorySegment.ofBuffer(DirectIo.allocateBuffer(bufferBytes));
+    if (buffer != null) {
+      return buffer;
+    }
+    return tryAddBuffer()
+        ? MemorySegment.ofBuffer(DirectIo.allocateBuffer(bufferBytes))
+        : Uninterruptibles.takeUninterruptibly(idleBuffers);
   }
 
   void releaseBuffer(MemorySegment buffer) {
     idleBuffers.addFirst(buffer);
-    permits.release();
+  }
+
+  /** A pool takes at most half of what is left, so that the other size can grow too. */
+  private synchronized boolean tryAddBuffer() {
+    MemoryBudget budget = MemoryBudget.PROCESS;
+    long freeBytes =
+        budget.getLimitBytes(MemoryPool.VOLUME_IO_BUFFERS)
+            - budget.getUsedBytes(MemoryPool.VOLUME_IO_BUFFERS);
+    if (bufferCount >= MIN_BUFFER_COUNT && freeBytes < (long) bufferCount * bufferBytes) {
+      return false;
+    }
+    budget.addUsage(MemoryPool.VOLUME_IO_BUFFERS, bufferBytes);
+    bufferCount++;
+    return true;
   }
 }

@@ -20,10 +20,10 @@ public final class SparseFile implements Closeable {
   /** The result of {@link #findData} if only a hole follows. */
   public static final long NO_DATA = Long.MAX_VALUE;
 
-  private static final BufferPool SMALL_BUFFERS = new BufferPool(128 << 10, 256);
+  private static final BufferPool SMALL_BUFFERS = new BufferPool(128 << 10);
 
   /** Backed by huge pages. */
-  private static final BufferPool LARGE_BUFFERS = new BufferPool(2 << 20, 24);
+  private static final BufferPool LARGE_BUFFERS = new BufferPool(2 << 20);
 
   /** How a file is opened. */
   public enum Mode {

@@ -1,12 +1,12 @@
 package dev.mover.volume.nbd;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.storage.spi.ResourceAccess;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,7 +21,16 @@ final class NbdConnection {
   /** How long a client may hold reserved memory without sending or receiving. */
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
 
+  /** The same for a long payload, while other requests wait for memory. */
+  private static final Duration CONTENDED_STALL_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final int LONG_PAYLOAD_BYTES = 256 << 10;
+
+  /** How long replies may wait for their client before they yield scarce memory. */
+  private static final Duration MAX_REPLY_DELAY = Duration.ofMillis(500);
+
   private final NbdTransport transport;
+  private final MemoryBudget budget;
   private final ResourceAccess access;
   private final ExportAuthenticator authenticator;
   private final SessionRegistry sessions;
@@ -32,6 +41,7 @@ final class NbdConnection {
   private final CountDownLatch finished = new CountDownLatch(1);
   private volatile @Nullable NbdExport openedExport;
   private volatile @Nullable String exportName;
+  private volatile @Nullable NbdTransmission transmission;
   private volatile SessionRegistry.@Nullable Writer writer;
 
   NbdConnection(
@@ -39,15 +49,16 @@ final class NbdConnection {
       ResourceAccess access,
       ExportAuthenticator authenticator,
       SessionRegistry sessions,
-      Semaphore memoryBudget,
+      MemoryBudget budget,
       RefusalLog refusals) {
     this.transport = transport;
     this.access = access;
     this.authenticator = authenticator;
     this.sessions = sessions;
     this.refusals = refusals;
-    barrier = new WriteBarrier(transport);
-    replies = new ReplyQueue(transport, memoryBudget);
+    this.budget = budget;
+    replies = new ReplyQueue(transport);
+    barrier = new WriteBarrier(transport, replies);
   }
 
   /** Returns when the client has disconnected and none of its requests is in progress. */
@@ -63,7 +74,12 @@ final class NbdConnection {
               access,
               negotiation.export(),
               currentWriter == null ? null : currentWriter.batcher().getSession());
-      new NbdTransmission(transport, negotiation, replies, barrier, reader, writer).serveRequests();
+      PayloadMemory memory =
+          new PayloadMemory(budget, access, negotiation.export().resourceId(), transport);
+      NbdTransmission started =
+          new NbdTransmission(transport, negotiation, replies, barrier, memory, reader, writer);
+      transmission = started;
+      started.serveRequests();
       transport.shutdownTls();
     } catch (ProtocolException | SSLException e) {
       // The TLS layer also wraps the failures of its socket, which are not refusals.
@@ -107,6 +123,10 @@ final class NbdConnection {
   private void monitorConnection() {
     while (!Uninterruptibles.awaitUninterruptibly(finished, CHECK_INTERVAL)
         && !transport.isClosed()) {
+      if (PayloadMemory.isScarce(budget)) {
+        replies.dropRepliesIfDelayed(MAX_REPLY_DELAY);
+      }
+      Duration stallTimeout = getStallTimeout();
       SessionRegistry.Writer currentWriter = writer;
       if (openedExport == null
           && System.nanoTime() - startNanos > AUTHENTICATION_TIMEOUT.toNanos()) {
@@ -114,10 +134,10 @@ final class NbdConnection {
             RefusalReason.HANDSHAKE_TIMEOUT,
             "no export was opened within %d s; %d bytes were received"
                 .formatted(AUTHENTICATION_TIMEOUT.toSeconds(), transport.getDeliveredPosition()));
-      } else if (barrier.isRequestStalled(STALL_TIMEOUT) || replies.isSendStalled(STALL_TIMEOUT)) {
+      } else if (barrier.isRequestStalled(stallTimeout) || replies.isSendStalled(stallTimeout)) {
         disconnectClient(
             RefusalReason.STALLED,
-            "a request or a reply made no progress for " + STALL_TIMEOUT.toSeconds() + " s");
+            "a request or a reply made no progress for " + stallTimeout.toSeconds() + " s");
       } else if (isAccessRevoked()) {
         disconnectClient(
             RefusalReason.UNAUTHENTICATED, "the export name has expired or was revoked");
@@ -125,6 +145,15 @@ final class NbdConnection {
         transport.shutdownInput();
       }
     }
+  }
+
+  private Duration getStallTimeout() {
+    NbdTransmission current = transmission;
+    return current != null
+            && current.getReceivingBytes() + replies.getSendingBytes() > LONG_PAYLOAD_BYTES
+            && PayloadMemory.isExhausted(budget)
+        ? CONTENDED_STALL_TIMEOUT
+        : STALL_TIMEOUT;
   }
 
   private void disconnectClient(RefusalReason reason, String message) {

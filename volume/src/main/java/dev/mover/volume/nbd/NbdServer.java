@@ -3,6 +3,8 @@ package dev.mover.volume.nbd;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.runtime.Conditions;
 import dev.mover.runtime.ThreadFailures;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.storage.spi.ResourceAccess;
 import java.io.Closeable;
 import java.io.IOException;
@@ -12,7 +14,6 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,31 +26,26 @@ public final class NbdServer implements Closeable {
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
 
-  /** Keeps the stream buffers of all connections within a quarter of the heap. */
-  private static final long MAX_CONNECTION_COUNT = Runtime.getRuntime().maxMemory() / (256 << 10);
-
-  /** The memory for the payloads of all connections: another quarter of the heap. */
-  private static final int MEMORY_BUDGET_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 4, ReplyQueue.CONNECTION_BUDGET_BYTES, 1 << 30);
-
   private final ServerSocket listener;
   private final @Nullable SSLContext tlsContext;
   private final ResourceAccess access;
   private final ExportAuthenticator authenticator;
   private final SessionRegistry sessions;
   private final RefusalLog refusals = new RefusalLog();
-  private final Semaphore memoryBudget = new Semaphore(MEMORY_BUDGET_BYTES, true);
+  private final MemoryBudget budget;
   private final Set<NbdTransport> transports = ConcurrentHashMap.newKeySet();
 
   private NbdServer(
       ServerSocket listener,
       @Nullable SSLContext tlsContext,
       ResourceAccess access,
-      ExportAuthenticator authenticator) {
+      ExportAuthenticator authenticator,
+      MemoryBudget budget) {
     this.listener = listener;
     this.tlsContext = tlsContext;
     this.access = access;
     this.authenticator = authenticator;
+    this.budget = budget;
     sessions = new SessionRegistry(access);
   }
 
@@ -61,7 +57,8 @@ public final class NbdServer implements Closeable {
       InetSocketAddress address,
       @Nullable SSLContext tlsContext,
       ResourceAccess access,
-      ExportAuthenticator authenticator)
+      ExportAuthenticator authenticator,
+      MemoryBudget budget)
       throws IOException {
     ServerSocket listener = new ServerSocket();
     try {
@@ -71,7 +68,7 @@ public final class NbdServer implements Closeable {
       listener.close();
       throw new IOException("cannot listen for NBD on " + address + ": " + e.getMessage(), e);
     }
-    NbdServer server = new NbdServer(listener, tlsContext, access, authenticator);
+    NbdServer server = new NbdServer(listener, tlsContext, access, authenticator, budget);
     Thread.ofVirtual()
         .name("nbd-accept")
         .start(ThreadFailures.wrapCriticalTask(server::acceptConnections));
@@ -119,17 +116,20 @@ public final class NbdServer implements Closeable {
     try (socket) {
       NbdTransport transport = new NbdTransport(socket, tlsContext);
       transports.add(transport);
+      budget.addUsage(MemoryPool.NBD_CONNECTIONS, NbdTransport.MEMORY_BYTES);
       try {
-        if (transports.size() > MAX_CONNECTION_COUNT) {
+        long maxCount = budget.getMaxBytes(MemoryPool.NBD_CONNECTIONS) / NbdTransport.MEMORY_BYTES;
+        if (transports.size() > maxCount) {
           refusals.recordRefusal(
               transport,
               RefusalReason.CONNECTION_LIMIT,
-              "the heap size permits " + MAX_CONNECTION_COUNT + " connections");
+              "the heap size permits " + maxCount + " connections");
         } else if (!listener.isClosed()) {
-          new NbdConnection(transport, access, authenticator, sessions, memoryBudget, refusals)
+          new NbdConnection(transport, access, authenticator, sessions, budget, refusals)
               .serveClient();
         }
       } finally {
+        budget.addUsage(MemoryPool.NBD_CONNECTIONS, -NbdTransport.MEMORY_BYTES);
         transports.remove(transport);
       }
     } catch (IOException e) {

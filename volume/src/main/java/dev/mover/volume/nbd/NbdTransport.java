@@ -29,6 +29,9 @@ final class NbdTransport implements Closeable {
   private static final Logger logger = LoggerFactory.getLogger(NbdTransport.class);
   private static final int BUFFER_BYTES = 32 << 10;
 
+  /** The heap that a connection holds besides its payloads. */
+  static final int MEMORY_BYTES = 2 * BUFFER_BYTES;
+
   private record BlockedRead(long position, long startNanos) {}
 
   private final Socket socket;

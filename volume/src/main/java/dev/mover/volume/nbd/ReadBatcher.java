@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Merges the small reads of one connection into batches, each of which costs storage one call and
- * one ReadIndex round. The connection's memory budget bounds the queue.
+ * one ReadIndex round. The connection's window bounds the queue.
  */
 final class ReadBatcher {
   /** A longer read is sent alone, so that storage hashes long reads in parallel. */

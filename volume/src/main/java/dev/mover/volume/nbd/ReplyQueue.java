@@ -1,88 +1,147 @@
 package dev.mover.volume.nbd;
 
-import static dev.mover.volume.nbd.NbdProtocol.MAX_PAYLOAD_BYTES;
-
+import dev.mover.runtime.memory.MemoryReservation;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one connection's replies, and bounds its requests: each holds a reservation from before its
- * payload is read until its reply is written.
+ * Sends one connection's replies in order. No method blocks. Thread-safe.
+ *
+ * <p>The data of a read that waits here can be dropped, because the read can be repeated. A client
+ * that stops receiving then holds only the reply that it is receiving.
  */
 final class ReplyQueue {
-  /** The memory that one connection may reserve. */
-  static final int CONNECTION_BUDGET_BYTES = MAX_PAYLOAD_BYTES + (8 << 20);
+  /** The reply to one request. */
+  private static final class Entry {
+    final long queuedNanos = System.nanoTime();
+    final Runnable completion;
 
-  /** Limits a connection to 256 requests in progress. */
-  private static final int MIN_RESERVATION_BYTES = CONNECTION_BUDGET_BYTES / 256;
+    /** Null once it is dropped or written. */
+    @Nullable NbdReply reply;
 
-  private record QueuedReply(NbdReply reply, int reservedBytes) {}
+    /** Null unless the reply can be dropped. */
+    @Nullable Repeatable repeatable;
 
-  private final NbdTransport transport;
-  private final Semaphore serverBudget;
-  private final Semaphore connectionBudget = new Semaphore(CONNECTION_BUDGET_BYTES);
-  private List<QueuedReply> queue = new ArrayList<>();
-  private boolean sending;
-  private long sendStartNanos;
-
-  ReplyQueue(NbdTransport transport, Semaphore serverBudget) {
-    this.transport = transport;
-    this.serverBudget = serverBudget;
-  }
-
-  void reserveMemory(int bytes) {
-    connectionBudget.acquireUninterruptibly(Math.max(bytes, MIN_RESERVATION_BYTES));
-    serverBudget.acquireUninterruptibly(bytes);
-  }
-
-  void releaseMemory(int bytes) {
-    serverBudget.release(bytes);
-    connectionBudget.release(Math.max(bytes, MIN_RESERVATION_BYTES));
-  }
-
-  /** Queues a reply without blocking, and releases the reservation once the reply is written. */
-  synchronized void sendReply(NbdReply reply, int reservedBytes) {
-    queue.add(new QueuedReply(reply, reservedBytes));
-    if (!sending) {
-      sending = true;
-      sendStartNanos = System.nanoTime();
-      Thread.ofVirtual().name("nbd-reply").start(this::writeReplies);
+    Entry(NbdReply reply, Runnable completion) {
+      this.reply = reply;
+      this.completion = completion;
     }
   }
 
-  /** Waits until every reservation is released. */
-  void awaitIdle() {
-    connectionBudget.acquireUninterruptibly(CONNECTION_BUDGET_BYTES);
-    connectionBudget.release(CONNECTION_BUDGET_BYTES);
+  /**
+   * A reply that holds {@code memory}. If it is dropped, {@code repetition} runs when its turn
+   * comes; it must not block, and must queue another reply.
+   */
+  record Repeatable(MemoryReservation memory, Runnable repetition) {}
+
+  private final NbdTransport transport;
+  private final Deque<Entry> queue = new ArrayDeque<>();
+
+  /** The latest reply that the sender took, or null if no sender runs. */
+  private @Nullable Entry current;
+
+  private long currentStartNanos;
+
+  ReplyQueue(NbdTransport transport) {
+    this.transport = transport;
   }
 
+  /** Runs {@code completion} once {@code reply} is written or the connection has failed. */
+  synchronized void sendReply(
+      NbdReply reply, @Nullable Repeatable repeatable, Runnable completion) {
+    Entry entry = new Entry(reply, completion);
+    entry.repeatable = repeatable;
+    if (current != null) {
+      queue.add(entry);
+    } else {
+      setCurrent(entry);
+      Thread.ofVirtual().name("nbd-reply").start(() -> writeReplies(entry));
+    }
+  }
+
+  /** Returns whether the client has not accepted one reply within {@code timeout}. */
   synchronized boolean isSendStalled(Duration timeout) {
-    return sending && System.nanoTime() - sendStartNanos > timeout.toNanos();
+    return current != null && System.nanoTime() - currentStartNanos > timeout.toNanos();
   }
 
-  private void writeReplies() {
-    for (List<QueuedReply> replies = takeReplies(); !replies.isEmpty(); replies = takeReplies()) {
-      try {
-        for (QueuedReply queued : replies) {
-          queued.reply.writeTo(transport.getOutput());
+  /** Returns the payload size of the reply that is being written. */
+  synchronized int getSendingBytes() {
+    return current == null || current.reply == null ? 0 : current.reply.payload().size();
+  }
+
+  /** Frees the memory of the queued replies if the sender is more than {@code maxDelay} behind. */
+  void dropRepliesIfDelayed(Duration maxDelay) {
+    // Releasing memory may run the actions of other connections, so the monitor is not held.
+    takeDelayedMemory(maxDelay).forEach(MemoryReservation::close);
+  }
+
+  private synchronized List<MemoryReservation> takeDelayedMemory(Duration maxDelay) {
+    List<MemoryReservation> reservations = new ArrayList<>();
+    if (current != null && System.nanoTime() - current.queuedNanos > maxDelay.toNanos()) {
+      for (Entry entry : queue) {
+        if (entry.repeatable != null && entry.reply != null) {
+          entry.reply = null;
+          reservations.add(entry.repeatable.memory);
         }
-        transport.getOutput().flush();
-      } catch (IOException e) {
-        transport.close();
+      }
+    }
+    return reservations;
+  }
+
+  private void writeReplies(Entry first) {
+    for (Entry entry = first; entry != null; entry = takeNextEntry()) {
+      if (entry.reply == null && entry.repeatable != null && !transport.isClosed()) {
+        entry.repeatable.repetition.run();
+        writeReply(null);
+        continue;
+      }
+      try {
+        writeReply(entry.reply);
       } finally {
-        replies.forEach(queued -> releaseMemory(queued.reservedBytes));
+        clearReply(entry);
+        if (entry.repeatable != null) {
+          entry.repeatable.memory.close();
+        }
+        entry.completion.run();
       }
     }
   }
 
-  private synchronized List<QueuedReply> takeReplies() {
-    List<QueuedReply> replies = queue;
-    queue = new ArrayList<>();
-    sending = !replies.isEmpty();
-    sendStartNanos = System.nanoTime();
-    return replies;
+  /** Flushes the output unless another reply follows. */
+  private void writeReply(@Nullable NbdReply reply) {
+    try {
+      if (reply != null) {
+        reply.writeTo(transport.getOutput());
+      }
+      if (isQueueEmpty()) {
+        transport.getOutput().flush();
+      }
+    } catch (IOException e) {
+      transport.close();
+    }
+  }
+
+  /** The sender's thread keeps a reference to its first entry. */
+  private synchronized void clearReply(Entry entry) {
+    entry.reply = null;
+  }
+
+  private synchronized boolean isQueueEmpty() {
+    return queue.isEmpty();
+  }
+
+  private synchronized @Nullable Entry takeNextEntry() {
+    setCurrent(queue.poll());
+    return current;
+  }
+
+  private void setCurrent(@Nullable Entry entry) {
+    current = entry;
+    currentStartNanos = System.nanoTime();
   }
 }

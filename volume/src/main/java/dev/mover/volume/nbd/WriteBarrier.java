@@ -13,16 +13,21 @@ import java.util.concurrent.ConcurrentSkipListSet;
 final class WriteBarrier {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
 
-  /** How long a partly received request may delay a new connection without receiving a byte. */
-  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
+  /** After this long without a byte, the rest of a request counts as still in the network. */
+  private static final Duration SILENCE_TIMEOUT = Duration.ofMillis(100);
+
+  /** How long unread replies may keep delivered requests from being read. */
+  private static final Duration SEND_STALL_TIMEOUT = Duration.ofSeconds(1);
 
   private final NbdTransport transport;
+  private final ReplyQueue replies;
   private final NavigableSet<Long> pendingPositions = new ConcurrentSkipListSet<>();
 
   /** Every request that starts before this position is finished or in {@link #pendingPositions}. */
   private volatile long dispatchedPosition = Long.MAX_VALUE;
 
-  WriteBarrier(NbdTransport transport) {
+  WriteBarrier(NbdTransport transport, ReplyQueue replies) {
+    this.replies = replies;
     this.transport = transport;
   }
 
@@ -47,10 +52,10 @@ final class WriteBarrier {
       long deliveredPosition = transport.getDeliveredPosition();
       do {
         Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-        if (isRequestStalled(STALL_TIMEOUT)) {
+        if (hasUnreadRequests(deliveredPosition) && replies.isSendStalled(SEND_STALL_TIMEOUT)) {
           transport.close();
         }
-      } while (dispatchedPosition < deliveredPosition
+      } while (hasUnreadRequests(deliveredPosition)
           || pendingPositions.lower(deliveredPosition) != null);
     }
   }
@@ -58,5 +63,10 @@ final class WriteBarrier {
   /** Returns whether the client sent part of a request and then nothing for {@code timeout}. */
   boolean isRequestStalled(Duration timeout) {
     return transport.isReadBlockedAfter(dispatchedPosition, timeout);
+  }
+
+  private boolean hasUnreadRequests(long deliveredPosition) {
+    return dispatchedPosition < deliveredPosition
+        && !transport.isReadBlockedAfter(deliveredPosition - 1, SILENCE_TIMEOUT);
   }
 }

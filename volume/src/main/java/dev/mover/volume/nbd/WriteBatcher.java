@@ -17,7 +17,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Merges the queued writes of one session into batches and keeps a few batches in flight. The
- * connections' memory budgets bound the queue.
+ * connections' windows bound the queue.
  *
  * <p>Storage commits one entry of a volume at a time, so small batches in flight together would
  * each wait for two commits. A sender therefore waits for the batch in flight, and then briefly for

@@ -1,14 +1,19 @@
 package dev.mover.volume.store;
 
 import com.google.common.base.Throwables;
+import dev.mover.runtime.Deadline;
 import dev.mover.runtime.WorkerThreads;
+import dev.mover.runtime.memory.MemoryAccount;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.runtime.memory.MemoryReservation;
+import dev.mover.volume.VolumeGeometry;
 import dev.mover.volume.file.SparseFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -22,11 +27,13 @@ import org.jspecify.annotations.Nullable;
  * must follow {@link #awaitWrites}, which any thread may call. A failure is permanent.
  */
 final class BackgroundWriter {
-  /** The data that all replicas may have in flight. */
-  private static final Semaphore MEMORY_BUDGET = new Semaphore(64 << 20, true);
-
-  /** Makes the budget also bound the number of tasks. */
+  /** Makes the memory budget also bound the number of tasks, and covers what a task reads. */
   private static final int MIN_TASK_BYTES = 256 << 10;
+
+  /** The hash prefixes of the longest trim, and the groups that its check reads together. */
+  private static final int LONG_TRIM_BYTES = 4 << 20;
+
+  private static final int MAX_BACKLOG_TASK_COUNT = 32;
 
   /** Each scattered page is a request to the device, behind which the log's next sync waits. */
   private static final int WRITEBACK_BYTES = 64 << 10;
@@ -37,9 +44,20 @@ final class BackgroundWriter {
     void writeData(Caching caching) throws IOException;
   }
 
-  record Write(ChunkRun run, RunWriter writer) {}
+  record Write(ChunkRun run, RunWriter writer) {
+    /** Such a trim reads more than one group of old data. */
+    boolean isLongTrim() {
+      return run.getData().isEmpty()
+          && run.getChunkCount() > VolumeGeometry.GROUP_CHUNKS
+          && !run.hasPreviousHashes();
+    }
+  }
 
-  private record Task(List<Write> writes, Caching caching, CompletableFuture<Void> completion) {
+  private record Task(
+      List<Write> writes,
+      Caching caching,
+      boolean hasLongTrim,
+      CompletableFuture<Void> completion) {
     boolean overlapsRange(ChunkRange range) {
       for (Write write : writes) {
         ChunkRun run = write.run;
@@ -53,6 +71,7 @@ final class BackgroundWriter {
   }
 
   private final SparseFile file;
+  private final MemoryAccount account;
   private final List<Task> tasks = new CopyOnWriteArrayList<>();
   private final AtomicLong dirtyBytes = new AtomicLong();
   private volatile CompletableFuture<Void> writeback = CompletableFuture.completedFuture(null);
@@ -60,6 +79,7 @@ final class BackgroundWriter {
 
   BackgroundWriter(SparseFile file) {
     this.file = file;
+    account = MemoryBudget.PROCESS.getAccount(MemoryPool.VOLUME_WRITEBACK, file.toString());
   }
 
   /** The result is that of running {@code writes} in order, after those of earlier calls. */
@@ -88,18 +108,36 @@ final class BackgroundWriter {
     checkFailure();
   }
 
+  /**
+   * Waits for long trims and for all but the latest tasks. A leader does this before it accepts a
+   * write, so that a slow volume delays its own client and not the log's apply thread.
+   */
+  void awaitBacklog() {
+    List<Task> pending = List.copyOf(tasks);
+    for (int index = 0; index < pending.size(); index++) {
+      Task task = pending.get(index);
+      if (index < pending.size() - MAX_BACKLOG_TASK_COUNT || task.hasLongTrim) {
+        task.completion.join();
+      }
+    }
+  }
+
   /** Waits until no worker thread uses the file. */
   void awaitIdle() {
     tasks.forEach(task -> task.completion.join());
     writeback.join();
   }
 
-  private void startTask(List<Write> writes, Caching caching) {
+  private void startTask(List<Write> writes, Caching caching) throws IOException {
     if (writes.isEmpty()) {
       return;
     }
     int dataBytes = writes.stream().mapToInt(write -> write.run.getData().size()).sum();
-    MEMORY_BUDGET.acquireUninterruptibly(Math.max(dataBytes, MIN_TASK_BYTES));
+    boolean hasLongTrim = writes.stream().anyMatch(Write::isLongTrim);
+    long memoryBytes = Math.max(dataBytes, MIN_TASK_BYTES) + (hasLongTrim ? LONG_TRIM_BYTES : 0L);
+    // Started tasks wait for no memory, so they always release theirs.
+    MemoryReservation memory =
+        account.reserve(Math.min(memoryBytes, account.getMaxReservationBytes()), Deadline.NONE);
     // Only disjoint direct writes run together: a direct write cannot invalidate a large folio that
     // a buffered one dirties meanwhile.
     CompletableFuture<?>[] predecessors =
@@ -111,7 +149,7 @@ final class BackgroundWriter {
                         || other.overlapsRange(ChunkRange.ofRun(writes.getFirst().run)))
             .map(Task::completion)
             .toArray(CompletableFuture<?>[]::new);
-    Task task = new Task(writes, caching, new CompletableFuture<>());
+    Task task = new Task(writes, caching, hasLongTrim, new CompletableFuture<>());
     tasks.add(task);
     var _ =
         CompletableFuture.allOf(predecessors)
@@ -121,7 +159,7 @@ final class BackgroundWriter {
                   if (error != null) {
                     failure = Throwables.getRootCause(error);
                   }
-                  MEMORY_BUDGET.release(Math.max(dataBytes, MIN_TASK_BYTES));
+                  memory.close();
                   task.completion.complete(null);
                   tasks.removeIf(other -> other.completion.isDone());
                 });

@@ -2,6 +2,8 @@ package dev.mover.volume.store;
 
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -16,6 +18,11 @@ import java.util.Set;
 final class ChangeTracker {
   /** About 8 MiB of heap. */
   static final int DEFAULT_CAPACITY = 1 << 17;
+
+  private static final int ENTRY_BYTES = 64;
+
+  /** Kept even when memory is scarce, so that a copy can still converge. */
+  private static final int MIN_ENTRY_COUNT = 4096;
 
   record Entry(long version, ChunkRange range, boolean zeroing) {}
 
@@ -47,9 +54,17 @@ final class ChangeTracker {
 
   synchronized void recordRun(long version, ChunkRun run) {
     writtenChunkTotal += run.getData().size() / CHUNK_BYTES;
+    if (subscribers.isEmpty()) {
+      evictedVersion = version;
+      return;
+    }
     entries.addLast(new Entry(version, ChunkRange.ofRun(run), run.getData().isEmpty()));
-    if (subscribers.isEmpty() || entries.size() > capacity) {
+    addUsage(1);
+    while (entries.size() > capacity
+        || (entries.size() > MIN_ENTRY_COUNT
+            && MemoryBudget.PROCESS.isOverLimit(MemoryPool.MOVE_JOURNALS))) {
       evictedVersion = entries.removeFirst().version;
+      addUsage(-1);
     }
   }
 
@@ -72,7 +87,12 @@ final class ChangeTracker {
     subscribers.remove(subscriber);
     if (subscribers.isEmpty() && !entries.isEmpty()) {
       evictedVersion = entries.getLast().version;
+      addUsage(-entries.size());
       entries = new ArrayDeque<>();
     }
+  }
+
+  private static void addUsage(long entryCount) {
+    MemoryBudget.PROCESS.addUsage(MemoryPool.MOVE_JOURNALS, entryCount * ENTRY_BYTES);
   }
 }

@@ -5,12 +5,18 @@ import static dev.mover.volume.VolumeGeometry.GROUP_BYTES;
 import static dev.mover.volume.VolumeGeometry.GROUP_CHUNKS;
 
 import com.google.protobuf.ByteString;
+import dev.mover.runtime.Deadline;
+import dev.mover.runtime.memory.MemoryAccount;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.volume.BlockRead;
 import dev.mover.volume.ByteStrings;
 import dev.mover.volume.Extent;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,6 +28,8 @@ final class ReplicaReader {
   /** Bounds the work for one list of extents. */
   private static final int MAX_EXAMINED_GROUPS = 2048;
 
+  private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(30);
+
   private final VolumeReplica replica;
   private final VolumeFiles files;
 
@@ -31,6 +39,26 @@ final class ReplicaReader {
   }
 
   void serveReads(List<BlockRead> reads, OutputStream response) throws IOException {
+    long sizeBytes = 0;
+    for (BlockRead read : reads) {
+      sizeBytes +=
+          switch (read.type()) {
+            case DATA ->
+                ChunkRange.ofBytes(read.offset(), read.offset() + read.length()).getLengthBytes();
+            case EXTENTS -> Extent.MAX_LIST_MEMORY_BYTES;
+          };
+    }
+    MemoryAccount account =
+        MemoryBudget.PROCESS.getAccount(MemoryPool.VOLUME_READS, files.getDirectory().toString());
+    try (MemoryReservation _ =
+        account.reserve(
+            Math.min(sizeBytes, account.getMaxReservationBytes()),
+            Deadline.after(MEMORY_TIMEOUT))) {
+      writeResults(reads, response);
+    }
+  }
+
+  private void writeResults(List<BlockRead> reads, OutputStream response) throws IOException {
     // The device then serves the batch's cache misses concurrently.
     for (BlockRead read : reads.subList(1, reads.size())) {
       if (read.type() == BlockRead.Type.DATA) {

@@ -125,6 +125,7 @@ final class VolumeCopyStore implements CopyStore {
   public PreparedWrite prepareWrite(InputStream body, PayloadFiles payloads) throws IOException {
     PreparedBatch batch = PreparedBatch.readFrom(body, files.getGeometry(), files.getHasher());
     verifySumsOnce();
+    files.awaitBacklog();
     return batch;
   }
 

@@ -235,6 +235,11 @@ final class VolumeFiles implements Closeable {
     writer.awaitWrites(range);
   }
 
+  /** See {@link BackgroundWriter#awaitBacklog}. */
+  void awaitBacklog() {
+    writer.awaitBacklog();
+  }
+
   /** Writes data and hashes. A run of zeros also clears the sums of the groups that it covers. */
   void writeRun(ChunkRun run, Caching caching) throws IOException {
     dataFile.writeRun(run, caching);

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
+import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.volume.TestVolume;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -37,6 +38,7 @@ abstract class AbstractNbdTest {
   @TempDir Path directory;
   final Closer closer = Closer.create();
   final Map<String, NbdExport> exports = new ConcurrentHashMap<>();
+  final MemoryBudget budget = new MemoryBudget(512 << 20);
   TestVolume volume;
   FakeResourceAccess access;
   NbdServer server;
@@ -50,9 +52,12 @@ abstract class AbstractNbdTest {
     exports.put(READ_ONLY_EXPORT_NAME, new NbdExport("id", 0, SIZE_BYTES, true));
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     ExportAuthenticator authenticator = name -> Optional.ofNullable(exports.get(name));
-    server = closer.register(NbdServer.start(address, getServerContext(), access, authenticator));
+    server =
+        closer.register(
+            NbdServer.start(address, getServerContext(), access, authenticator, budget));
     otherServer =
-        closer.register(NbdServer.start(address, getServerContext(), access, authenticator));
+        closer.register(
+            NbdServer.start(address, getServerContext(), access, authenticator, budget));
   }
 
   @AfterEach
@@ -84,12 +89,16 @@ abstract class AbstractNbdTest {
 
   /** Enters the transmission phase as an old client does, with simple replies and padding. */
   Socket connectLegacyClient() throws IOException {
+    return connectLegacyClient(EXPORT_NAME);
+  }
+
+  Socket connectLegacyClient(String exportName) throws IOException {
     Socket tcpSocket = closer.register(openSocket());
     tcpSocket.getInputStream().skipNBytes(18);
     new DataOutputStream(tcpSocket.getOutputStream()).writeInt(FLAG_FIXED_NEWSTYLE);
     Socket socket = negotiateTransport(tcpSocket);
     DataOutputStream output = new DataOutputStream(socket.getOutputStream());
-    writeOption(output, OPT_EXPORT_NAME, EXPORT_NAME.getBytes(UTF_8));
+    writeOption(output, OPT_EXPORT_NAME, exportName.getBytes(UTF_8));
     assertThat(ByteBuffer.wrap(socket.getInputStream().readNBytes(10 + 124)).getLong())
         .isEqualTo(SIZE_BYTES);
     socket.setTcpNoDelay(true);

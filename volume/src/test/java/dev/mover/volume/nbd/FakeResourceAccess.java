@@ -30,6 +30,11 @@ final class FakeResourceAccess implements ResourceAccess {
     final CompletableFuture<Boolean> release = new CompletableFuture<>();
   }
 
+  /** Reads of this namespace wait for {@link #namespaceRecovery}. */
+  static final String UNAVAILABLE_NAMESPACE = "u";
+
+  final CompletableFuture<Void> namespaceRecovery = new CompletableFuture<>();
+
   private final TestVolume volume;
   private final Queue<HeldWrite> holds = new ConcurrentLinkedQueue<>();
   private WriterFence current = WriterFence.newBuilder().setAttachment(1).build();
@@ -56,6 +61,12 @@ final class FakeResourceAccess implements ResourceAccess {
 
   synchronized void attachAgain() {
     current = current.toBuilder().setAttachment(current.getAttachment() + 1).build();
+  }
+
+  /** Each resource id names the same replica, and its first letter is its namespace. */
+  @Override
+  public String findCachedNamespace(String resourceId) {
+    return resourceId.substring(0, 1);
   }
 
   @Override
@@ -85,8 +96,14 @@ final class FakeResourceAccess implements ResourceAccess {
   }
 
   @Override
-  public synchronized InputStream read(String resourceId, long attachment, RequestBody body)
-      throws IOException {
+  public InputStream read(String resourceId, long attachment, RequestBody body) throws IOException {
+    if (findCachedNamespace(resourceId).equals(UNAVAILABLE_NAMESPACE)) {
+      namespaceRecovery.join();
+    }
+    return serveRead(attachment, body);
+  }
+
+  private synchronized InputStream serveRead(long attachment, RequestBody body) throws IOException {
     checkFence(attachment == 0 || attachment == current.getAttachment());
     readCount++;
     try {

@@ -94,10 +94,12 @@ class NbdFencingTest extends AbstractNbdTest {
   }
 
   @Test
-  void reconnectClosesConnectionThatStoppedInsideWrite() throws IOException {
+  void reconnectPassesConnectionThatStoppedInsideWriteAndFencesThatWrite() throws IOException {
     Socket abandoned = connectLegacyClient();
     sendRequest(abandoned.getOutputStream(), CMD_WRITE, 0, 32, OLD_DATA);
     connectClient(server).write(0, NEW_DATA);
+    assertThat(server.getConnectionCount()).isEqualTo(2);
+    abandoned.getOutputStream().write(OLD_DATA);
     assertThat(abandoned.getInputStream().read()).isEqualTo(-1);
     assertThat(volume.read(0, 16)).isEqualTo(NEW_DATA);
   }

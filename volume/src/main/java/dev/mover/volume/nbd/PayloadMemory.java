@@ -1,0 +1,61 @@
+package dev.mover.volume.nbd;
+
+import dev.mover.runtime.Deadline;
+import dev.mover.runtime.memory.MemoryAccount;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.runtime.memory.MemoryReservation;
+import dev.mover.storage.spi.ResourceAccess;
+import java.io.IOException;
+import java.net.SocketException;
+
+/** Reserves the payloads of one connection, within the shares of its namespace and its volume. */
+final class PayloadMemory {
+  private final MemoryBudget budget;
+  private final ResourceAccess access;
+  private final String resourceId;
+  private final NbdTransport transport;
+  private final String connectionId;
+
+  PayloadMemory(
+      MemoryBudget budget, ResourceAccess access, String resourceId, NbdTransport transport) {
+    this.budget = budget;
+    this.access = access;
+    this.resourceId = resourceId;
+    this.transport = transport;
+    connectionId = String.valueOf(transport.getRemoteAddress());
+  }
+
+  /** Returns whether a request of any connection waits for memory. */
+  static boolean isExhausted(MemoryBudget budget) {
+    return budget.getWaiterCount(MemoryPool.NBD_PAYLOADS) > 0;
+  }
+
+  /** Returns whether a long request may soon have to wait. */
+  static boolean isScarce(MemoryBudget budget) {
+    return isExhausted(budget)
+        || budget.getUsedBytes(MemoryPool.NBD_PAYLOADS)
+            > budget.getLimitBytes(MemoryPool.NBD_PAYLOADS) / 4;
+  }
+
+  /**
+   * Waits until the memory is granted, or throws once the connection is closed. NBD cannot refuse a
+   * request of the advertised length, so on a small heap such a request takes the whole pool.
+   */
+  MemoryReservation reserve(long sizeBytes) throws IOException {
+    MemoryAccount account =
+        budget.getAccount(
+            MemoryPool.NBD_PAYLOADS,
+            access.findCachedNamespace(resourceId),
+            resourceId,
+            connectionId);
+    return account.reserve(
+        Math.min(sizeBytes, account.getMaxReservationBytes()),
+        Deadline.NONE,
+        () -> {
+          if (transport.isClosed()) {
+            throw new SocketException("the connection was closed while it waited for memory");
+          }
+        });
+  }
+}

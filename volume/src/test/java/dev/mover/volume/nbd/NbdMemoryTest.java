@@ -1,0 +1,141 @@
+package dev.mover.volume.nbd;
+
+import static dev.mover.volume.TestVolume.createBytes;
+import static dev.mover.volume.nbd.NbdProtocol.CMD_READ;
+import static dev.mover.volume.nbd.NbdProtocol.CMD_WRITE;
+import static dev.mover.volume.nbd.NbdProtocol.MAX_PAYLOAD_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mover.runtime.Conditions;
+import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.volume.TestVolume;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Stopped clients and namespaces hold up no other volume of the gateway. */
+class NbdMemoryTest extends AbstractNbdTest {
+  private static final int READ_BYTES = 1 << 20;
+  private static final int READ_COUNT = 48;
+  private static final int CLIENT_COUNT = 8;
+
+  @AfterEach
+  void assertMemoryIsReleased() throws IOException {
+    access.namespaceRecovery.complete(null);
+    closer.close();
+    waitUntil(() -> server.getConnectionCount() == 0);
+    assertThat(budget.getUsedBytes(MemoryPool.NBD_PAYLOADS)).isZero();
+    assertThat(budget.getUsedBytes(MemoryPool.NBD_CONNECTIONS)).isZero();
+  }
+
+  @Test
+  void pausedReadersYieldTheirMemoryAndGetEveryReplyWhenTheyResume() throws IOException {
+    for (int index = 0; index < READ_COUNT; index++) {
+      volume.write(TestVolume.createWrite((long) index * READ_BYTES, READ_BYTES, index + 1));
+    }
+    List<Socket> clients = startReaders("i");
+
+    transferLongestPayload();
+
+    for (Socket client : clients) {
+      DataInputStream input = new DataInputStream(client.getInputStream());
+      BitSet answered = new BitSet();
+      for (int count = 0; count < READ_COUNT; count++) {
+        input.skipNBytes(Integer.BYTES);
+        assertThat(input.readInt()).isZero();
+        int cookie = (int) input.readLong();
+        assertThat(input.readNBytes(READ_BYTES)).isEqualTo(createBytes(READ_BYTES, cookie + 1));
+        answered.set(cookie);
+      }
+      assertThat(answered.cardinality()).isEqualTo(READ_COUNT);
+    }
+  }
+
+  @Test
+  void unavailableNamespaceHoldsOnlyItsShare() throws IOException {
+    var _ = startReaders(FakeResourceAccess.UNAVAILABLE_NAMESPACE);
+
+    transferLongestPayload();
+
+    assertThat(PayloadMemory.isExhausted(budget)).isTrue();
+  }
+
+  @Test
+  void clientsThatStopInsideLongWritesAreDisconnectedWhenOthersWait() throws IOException {
+    for (int index = 0; index < 3; index++) {
+      exports.put("writer" + index, new NbdExport("i" + index, 1, SIZE_BYTES, false));
+      sendRequest(
+          connectLegacyClient("writer" + index).getOutputStream(),
+          CMD_WRITE,
+          0,
+          MAX_PAYLOAD_BYTES,
+          new byte[1]);
+    }
+    waitUntil(() -> budget.getUsedBytes(MemoryPool.NBD_PAYLOADS) >= 2L * MAX_PAYLOAD_BYTES);
+
+    transferLongestPayload();
+
+    assertThat(server.getRefusalCount(RefusalReason.STALLED)).isPositive();
+  }
+
+  @Test
+  void reconnectClosesConnectionWhoseUnreadRepliesHoldUpItsWrites() throws IOException {
+    Socket abandoned = connectLegacyClient();
+    sendReads(abandoned, 2 * READ_COUNT);
+    sendRequest(abandoned.getOutputStream(), CMD_WRITE, 0, 16, createBytes(16, 1));
+
+    NbdClient client = connectClient(server);
+
+    waitUntil(() -> server.getConnectionCount() == 1);
+    assertThat(server.getRefusalCount(RefusalReason.STALLED)).isZero();
+    assertThat(client.read(0, 16)).containsOnly(0);
+  }
+
+  /** Returns clients of different volumes in {@code namespace}, once they exhaust its share. */
+  private List<Socket> startReaders(String namespace) throws IOException {
+    List<Socket> clients = new ArrayList<>();
+    for (int index = 0; index < CLIENT_COUNT; index++) {
+      exports.put("reader" + index, new NbdExport(namespace + index, 0, SIZE_BYTES, true));
+      clients.add(connectLegacyClient("reader" + index));
+    }
+    for (Socket client : clients) {
+      sendReads(client, READ_COUNT);
+    }
+    waitUntil(() -> PayloadMemory.isExhausted(budget));
+    return clients;
+  }
+
+  private static void sendReads(Socket socket, int count) throws IOException {
+    for (int index = 0; index < count; index++) {
+      new NbdRequest(0, CMD_READ, index, (long) index * READ_BYTES, READ_BYTES)
+          .writeTo(new DataOutputStream(socket.getOutputStream()));
+    }
+  }
+
+  private void transferLongestPayload() throws IOException {
+    NbdClient client = connectClient(server);
+    byte[] data = createBytes(MAX_PAYLOAD_BYTES, 7);
+    client.write(1 << 30, data);
+    assertThat(client.read(1 << 30, data.length)).isEqualTo(data);
+  }
+
+  private static void waitUntil(BooleanSupplier condition) {
+    AtomicBoolean isMet = new AtomicBoolean();
+    Conditions.waitUntil(
+        () -> {
+          isMet.set(condition.getAsBoolean());
+          return isMet.get();
+        },
+        Duration.ofSeconds(30));
+    assertThat(isMet).isTrue();
+  }
+}

@@ -1,6 +1,9 @@
 package dev.mover.git.pack;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes git's delta format. Unlike JGit's decoder it rejects a delta that produces fewer bytes
@@ -11,17 +14,41 @@ final class Delta {
   static final int MAX_HEADER_BYTES = 16;
 
   private static final int MIN_DELTA_BYTES = 4;
+  private static final int MAX_INSTRUCTION_BYTES = 128;
+  private static final int STREAM_BUFFER_BYTES = 64 << 10;
 
   private final byte[] bytes;
+  private final @Nullable InputStream input;
   private final ByteSource origin;
   private final long baseBytes;
   private final long resultBytes;
   private int index;
+  private int limit;
+  private long producedBytes;
+
+  /** The current instruction: a range of the base if it copies, otherwise of {@link #bytes}. */
+  private boolean copies;
+
+  private long start;
+  private int length;
 
   /** Parses the header; {@code bytes} may be only a prefix if the delta is not applied. */
   Delta(byte[] bytes, ByteSource origin) throws IOException {
+    this(bytes, bytes.length, null, origin);
+  }
+
+  /** Parses the header of a delta that is read from {@code input} while it is applied. */
+  Delta(InputStream input, ByteSource origin) throws IOException {
+    this(new byte[STREAM_BUFFER_BYTES], 0, input, origin);
+  }
+
+  private Delta(byte[] bytes, int limit, @Nullable InputStream input, ByteSource origin)
+      throws IOException {
     this.bytes = bytes;
+    this.limit = limit;
+    this.input = input;
     this.origin = origin;
+    refillBuffer();
     this.baseBytes = readSize();
     this.resultBytes = readSize();
   }
@@ -35,34 +62,69 @@ final class Delta {
   }
 
   byte[] applyTo(byte[] base) throws IOException {
-    if (base.length != baseBytes || bytes.length < MIN_DELTA_BYTES) {
-      throw origin.createFormatError("delta does not match the size of its base");
-    }
+    checkBaseSize(base.length);
     byte[] result = new byte[Math.toIntExact(resultBytes)];
-    int resultIndex = 0;
-    while (index < bytes.length) {
-      int command = readByte();
-      byte[] source = bytes;
-      long start = index;
-      int length = command;
-      if ((command & 0x80) != 0) {
-        source = base;
-        start = readOperand(command, 4);
-        length = (int) readOperand(command >> 4, 3);
-        length = length == 0 ? 0x10000 : length;
-      } else {
-        index += length;
-      }
-      if (length == 0 || start + length > source.length || length > result.length - resultIndex) {
-        throw origin.createFormatError("delta instruction is out of range");
-      }
-      System.arraycopy(source, (int) start, result, resultIndex, length);
-      resultIndex += length;
-    }
-    if (resultIndex != result.length) {
-      throw origin.createFormatError("delta produces fewer bytes than it declares");
+    for (int resultIndex = 0; readInstruction(); resultIndex += length) {
+      System.arraycopy(copies ? base : bytes, (int) start, result, resultIndex, length);
     }
     return result;
+  }
+
+  /** Streams the result. {@code base} must be retained. */
+  void applyTo(ByteSource base, ByteCursor baseCursor, OutputStream result) throws IOException {
+    checkBaseSize(base.getSizeBytes());
+    while (readInstruction()) {
+      if (copies) {
+        baseCursor.seek(base, start);
+        baseCursor.copyTo(result, start + length);
+      } else {
+        result.write(bytes, (int) start, length);
+      }
+    }
+  }
+
+  private void checkBaseSize(long sizeBytes) throws IOException {
+    if (sizeBytes != baseBytes || limit < MIN_DELTA_BYTES) {
+      throw origin.createFormatError("delta does not match the size of its base");
+    }
+  }
+
+  /** Returns false at the end of the delta. */
+  private boolean readInstruction() throws IOException {
+    refillBuffer();
+    if (index == limit) {
+      if (producedBytes != resultBytes) {
+        throw origin.createFormatError("delta produces fewer bytes than it declares");
+      }
+      return false;
+    }
+    int command = readByte();
+    copies = (command & 0x80) != 0;
+    if (copies) {
+      start = readOperand(command, 4);
+      length = (int) readOperand(command >> 4, 3);
+      length = length == 0 ? 0x10000 : length;
+    } else {
+      start = index;
+      length = command;
+      index += length;
+    }
+    producedBytes += length;
+    if (length == 0
+        || start + length > (copies ? baseBytes : limit)
+        || producedBytes > resultBytes) {
+      throw origin.createFormatError("delta instruction is out of range");
+    }
+    return true;
+  }
+
+  private void refillBuffer() throws IOException {
+    if (input != null && limit - index < MAX_INSTRUCTION_BYTES) {
+      limit -= index;
+      System.arraycopy(bytes, index, bytes, 0, limit);
+      index = 0;
+      limit += input.readNBytes(bytes, limit, bytes.length - limit);
+    }
   }
 
   private long readOperand(int presentBytesMask, int byteCount) throws IOException {
@@ -88,7 +150,7 @@ final class Delta {
   }
 
   private int readByte() throws IOException {
-    if (index >= bytes.length) {
+    if (index >= limit) {
       throw origin.createFormatError("delta is truncated");
     }
     return bytes[index++] & 0xff;

@@ -82,15 +82,22 @@ final class PackEncoder extends OutputStream {
   }
 
   void writeWholeObject(GitObject object) throws IOException {
-    beginEntry(object.type(), object.content().length);
+    DeflaterOutputStream compressed =
+        beginWholeObject(object.type(), object.content().length, 4096);
+    compressed.write(object.content());
+    compressed.finish();
+  }
+
+  /** Returns the stream for the object's content. Its {@code finish} ends the entry. */
+  DeflaterOutputStream beginWholeObject(int type, long sizeBytes, int bufferBytes)
+      throws IOException {
+    beginEntry(type, sizeBytes);
     if (deflater == null) {
       deflater = new Deflater(Deflater.BEST_SPEED);
     } else {
       deflater.reset();
     }
-    DeflaterOutputStream compressed = new DeflaterOutputStream(this, deflater, 4096);
-    compressed.write(object.content());
-    compressed.finish();
+    return new DeflaterOutputStream(this, deflater, bufferBytes);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.mover.git.pack;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
+import com.google.common.primitives.Longs;
 import dev.mover.storage.spi.InvalidRequestException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -16,10 +17,9 @@ import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedOutputStream;
-import java.util.zip.Inflater;
 import org.eclipse.jgit.lib.AnyObjectId;
+import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.util.sha1.SHA1;
 import org.eclipse.jgit.util.sha1.Sha1CollisionException;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class PackIndexer implements PackData {
   private static final int BYTES_PER_DELTA = 112;
-  private static final int STREAM_BUFFER_BYTES = 64 << 10;
 
   private record PendingDelta(long offset, int checksum, @Nullable PendingDelta sibling) {}
 
@@ -38,6 +37,7 @@ final class PackIndexer implements PackData {
   private final ByteSource data;
   private final ObjectReader repository;
   private final ReceivedObjects objects;
+  private final LargeDeltaExpander expander;
   private final long maxExpandedBytes;
   private final ByteCursor cursor = new ByteCursor();
   private final HashPipeline hashes;
@@ -49,15 +49,21 @@ final class PackIndexer implements PackData {
   private long expandedBytes;
 
   /** {@code data} is the pack without its trailer. */
-  PackIndexer(ByteSource data, ObjectReader repository, ReceivedObjects objects) {
+  PackIndexer(
+      ByteSource data,
+      ObjectReader repository,
+      ReceivedObjects objects,
+      LargeDeltaExpander expander) {
     this.data = data;
     this.repository = repository;
     this.objects = objects;
+    this.expander = expander;
     this.hashes = new HashPipeline(repository.getMemory());
     this.maxExpandedBytes = PackLimits.getMaxExpandedBytes(data.getSizeBytes());
   }
 
   void indexObjects(int objectCount) throws IOException {
+    expander.reset();
     try {
       long offset = HEADER_BYTES;
       for (int index = 0; index < objectCount; index++) {
@@ -86,7 +92,9 @@ final class PackIndexer implements PackData {
 
   private void scanEntry(EntryHeader header) throws IOException {
     long maxBytes =
-        header.type() == OBJ_BLOB ? PackLimits.MAX_BLOB_BYTES : PackLimits.MAX_DECODED_BYTES;
+        header.type() == OBJ_BLOB || header.isDelta()
+            ? PackLimits.MAX_BLOB_BYTES
+            : PackLimits.MAX_DECODED_BYTES;
     PackLimits.checkLimit("object size in bytes", header.sizeBytes(), maxBytes);
     addExpandedBytes(header.sizeBytes());
     if (header.isDelta()) {
@@ -109,12 +117,19 @@ final class PackIndexer implements PackData {
   }
 
   private void scanDelta(EntryHeader header) throws IOException {
-    Delta delta = new Delta(repository.inflateEntry(this, header, cursor), data);
-    long largestBytes = Math.max(delta.getBaseBytes(), delta.getResultBytes());
-    if (largestBytes > PackLimits.MAX_DECODED_BYTES) {
-      throw new InvalidRequestException(
-          "deltified object size in bytes is %d; the limit is %d (use 'git -c core.bigFileThreshold=100m', after 'repack -adf' if it is stored as a delta)"
-              .formatted(largestBytes, PackLimits.MAX_DECODED_BYTES));
+    Delta delta;
+    if (header.sizeBytes() > PackLimits.MAX_DECODED_BYTES) {
+      EntryStream content = new EntryStream(repository, data, header, cursor);
+      delta = new Delta(content, data);
+      content.transferTo(OutputStream.nullOutputStream());
+    } else {
+      delta = new Delta(repository.inflateEntry(this, header, cursor), data);
+    }
+    PackLimits.checkLimit(
+        "object size in bytes", delta.getResultBytes(), PackLimits.MAX_BLOB_BYTES);
+    if (Longs.max(header.sizeBytes(), delta.getBaseBytes(), delta.getResultBytes())
+        > PackLimits.MAX_DECODED_BYTES) {
+      expander.markLarge(header.offset());
     }
     addExpandedBytes(delta.getResultBytes());
     repository.getMemory().reserveBytes(BYTES_PER_DELTA);
@@ -140,13 +155,17 @@ final class PackIndexer implements PackData {
       ObjectLocation base =
           deltasByBaseId.containsKey(baseId) ? repository.findObject(baseId) : null;
       if (base != null) {
-        PackLimits.checkLimit(
-            "delta base size in bytes",
-            repository.readSizeBytes(base),
-            PackLimits.MAX_DECODED_BYTES);
         int type = repository.readType(base);
-        objects.addThinBase(baseId, type);
-        scheduleDeltas(deltasByBaseId.remove(baseId), type, 1);
+        PendingDelta first = deltasByBaseId.remove(baseId);
+        if (repository.readSizeBytes(base) <= PackLimits.MAX_DECODED_BYTES) {
+          objects.addThinBase(baseId, type);
+        } else {
+          // The sizes that these deltas declare may be wrong.
+          for (PendingDelta delta = first; delta != null; delta = delta.sibling()) {
+            expander.markLarge(delta.offset());
+          }
+        }
+        scheduleDeltas(first, type, 1);
         finishScheduled();
       }
     }
@@ -177,6 +196,9 @@ final class PackIndexer implements PackData {
   private void resolveDelta(ResolvableDelta next) throws IOException {
     PackLimits.checkLimit("delta chain depth", next.depth(), PackLimits.MAX_DELTA_DEPTH);
     long offset = next.delta().offset();
+    if (expander.hasLargeDeltas() && tryExpandDelta(next)) {
+      return;
+    }
     byte[] baseTree = next.type() == OBJ_TREE ? readBase(offset) : TreeDifference.EMPTY_TREE;
     GitObject object = repository.readEntry(this, offset);
     // Bases evicted from the cache are decoded again, so the work can exceed the expanded size.
@@ -195,13 +217,35 @@ final class PackIndexer implements PackData {
     scheduleDeltas(deltasByBaseOffset.remove(offset), object.type(), next.depth() + 1);
   }
 
+  /** Returns false if the delta can be resolved in memory. */
+  private boolean tryExpandDelta(ResolvableDelta next) throws IOException {
+    long offset = next.delta().offset();
+    EntryHeader header = EntryHeader.read(cursor, data, offset);
+    long baseOffset = header.findBaseOffset(this, cursor);
+    if (!expander.requiresExpansion(offset, baseOffset)) {
+      return false;
+    }
+    if (next.type() != OBJ_BLOB) {
+      throw new InvalidRequestException(
+          "size of a deltified %s exceeds the limit of %d bytes"
+              .formatted(Constants.typeString(next.type()), PackLimits.MAX_DECODED_BYTES));
+    }
+    ObjectId id = expander.expandDelta(this, header, baseOffset);
+    PackLimits.checkLimit(
+        "decoded size in bytes", expander.getInflatedBaseBytes(), 4 * maxExpandedBytes);
+    objects.addObject(id, OBJ_BLOB, offset, next.delta().checksum());
+    scheduleDeltas(deltasByBaseId.remove(id), OBJ_BLOB, next.depth() + 1);
+    scheduleDeltas(deltasByBaseOffset.remove(offset), OBJ_BLOB, next.depth() + 1);
+    return true;
+  }
+
   /**
    * Handles a base that was taken from the repository and then found in the pack as a delta. The
    * pack's own entry serves as the base, unless its chain leads back to itself.
    */
   private void checkAcyclic(long entryOffset) throws IOException {
     long offset = entryOffset;
-    for (int depth = 0; offset > 0; depth++) {
+    for (int depth = 0; offset > 0 && !expander.isExpanded(offset); depth++) {
       PackLimits.checkLimit("delta chain depth", depth, PackLimits.MAX_DELTA_DEPTH);
       EntryHeader header = EntryHeader.read(cursor, data, offset);
       ObjectId baseId = header.baseId();
@@ -227,18 +271,9 @@ final class PackIndexer implements PackData {
   }
 
   private ObjectId hashLargeBlob(EntryHeader header) throws IOException {
-    SHA1 hasher = SHA1.newInstance();
-    hasher.update(HashPipeline.encodeHashPrefix(OBJ_BLOB, header.sizeBytes()));
-    byte[] buffer = new byte[STREAM_BUFFER_BYTES];
-    Inflater inflater = repository.resetInflater();
-    long inflatedBytes = 0;
-    while (inflatedBytes < header.sizeBytes() && !inflater.finished()) {
-      int length = cursor.inflate(inflater, buffer, buffer.length);
-      hasher.update(buffer, 0, length);
-      inflatedBytes += length;
-    }
-    repository.finishEntry(header, inflatedBytes, cursor);
-    return hasher.toObjectId();
+    BlobHasher hasher = new BlobHasher(header.sizeBytes(), OutputStream.nullOutputStream(), cursor);
+    new EntryStream(repository, data, header, cursor).transferTo(hasher);
+    return hasher.computeId();
   }
 
   /** Returns the CRC-32 of the entry that ends at the cursor. */

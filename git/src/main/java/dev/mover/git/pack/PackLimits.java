@@ -8,7 +8,10 @@ final class PackLimits {
   static final int MAX_OBJECT_COUNT = 8_000_000;
   static final long MAX_BLOB_BYTES = 4L << 30;
 
-  /** Limits objects that are decoded in memory: commits, trees, tags, deltas and their bases. */
+  /**
+   * Limits objects that are decoded in memory: commits, trees, tags, and stored deltas with their
+   * bases. {@link LargeDeltaExpander} stores larger blobs whole.
+   */
   static final int MAX_DECODED_BYTES = 128 << 20;
 
   /** The deepest chain that git can be configured to produce. */

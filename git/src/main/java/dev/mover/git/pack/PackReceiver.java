@@ -60,15 +60,7 @@ public final class PackReceiver implements Closeable {
       if (objectCount == 0 && spool.getSizeBytes() == header.length) {
         return new ReceivedPack.NoObjects();
       }
-      indexObjects(spool.getContent(), objectCount);
-      List<ReceivedObjects.Entry> bases = objects.getMissingBases();
-      if (!bases.isEmpty()) {
-        appendBases(bases, spool);
-        spool.replacePrefix(PackEncoder.encodePackHeader(objectCount + bases.size()));
-        checksum = computeChecksum(spool.getContent());
-      }
-      spool.write(checksum);
-      return writeIndex(spool, checksum);
+      return completePack(spool, objectCount, checksum);
     }
   }
 
@@ -123,10 +115,32 @@ public final class PackReceiver implements Closeable {
     throw new InvalidRequestException("malformed pack: truncated, or its checksum does not match");
   }
 
-  private void indexObjects(ByteSource data, int objectCount) throws IOException {
+  /** Indexes the pack, and makes it self-contained and free of large deltas. */
+  private ReceivedPack completePack(PackSpool received, int objectCount, byte[] receivedChecksum)
+      throws IOException {
+    ByteSource data = received.getContent();
+    try (LargeDeltaExpander expander =
+        new LargeDeltaExpander(data, repository, this::allocateTemporaryPath)) {
+      indexObjects(data, objectCount, expander);
+      PackSpool spool =
+          expander.hasLargeDeltas() ? expander.finishOutput(objects.getPackedObjects()) : received;
+      List<ReceivedObjects.Entry> bases = objects.getMissingBases();
+      byte[] checksum = receivedChecksum;
+      if (expander.hasLargeDeltas() || !bases.isEmpty()) {
+        appendBases(bases, spool);
+        spool.replacePrefix(PackEncoder.encodePackHeader(objectCount + bases.size()));
+        checksum = computeChecksum(spool.getContent());
+      }
+      spool.write(checksum);
+      return writeIndex(spool, checksum);
+    }
+  }
+
+  private void indexObjects(ByteSource data, int objectCount, LargeDeltaExpander expander)
+      throws IOException {
     data.retain();
     try {
-      new PackIndexer(data, repository, objects).indexObjects(objectCount);
+      new PackIndexer(data, repository, objects, expander).indexObjects(objectCount);
     } finally {
       data.release();
     }

@@ -65,6 +65,14 @@ groups:
           summary: "Node {{ $labels.node }} has replicas that await repair"
           runbook: docs/runbook.md#a-node-is-down
 
+      - alert: MoverLogPinned
+        expr: max by (node) (mover_storage_log_pinning_replicas) > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "A faulty replica keeps node {{ $labels.node }} from truncating its log"
+          runbook: docs/runbook.md#a-node-is-down
+
       - alert: MoverWritesFailing
         expr: sum by (kind) (rate(mover_write_duration_seconds_count{outcome="failed"}[5m])) > 0
         for: 2m

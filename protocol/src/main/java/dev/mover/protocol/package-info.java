@@ -12,6 +12,8 @@
  *   <li>{@code MovePlanner} and {@code SweepPlanner}: the fact from another log that each step
  *       waits for.
  *   <li>{@code MoveTransitions} and {@code ResourceTransitions}: epochs, routes and names.
+ *   <li>{@code ReplicaState}: when a member repairs its files and from where, and when it may
+ *       truncate its log. No repair lowers a replica's version or overwrites a modified old copy.
  * </ol>
  *
  * <h2>Why the promises hold</h2>
@@ -52,9 +54,7 @@
  *   <li>{@code storage}: the evidence in a command is true. The members of a Verify hold a durable,
  *       verified replica ({@code RestoreService}), and the reports of a Reclaim come from the files
  *       in quarantine ({@code InspectionService}). The leader adds its own digest to Seal and its
- *       member list to Reclaim ({@code CommandService}). A restore never lowers a replica's version
- *       ({@code ReplicaFiles}). The log keeps a change until the replica has flushed it ({@code
- *       UnflushedReplicas}).
+ *       member list to Reclaim ({@code CommandService}). Each member follows {@code ReplicaState}.
  *   <li>{@code gateway}: a replay keeps its request id and its known version ({@code
  *       RoutedRequest}).
  *   <li>{@code git} and {@code volume}: applying a change is deterministic, and the {@link

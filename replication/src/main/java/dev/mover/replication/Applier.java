@@ -97,6 +97,19 @@ final class Applier<R> implements Closeable {
     }
   }
 
+  /** See {@link ReplicatedLog#readAppliedCommands}. Any thread may call it. */
+  void readAppliedCommands(long afterIndex, ReplicatedLog.CommandConsumer consumer)
+      throws IOException {
+    long lastIndex = appliedIndex;
+    for (long index = afterIndex + 1; index <= lastIndex; index++) {
+      List<StoredEntry> entries = context.store().getEntries(index - 1, index, 0);
+      if (entries.isEmpty() || entries.getFirst().getIndex() != index) {
+        throw new IOException("log entry " + index + " is no longer retained");
+      }
+      readCommands(entries.getFirst(), consumer);
+    }
+  }
+
   @Override
   public void close() {
     wakeUp();
@@ -148,10 +161,15 @@ final class Applier<R> implements Closeable {
   private void reportUncommittedCommands() throws IOException {
     LogStore store = context.store();
     for (StoredEntry entry : store.getEntries(appliedIndex, store.getLastIndex(), Long.MAX_VALUE)) {
-      if (!entry.isMembershipChange()) {
-        for (ByteString command : Batches.decodeCommands(entry.readBody())) {
-          stateMachine.recordUncommitted(command);
-        }
+      readCommands(entry, stateMachine::recordUncommitted);
+    }
+  }
+
+  private static void readCommands(StoredEntry entry, ReplicatedLog.CommandConsumer consumer)
+      throws IOException {
+    if (!entry.isMembershipChange()) {
+      for (ByteString command : Batches.decodeCommands(entry.readBody())) {
+        consumer.acceptCommand(command);
       }
     }
   }

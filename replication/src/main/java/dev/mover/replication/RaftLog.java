@@ -127,6 +127,11 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
   }
 
   @Override
+  public void readAppliedCommands(long afterIndex, CommandConsumer consumer) throws IOException {
+    applier.readAppliedCommands(afterIndex, consumer);
+  }
+
+  @Override
   public void requestCheckpoint() {
     applier.requestCheckpoint();
   }

@@ -13,6 +13,12 @@ import java.time.Duration;
  * @param <R> the result of applying one command
  */
 public interface ReplicatedLog<R> extends Closeable {
+  /** Receives commands in log order. */
+  @FunctionalInterface
+  interface CommandConsumer {
+    void acceptCommand(ByteString command) throws IOException;
+  }
+
   /** Appends {@code command} and returns its result once it is committed and applied here. */
   R propose(ByteString command) throws IOException;
 
@@ -30,6 +36,12 @@ public interface ReplicatedLog<R> extends Closeable {
 
   /** Waits until this member has applied {@code index}. Works on any member. */
   void awaitApplied(long index, Duration timeout) throws IOException;
+
+  /**
+   * Passes the applied commands of the entries above {@code afterIndex} to {@code consumer}, in
+   * order. Throws if one of them is no longer retained. Works on any member.
+   */
+  void readAppliedCommands(long afterIndex, CommandConsumer consumer) throws IOException;
 
   /** Starts a checkpoint soon, unless one is running. */
   void requestCheckpoint();

@@ -41,6 +41,7 @@ import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.StorageMetrics;
 import dev.mover.storage.spi.ResourceStore;
 import dev.mover.storage.state.NamespaceState;
+import dev.mover.storage.state.RetainedLog;
 import dev.mover.storage.transfer.CatchUpService;
 import dev.mover.storage.transfer.ChangeFeed;
 import dev.mover.storage.transfer.ReplicaRepairer;
@@ -107,7 +108,14 @@ public final class StorageNode implements Closeable {
     diskSpace = new DiskSpace(dataDirectory, settings.get(Settings.STORAGE_RESERVED_SPACE));
     payloads = new PayloadStore(dataDirectory);
     payloadReplicator = new PayloadReplicator(group, payloads, diskSpace);
-    replicas = new ReplicaSet(layout, stores, payloads, diskSpace, group::isReady);
+    replicas =
+        new ReplicaSet(
+            layout,
+            stores,
+            new RetainedLog(dataDirectory, group),
+            payloads,
+            diskSpace,
+            group::isReady);
     repairer = new ReplicaRepairer(group, replicas, namespaces, diskSpace);
     snapshots = new SnapshotService(group, replicas);
     state =
@@ -184,6 +192,7 @@ public final class StorageNode implements Closeable {
     server.register(PeerMethods.RECONCILE_MEMBER, reconciliation::reconcileMember);
 
     server.registerStreaming(StorageMethods.WRITE, writes::handleWrite);
+    server.registerStreaming(PeerMethods.READ_REPLICA, reads::handlePeerRead);
     server.registerStreaming(StorageMethods.READ, reads::handleRead);
     HandlerPool writePool = new HandlerPool(WRITE_LIMITS);
     server.registerMultiplexed(
@@ -206,7 +215,8 @@ public final class StorageNode implements Closeable {
     server.register(StorageMethods.INSPECT, reports::inspectCopy);
     server.register(StorageMethods.RECONCILE, reconciliation::reconcileNamespace);
     server.register(StorageMethods.GET_STATUS, request -> reporter.createReport());
-    NodeMetrics.registerMethod(server, new StorageMetrics(replicas, layout, payloads));
+    NodeMetrics.registerMethod(
+        server, new StorageMetrics(replicas, layout, payloads, state::getLogPinningCount));
   }
 
   private void startTasks(ReportSink reportSink) {

@@ -160,6 +160,24 @@ final class CorruptionRepairTest extends RecoveryTestBase {
   }
 
   @Test
+  void stateTransferReplacesADirectoryAtThePathOfAPack() throws IOException {
+    TestResource repository = createResource(Kind.REPOSITORY, source, RESOURCE_BYTES);
+    awaitCompleteReplicas(repository, source);
+    String nodeId = source.awaitFollower();
+    Path pack = TestRepository.findLargestPack(locateReplica(repository, nodeId));
+    cluster.killNode(nodeId);
+    Files.delete(pack);
+    Files.createDirectories(pack.resolve("child"));
+    repository.completeWrite();
+    source.awaitTruncation(nodeId);
+
+    source.startMembers();
+
+    assertThat(readLog(nodeId)).contains(STATE_TRANSFER_MESSAGE);
+    awaitCompleteReplicas(repository, source);
+  }
+
+  @Test
   void detectedDamageIsRepairedAfterRestart() throws IOException {
     TestResource repository = createResource(Kind.REPOSITORY, source, RESOURCE_BYTES);
     String movePath = moveResource(repository);

@@ -65,8 +65,17 @@ record TestGroup(FaultCluster cluster, String name) {
 
   /** Waits until the peers of the stopped {@code nodeId} have discarded every committed entry. */
   void awaitTruncation(String nodeId) throws IOException {
+    awaitTruncation(getPeerIds(nodeId));
+  }
+
+  /** Waits until every member has discarded every committed entry. */
+  void awaitTruncation() throws IOException {
+    awaitTruncation(getMemberIds());
+  }
+
+  private void awaitTruncation(List<String> nodeIds) throws IOException {
     long index = getCommitIndex();
-    for (String peerId : getPeerIds(nodeId)) {
+    for (String peerId : nodeIds) {
       waitUntil(
           peerId + " has discarded entry " + index,
           () -> cluster.getGroupStatus(peerId).getFirstRetainedIndex() > index);

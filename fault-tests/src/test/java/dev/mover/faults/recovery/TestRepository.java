@@ -84,11 +84,18 @@ final class TestRepository implements TestResource {
 
   @Override
   public void corruptReplica(Path replica) throws IOException {
-    Path pack =
-        Collections.max(
-            MoreFiles.listFiles(replica.resolve("objects/pack")),
-            Comparator.comparingLong(file -> file.toFile().length()));
-    TestResource.invertByte(pack, Files.size(pack) / 2);
+    corruptReplica(replica, Files.size(findLargestPack(replica)) / 2);
+  }
+
+  @Override
+  public void corruptReplica(Path replica, long offset) throws IOException {
+    TestResource.invertByte(findLargestPack(replica), offset);
+  }
+
+  static Path findLargestPack(Path replica) throws IOException {
+    return Collections.max(
+        MoreFiles.listFiles(replica.resolve("objects/pack")),
+        Comparator.comparingLong(file -> file.toFile().length()));
   }
 
   @Override

@@ -31,6 +31,9 @@ interface TestResource extends RecordingClient {
   /** Inverts one byte of the first write, which must be the largest. */
   void corruptReplica(Path replica) throws IOException;
 
+  /** Inverts the byte at {@code offset} of the file that holds the first write. */
+  void corruptReplica(Path replica, long offset) throws IOException;
+
   /** Adds a ref or a block to {@code replica} that the log did not write. */
   void addForeignWrite(Path replica) throws IOException;
 

@@ -101,7 +101,12 @@ final class TestVolume implements TestResource {
 
   @Override
   public void corruptReplica(Path replica) throws IOException {
-    TestResource.invertByte(replica.resolve("data"), 0);
+    corruptReplica(replica, 0);
+  }
+
+  @Override
+  public void corruptReplica(Path replica, long offset) throws IOException {
+    TestResource.invertByte(replica.resolve("data"), offset);
   }
 
   @Override

@@ -82,13 +82,16 @@ public final class ByteSource {
     }
   }
 
+  /** Opens the file for its current users, who then no longer depend on its path. */
+  public synchronized void openIfRetained() throws IOException {
+    if (userCount > 0) {
+      getChannel();
+    }
+  }
+
   /** Unlinks the file. Current users can still read it; there must be no new ones. */
   public void deleteFile() throws IOException {
-    synchronized (this) {
-      if (userCount > 0) {
-        getChannel();
-      }
-    }
+    openIfRetained();
     Files.deleteIfExists(Objects.requireNonNull(path));
   }
 

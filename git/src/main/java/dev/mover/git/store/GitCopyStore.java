@@ -28,9 +28,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One open replica of a repository. */
 final class GitCopyStore implements BufferingCopyStore {
+  private static final Logger LOG = LoggerFactory.getLogger(GitCopyStore.class);
   private static final int TRANSFER_BYTES_PER_REF = 72;
   private static final int MAX_SNAPSHOT_MEMORY_BYTES = 1 << 20;
 
@@ -42,6 +45,8 @@ final class GitCopyStore implements BufferingCopyStore {
    * log and keeps the difference on disk, but serves nothing.
    */
   private final @Nullable String mismatch;
+
+  private volatile boolean closed;
 
   GitCopyStore(RepositoryFiles files, RepositoryState state, @Nullable String mismatch) {
     this.applied = new AppliedState(state, files.getPacks());
@@ -169,13 +174,34 @@ final class GitCopyStore implements BufferingCopyStore {
     return store;
   }
 
-  /** Only readers and snapshots hold file descriptors, so there is nothing to release. */
   @Override
-  public void close() {}
+  public boolean keepsReadsAfterClose() {
+    return true;
+  }
 
-  private AppliedState.View openView() throws CorruptCopyException {
+  /**
+   * Releases nothing, since only readers hold file descriptors, but opens all that they may need.
+   */
+  @Override
+  public void close() {
+    closed = true;
+    for (ChunkedFile file : PackDirectory.listFiles(applied.getState().packs())) {
+      try {
+        file.content().openIfRetained();
+      } catch (IOException e) {
+        LOG.debug("A reader of {} will find it damaged", file.name(), e);
+      }
+    }
+  }
+
+  private AppliedState.View openView() throws IOException {
     checkIntact();
-    return applied.openView();
+    AppliedState.View view = applied.openView();
+    if (closed) {
+      view.close();
+      throw new IOException("the store is closed");
+    }
+    return view;
   }
 
   private void checkIntact() throws CorruptCopyException {

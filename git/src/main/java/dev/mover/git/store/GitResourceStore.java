@@ -58,6 +58,13 @@ public final class GitResourceStore implements ResourceStore {
   }
 
   @Override
+  public void rebaseReplica(Path damagedDirectory, Path baseDirectory, ResourceSpec spec)
+      throws IOException {
+    new RepositoryRebase(new RepositoryFiles(damagedDirectory), new RepositoryFiles(baseDirectory))
+        .addLaterWrites();
+  }
+
+  @Override
   public DivergedReplica openDiverged(Path directory, ResourceSpec spec) {
     return new DivergedRepository(directory);
   }

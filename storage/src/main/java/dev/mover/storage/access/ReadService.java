@@ -1,29 +1,44 @@
 package dev.mover.storage.access;
 
+import com.google.common.io.ByteStreams;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import com.google.protobuf.MessageLite;
 import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.ReadRequest;
 import dev.mover.protocol.namespace.Admission;
+import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcExchange;
 import dev.mover.runtime.Conditions;
 import dev.mover.runtime.Failpoints;
 import dev.mover.storage.peer.NamespaceGroup;
+import dev.mover.storage.peer.ReadReplicaRequest;
 import dev.mover.storage.replica.Replica;
-import dev.mover.storage.replica.ReplicaHandle;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.ReplicaUnavailableException;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Serves linearizable reads on the leader. A read's handle holds off the deletion of its replica.
+ * Serves linearizable reads on the leader.
+ *
+ * <p>A read that finds damage before its first byte is answered with RETRY. The gateway replays it,
+ * and until the replica is repaired its reads go to the other members ({@link PeerReads}).
  */
 public final class ReadService {
+  /** A larger request is not held in memory for the other members. */
+  private static final int MAX_FORWARDED_REQUEST_BYTES = 16 << 20;
+
+  private static final Duration PEER_CATCH_UP_TIMEOUT = Duration.ofSeconds(2);
+
   private final NamespaceGroup group;
   private final NamespaceState state;
   private final ReplicaSet replicas;
@@ -40,6 +55,35 @@ public final class ReadService {
     Failpoints.reach("storage.admitRead", request.getCopy().getResourceId());
     awaitReadIndex();
     serveAfterReadIndex(request, exchange);
+  }
+
+  /** Serves a read that another member has forwarded. */
+  public void handlePeerRead(ReadReplicaRequest request, RpcExchange<Empty> exchange)
+      throws IOException, InterruptedException {
+    group.checkReady();
+    Replica replica = replicas.getReplica(request.getCopy());
+    long version = request.getMinimumVersion();
+    if (replica
+            .awaitRecord(record -> record.getVersion() >= version, PEER_CATCH_UP_TIMEOUT)
+            .getVersion()
+        < version) {
+      throw new RpcException(
+          RpcException.Status.UNAVAILABLE, "the replica has not reached version " + version);
+    }
+    streamCount.incrementAndGet();
+    try {
+      replica.serveRead(
+          exchange.getRequestBody(),
+          new ResponseBody<>(Empty.getDefaultInstance(), exchange),
+          new PeerReads(group, request));
+    } catch (InvalidRequestException | ReplicaUnavailableException | CorruptCopyException e) {
+      throw new RpcException(RpcException.Status.UNAVAILABLE, String.valueOf(e.getMessage()), e);
+    } finally {
+      streamCount.decrementAndGet();
+    }
+    if (!exchange.hasResponded()) {
+      exchange.respond(Empty.getDefaultInstance());
+    }
   }
 
   static boolean hasFailpoint() {
@@ -88,22 +132,27 @@ public final class ReadService {
   private void streamResponse(AccessResponse response, RpcExchange<AccessResponse> exchange)
       throws IOException {
     Replica replica = replicas.getReplica(response.getRecord().getId());
-    replica.checkSpaceForCatchUp();
-    try (ReplicaHandle handle = replica.acquireHandle()) {
-      Failpoints.reach("storage.read");
-      handle.getStore().read(exchange.getRequestBody(), new ResponseBody(response, exchange));
-    } catch (IOException e) {
-      throw replica.reportReadFailure(e);
+    InputStream request = exchange.getRequestBody();
+    OutputStream body = new ResponseBody<>(response, exchange);
+    PeerReads peers = PeerReads.create(group, replica.getId(), response.getRecord().getVersion());
+    if (replica.getFault().isPresent()) {
+      ByteString prefix =
+          ByteString.readFrom(ByteStreams.limit(request, MAX_FORWARDED_REQUEST_BYTES));
+      if (prefix.size() < MAX_FORWARDED_REQUEST_BYTES && peers.tryRead(prefix, body)) {
+        return;
+      }
+      request = new SequenceInputStream(prefix.newInput(), request);
     }
+    replica.serveRead(request, body, peers);
   }
 
   /** Sends the response with the first byte of its body, so that a read can still be refused. */
-  private static final class ResponseBody extends OutputStream {
-    private final AccessResponse response;
-    private final RpcExchange<AccessResponse> exchange;
+  private static final class ResponseBody<R extends MessageLite> extends OutputStream {
+    private final R response;
+    private final RpcExchange<R> exchange;
     private final OutputStream body;
 
-    ResponseBody(AccessResponse response, RpcExchange<AccessResponse> exchange) {
+    ResponseBody(R response, RpcExchange<R> exchange) {
       this.response = response;
       this.exchange = exchange;
       this.body = exchange.getResponseBody();

@@ -21,6 +21,8 @@ public final class PeerMethods {
       new RpcMethod<>("storage.fetchSnapshot", FetchSnapshotRequest.parser(), Empty.parser());
   public static final RpcMethod<CloseSnapshotRequest, Empty> CLOSE_SNAPSHOT =
       new RpcMethod<>("storage.closeSnapshot", CloseSnapshotRequest.parser(), Empty.parser());
+  public static final RpcMethod<ReadReplicaRequest, Empty> READ_REPLICA =
+      new RpcMethod<>("storage.readReplica", ReadReplicaRequest.parser(), Empty.parser());
   public static final RpcMethod<GetChangesRequest, GetChangesResponse> GET_CHANGES =
       new RpcMethod<>(
           "storage.getChanges", GetChangesRequest.parser(), GetChangesResponse.parser());

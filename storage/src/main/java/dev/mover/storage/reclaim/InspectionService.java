@@ -8,14 +8,12 @@ import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.runtime.Failpoints;
 import dev.mover.storage.replica.Replica;
-import dev.mover.storage.replica.ReplicaFault;
 import dev.mover.storage.replica.ReplicaHandle;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.ReplicaUnavailableException;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.VersionedDigest;
-import dev.mover.storage.transfer.ReplicaRepairer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Map;
@@ -80,7 +78,7 @@ public final class InspectionService {
     }
     // It awaits a repair, but the other members may have unlinked their replicas.
     replica.verifyFlushedVersion();
-    boolean isCorrupt = replica.getFault().filter(ReplicaFault::isCorruption).isPresent();
+    boolean isCorrupt = replica.getState().isCorrupt();
     return new StampedReport(
         checked.report().toBuilder()
             .setCondition(
@@ -109,7 +107,9 @@ public final class InspectionService {
       replicas.relocateReplica(replica);
       readReplica(replica, depth, report);
     } catch (CorruptCopyException | ReplicaUnavailableException e) {
-      report.setCondition(classifyFailure(replica)).setDetail(String.valueOf(e.getMessage()));
+      report
+          .setCondition(replica.getState().classifyFailedInspection(replica.hasDirectory()))
+          .setDetail(String.valueOf(e.getMessage()));
     }
     if (replica.getRecord().getState() == CopyState.DIVERGED
         && depth != InspectRequest.Depth.LOCATION
@@ -151,17 +151,5 @@ public final class InspectionService {
     return Copies.isCurrent(record)
         ? replica.getFlushedVersion() >= 0
         : record.getState() == CopyState.QUARANTINED && replica.canDeferFlush();
-  }
-
-  /** A replica that is about to be repaired has nothing final to report. */
-  private static ReplicaReport.Condition classifyFailure(Replica replica) {
-    Optional<ReplicaFault> fault = replica.getFault();
-    if (fault.isEmpty()
-        || (replica.getRecord().hasSuccessor() && ReplicaRepairer.needsRepair(replica))) {
-      return ReplicaReport.Condition.UNREACHABLE;
-    }
-    return fault.get().isCorruption() && Files.exists(replica.getPath())
-        ? ReplicaReport.Condition.MODIFIED
-        : ReplicaReport.Condition.MISSING;
   }
 }

@@ -3,8 +3,10 @@ package dev.mover.storage.replica;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyRecord;
-import dev.mover.protocol.CopyState;
+import dev.mover.protocol.replica.ReplicaFault;
+import dev.mover.runtime.Failpoints;
 import dev.mover.storage.spi.CopyStore;
+import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.VersionedDigest;
@@ -12,8 +14,8 @@ import dev.mover.storage.spi.WriteDecision;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Supplier;
 
 /**
  * Applies the log's changes to one replica's store.
@@ -29,22 +31,18 @@ final class ChangeApplier {
   private static final int MAX_INLINE_BYTES = 128 << 10;
 
   private final ReentrantLock applyLock = new ReentrantLock();
-  private final Supplier<CopyRecord> latestRecord;
   private final ReplicaFiles files;
-  private final FaultTracker faults;
+  private final ReplicaStateHolder state;
+  private final ChangeLog log;
   private final DiskSpace diskSpace;
   private final PayloadFiles payloads;
   private final ChangeBuffer pendingChanges;
   private final ChangeBuffer journal;
 
-  ChangeApplier(
-      ReplicaContext context,
-      Supplier<CopyRecord> latestRecord,
-      ReplicaFiles files,
-      FaultTracker faults) {
-    this.latestRecord = latestRecord;
+  ChangeApplier(ReplicaContext context, ReplicaFiles files, ReplicaStateHolder state) {
     this.files = files;
-    this.faults = faults;
+    this.state = state;
+    log = context.log();
     diskSpace = context.diskSpace();
     payloads = context.payloads();
     pendingChanges = new ChangeBuffer(context.pendingBudget());
@@ -75,12 +73,28 @@ final class ChangeApplier {
     return canApplyInline || pendingChanges.isHalfFull();
   }
 
-  boolean hasDiskSpace() {
-    return diskSpace.isWritable();
-  }
-
-  long getRedoBaseVersion() {
-    return pendingChanges.getBaseVersion(latestRecord.get().getVersion());
+  /**
+   * Returns the lowest version from which the changes that this member has lead to the record's
+   * version. The log is read only if the changes in memory do not reach {@code sufficientVersion}.
+   */
+  long findRedoBaseVersion(long sufficientVersion) throws IOException {
+    long pendingBaseVersion = getPendingBaseVersion();
+    if (pendingBaseVersion <= sufficientVersion) {
+      return pendingBaseVersion;
+    }
+    AtomicLong baseVersion = new AtomicLong(pendingBaseVersion);
+    AtomicLong lastVersion = new AtomicLong(-1);
+    log.readChanges(
+        getRecord().getId(),
+        change -> {
+          long version = change.getReceipt().getVersion();
+          if (lastVersion.getAndSet(version) != version - 1) {
+            baseVersion.set(version - 1);
+          }
+        });
+    return lastVersion.get() >= pendingBaseVersion
+        ? Math.min(baseVersion.get(), pendingBaseVersion)
+        : pendingBaseVersion;
   }
 
   void dropExcessChanges() {
@@ -106,80 +120,90 @@ final class ChangeApplier {
     }
   }
 
-  /**
-   * Throws with {@code reason} if the store lacks a change, or another thread may be applying one.
-   */
-  void checkCaughtUp(String reason) throws ReplicaUnavailableException {
-    CopyRecord record = latestRecord.get();
-    if (applyLock.tryLock()) {
-      try {
-        faults.checkUsable();
-        if (openOrCreateStore().getVersionedDigest().version() >= record.getVersion()) {
-          return;
-        }
-      } catch (IOException | RuntimeException e) {
-        throw faults.handleStoreFailure(e);
-      } finally {
-        applyLock.unlock();
-      }
-    }
-    throw new ReplicaUnavailableException(record.getId(), reason);
-  }
-
   /** Returns the open store at the version of the latest record, or a later one. */
   @CanIgnoreReturnValue
   CopyStore catchUpStore() throws ReplicaUnavailableException {
-    long targetVersion = latestRecord.get().getVersion();
+    long targetVersion = getRecord().getVersion();
     applyLock.lock();
     try {
-      faults.checkUsable();
-      CopyStore store = openOrCreateStore();
+      state.checkUsable();
+      CopyStore store = files.openOrCreateStore(getPendingBaseVersion());
       long version = store.getVersionedDigest().version();
       do {
-        Change change = pendingChanges.pollChangeAfter(version);
-        if (change != null) {
+        Change change = pendingChanges.peekChangeAfter(version);
+        if (change != null && (version < targetVersion || diskSpace.isWritable())) {
           version = applyChange(store, change);
+          pendingChanges.dropThrough(version);
         } else if (version < targetVersion) {
-          throw faults.markUnavailable(
+          throw state.markUnavailable(
               ReplicaFault.Kind.INCOMPLETE, "it has version " + version + " of " + targetVersion);
         }
       } while (version < targetVersion);
       return store;
-    } catch (IOException | RuntimeException e) {
-      throw faults.handleStoreFailure(e);
     } finally {
       applyLock.unlock();
     }
   }
 
-  private long applyChange(CopyStore store, Change change) throws IOException {
-    diskSpace.awaitWritable();
-    store.apply(change, payloads);
-    VersionedDigest state = store.getVersionedDigest();
+  /** See {@link Replica#redoFromLog}. The caller holds the {@link ReplicaLock} exclusively. */
+  void redoChanges() throws IOException {
+    if (!state.getState().mayRedo()) {
+      return;
+    }
+    files.closeStore();
+    long redoBaseVersion = findRedoBaseVersion(0);
+    CopyStore store = files.openOrCreateStore(redoBaseVersion);
+    if (store.getVersionedDigest().version() < redoBaseVersion) {
+      throw state.createUnavailable("the log has no change up to version " + redoBaseVersion);
+    }
+    log.readChanges(
+        getRecord().getId(),
+        change -> {
+          if (change.getReceipt().getVersion() == store.getVersionedDigest().version() + 1) {
+            applyChange(store, change);
+          }
+        });
+    files.forceFlush(store);
+    try {
+      if (state.getState().isCorrupt()) {
+        store.verify(true);
+      }
+      state.applyTransition(current -> current.recordRepair(current.flushedVersion()));
+    } catch (CorruptCopyException e) {
+      state.applyTransition(
+          current -> current.recordDamageAfterRedo(String.valueOf(e.getMessage())));
+      throw e;
+    }
+  }
+
+  /** Returns the store's new version. */
+  @CanIgnoreReturnValue
+  private long applyChange(CopyStore store, Change change) throws ReplicaUnavailableException {
+    files.checkDiskSpace();
+    try {
+      if (!change.getBody().isEmpty()) {
+        Failpoints.reach("storage.applyContent", getRecord().getId().getResourceId());
+      }
+      store.apply(change, payloads);
+    } catch (IOException | RuntimeException e) {
+      throw state.handleApplyFailure(e);
+    }
+    VersionedDigest result = store.getVersionedDigest();
     if (change.getPayloadsCount() > 0) {
       // Only a restore carries payloads to another namespace.
       journal.clear();
-    } else if (latestRecord.get().getPinEpoch() != 0) {
-      journal.addEntry(new ChangeBuffer.Entry(change, state.digest()));
+    } else if (getRecord().getPinEpoch() != 0) {
+      journal.addEntry(new ChangeBuffer.Entry(change, result.digest()));
       journal.dropExcess();
     }
-    return state.version();
+    return result.version();
   }
 
-  private CopyStore openOrCreateStore() throws IOException {
-    CopyStore existing = files.openStore();
-    if (existing != null) {
-      return existing;
-    }
-    CopyRecord record = latestRecord.get();
-    boolean hasContent =
-        record.getState() != CopyState.ABSENT && record.getState() != CopyState.STAGING;
-    boolean hasAllChanges =
-        record.getVersion() == 0 || !pendingChanges.getEntriesAfter(0).isEmpty();
-    if (!hasContent || !hasAllChanges) {
-      throw faults.markUnavailable(
-          ReplicaFault.Kind.INCOMPLETE, "it has not been copied to this node");
-    }
-    return files.createStore();
+  private long getPendingBaseVersion() {
+    return pendingChanges.getBaseVersion(getRecord().getVersion());
+  }
+
+  private CopyRecord getRecord() {
+    return state.getState().record();
   }
 }

@@ -63,15 +63,17 @@ public final class ChangeBuffer {
     addBytes(entry.change().getSerializedSize());
   }
 
-  /** Drops the entries up to {@code version}, then removes and returns the one that follows it. */
-  synchronized @Nullable Change pollChangeAfter(long version) {
-    while (!entries.isEmpty() && entries.getFirst().getVersion() <= version + 1) {
-      Entry entry = removeOldest();
-      if (entry.getVersion() > version) {
-        return entry.change();
-      }
+  /** Drops the entries up to {@code version}, and returns the change that follows it, if any. */
+  synchronized @Nullable Change peekChangeAfter(long version) {
+    dropThrough(version);
+    Entry first = entries.peekFirst();
+    return first != null && first.getVersion() == version + 1 ? first.change() : null;
+  }
+
+  synchronized void dropThrough(long version) {
+    while (!entries.isEmpty() && entries.getFirst().getVersion() <= version) {
+      removeOldest();
     }
-    return null;
   }
 
   /** Returns whether the producer should consume entries itself before it adds more. */
@@ -91,10 +93,9 @@ public final class ChangeBuffer {
     addBytes(-sizeBytes);
   }
 
-  private Entry removeOldest() {
+  private void removeOldest() {
     Entry entry = entries.removeFirst();
     addBytes(-entry.change().getSerializedSize());
-    return entry;
   }
 
   private void addBytes(long byteCount) {

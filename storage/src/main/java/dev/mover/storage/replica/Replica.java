@@ -6,7 +6,10 @@ import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.replica.ReplicaFault;
+import dev.mover.protocol.replica.ReplicaState;
 import dev.mover.runtime.Failpoints;
 import dev.mover.runtime.WorkerThreads;
 import dev.mover.storage.spi.BufferingCopyStore;
@@ -14,15 +17,18 @@ import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.DivergedReplica;
 import dev.mover.storage.spi.PreparedWrite;
+import dev.mover.storage.spi.ReadFallback;
 import dev.mover.storage.spi.ResourceStore;
 import dev.mover.storage.spi.WriteDecision;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +38,9 @@ import org.slf4j.LoggerFactory;
 /**
  * This member's files for one copy, which follow the copy's record.
  *
- * <p>This class holds the record and the {@link ReplicaLock} of the files. {@link ChangeApplier}
- * brings them up to the record, {@link ReplicaFiles} opens, flushes and replaces them, and {@link
- * FaultTracker} classifies their failures.
+ * <p>{@link ReplicaState} makes every decision; this class takes the locks and runs the I/O. {@link
+ * ChangeApplier} brings the files up to the record, and {@link ReplicaFiles} opens, flushes and
+ * replaces them.
  */
 public final class Replica {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
@@ -49,30 +55,46 @@ public final class Replica {
     CopyStore run(ResourceStore format, Path directory, boolean recheckExisting) throws IOException;
   }
 
-  private final ReplicaLock lock;
+  /** Rewrites damaged data of an open store. */
+  @FunctionalInterface
+  public interface Patch {
+    void run(CopyStore store) throws IOException;
+  }
+
+  /** Shared by each {@link ReplicaHandle}, and held exclusively to close or restore the store. */
+  private final ReplicaLock storeLock;
+
+  /** Shared by each read, and held exclusively to rename the directory. Precedes the other lock. */
+  private final ReplicaLock directoryLock;
+
+  private final DiskSpace diskSpace;
   private final CoalescingTask applyTask =
       new CoalescingTask(DEFERRED_APPLIES, this::applyPendingChanges);
-  private final FaultTracker faults;
+  private final ReplicaStateHolder state;
   private final ReplicaFiles files;
   private final ChangeApplier applier;
 
   private final WriteGate writeGate = new WriteGate();
-  private volatile CopyRecord record;
   private volatile @Nullable CopyRecord pendingActivation;
   private volatile long lastUseNanos;
   private volatile long lastChangeNanos;
 
   Replica(ReplicaContext context, CopyRecord record) {
-    this.record = record;
-    lock = new ReplicaLock(record.getId());
-    faults = new FaultTracker(context, this);
-    files = new ReplicaFiles(context, this, faults);
-    applier = new ChangeApplier(context, this::getRecord, files, faults);
+    storeLock = new ReplicaLock(record.getId());
+    directoryLock = new ReplicaLock(record.getId());
+    diskSpace = context.diskSpace();
+    state = new ReplicaStateHolder(context, this, record);
+    files = new ReplicaFiles(context, this, state);
+    applier = new ChangeApplier(context, files, state);
+  }
+
+  public ReplicaState getState() {
+    return state.getState();
   }
 
   /** Returns the latest record. A handle acquired afterwards sees its version or a later one. */
   public CopyRecord getRecord() {
-    return record;
+    return getState().record();
   }
 
   /**
@@ -82,14 +104,14 @@ public final class Replica {
    */
   public CopyRecord getWriteBaseRecord() {
     CopyRecord activated = pendingActivation;
-    CopyRecord latest = record;
+    CopyRecord latest = getRecord();
     return activated != null && latest.getState() == CopyState.STAGING ? activated : latest;
   }
 
   /** Sets the record that a proposed Activate produces, or null once the proposal has ended. */
-  public synchronized void setPendingActivation(@Nullable CopyRecord activated) {
+  public void setPendingActivation(@Nullable CopyRecord activated) {
     pendingActivation = activated;
-    notifyAll();
+    state.wakeWaiters();
   }
 
   public WriteGate getWriteGate() {
@@ -97,7 +119,7 @@ public final class Replica {
   }
 
   public CopyId getId() {
-    return record.getId();
+    return getRecord().getId();
   }
 
   public Path getPath() {
@@ -109,7 +131,16 @@ public final class Replica {
   }
 
   public Optional<ReplicaFault> getFault() {
-    return Optional.ofNullable(faults.getFault());
+    return Optional.ofNullable(getState().fault());
+  }
+
+  /** Returns whether the replica has a fault that a repair should remove. */
+  public boolean needsRepair() {
+    return getState().needsRepair(hasDirectory());
+  }
+
+  public boolean hasDirectory() {
+    return Files.exists(getPath());
   }
 
   /** Returns the recent changes of a pinned copy, each with the digest after it. */
@@ -118,36 +149,42 @@ public final class Replica {
   }
 
   /** Returns the record once it satisfies {@code condition}, or as it is after {@code timeout}. */
-  public synchronized CopyRecord awaitRecord(Predicate<CopyRecord> condition, Duration timeout)
+  public CopyRecord awaitRecord(Predicate<CopyRecord> condition, Duration timeout)
       throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (!condition.test(record) && deadlineNanos - System.nanoTime() > 0) {
-      TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
-    }
-    return record;
+    return state.awaitRecord(condition, timeout);
   }
 
-  /** Throws if {@link #acquireHandle} would wait for disk space, which a client must not do. */
-  public void checkSpaceForCatchUp() throws ReplicaUnavailableException {
-    if (!applier.hasDiskSpace()) {
-      lock.acquireShared();
-      try {
-        applier.checkCaughtUp("its node is out of disk space");
-      } finally {
-        lock.releaseShared();
-      }
-    }
-  }
-
-  /** Opens the store and applies every change up to the current record. */
+  /**
+   * Opens the store and applies every change up to the current record. Throws instead of waiting
+   * for disk space.
+   */
   public ReplicaHandle acquireHandle() throws ReplicaUnavailableException {
-    lock.acquireShared();
+    storeLock.acquireShared();
     try {
       lastUseNanos = System.nanoTime();
-      return new ReplicaHandle(applier.catchUpStore(), lock::releaseShared);
+      return new ReplicaHandle(applier.catchUpStore(), storeLock::releaseShared);
     } catch (ReplicaUnavailableException e) {
-      lock.releaseShared();
+      storeLock.releaseShared();
       throw e;
+    }
+  }
+
+  /**
+   * Serves a client's read, and records any damage that it meets. The read holds off the deletion
+   * of the replica, but not its repair.
+   */
+  public void serveRead(InputStream request, OutputStream response, ReadFallback fallback)
+      throws IOException {
+    directoryLock.acquireShared();
+    try (ReplicaRead read = new ReplicaRead(this, files, storeLock)) {
+      try {
+        Failpoints.reach("storage.read");
+      } catch (IOException e) {
+        throw reportReadFailure(e);
+      }
+      read.serveRequest(request, response, fallback);
+    } finally {
+      directoryLock.releaseShared();
     }
   }
 
@@ -156,17 +193,17 @@ public final class Replica {
    * version}.
    */
   public Optional<ByteString> tryReadFromMemory(long version, ByteString request) {
-    if (lock.hasQueuedThreads() || !lock.tryAcquireShared()) {
+    if (storeLock.hasQueuedThreads() || !storeLock.tryAcquireShared()) {
       return Optional.empty();
     }
     try {
       lastUseNanos = System.nanoTime();
       CopyStore store = files.findOpenStore();
-      return store != null && faults.getFault() == null
+      return store != null && getState().fault() == null
           ? store.tryReadFromMemory(version, request)
           : Optional.empty();
     } finally {
-      lock.releaseShared();
+      storeLock.releaseShared();
     }
   }
 
@@ -176,8 +213,11 @@ public final class Replica {
     return applier.decideWrites(version, writes);
   }
 
-  /** Makes every change up to the current record durable. */
+  /** Makes every change up to the current record durable. Waits for disk space if necessary. */
   public void flush() throws ReplicaUnavailableException {
+    if (getState().isUsable() && getFlushedVersion() < getRecord().getVersion()) {
+      diskSpace.awaitWritable();
+    }
     try (ReplicaHandle handle = acquireHandle()) {
       files.flushStore(handle.getStore());
     }
@@ -186,7 +226,7 @@ public final class Replica {
   /** Returns the approximate size, or 0 if it is unknown. */
   public long getSizeBytes() {
     long closedSizeBytes = files.getClosedSizeBytes();
-    if (!files.isOpen() && (closedSizeBytes >= 0 || record.getVersion() == 0)) {
+    if (!files.isOpen() && (closedSizeBytes >= 0 || getRecord().getVersion() == 0)) {
       return Math.max(closedSizeBytes, 0);
     }
     try (ReplicaHandle handle = acquireHandle()) {
@@ -198,7 +238,12 @@ public final class Replica {
 
   /** Records that a read or a check found corrupt data, so that the replica is repaired. */
   public void reportDamage(CorruptCopyException cause) {
-    faults.recordFault(ReplicaFault.Kind.DAMAGED, String.valueOf(cause.getMessage()));
+    state.recordFault(ReplicaFault.Kind.DAMAGED, String.valueOf(cause.getMessage()));
+  }
+
+  /** Records that a restore could not read or overwrite the files. */
+  public void reportUnusableFiles(IOException cause) {
+    state.recordFault(ReplicaFault.Kind.UNREADABLE, cause.toString());
   }
 
   /**
@@ -207,7 +252,7 @@ public final class Replica {
    */
   @CanIgnoreReturnValue
   public IOException reportReadFailure(IOException failure) {
-    IOException classified = faults.classifyReadFailure(failure);
+    IOException classified = state.classifyReadFailure(failure);
     if (classified instanceof CorruptCopyException damage) {
       reportDamage(damage);
     }
@@ -224,43 +269,65 @@ public final class Replica {
    * the files differ. What a crash left ahead of that version cannot be checked.
    */
   public void verifyFlushedVersion() throws IOException {
-    lock.runExclusively("it is in use", files::verifyFlushedVersion);
+    storeLock.runExclusively("it is in use", files::verifyFlushedVersion);
   }
 
   /**
-   * Replaces the store with the result of {@code restore} and clears the fault, unless the replica
-   * has no fault and its version passes {@code isSufficient}. It never lowers the replica's
-   * version, on which a Verify may rest. Both are checked here because another restore may have run
-   * since the caller decided.
+   * Runs {@code restore} and clears the fault, if {@link ReplicaState#decideRestore} allows it.
+   * That is decided under the lock, because another restore may have run since the caller's
+   * decision.
    *
    * @param sourceVersion the lowest version that {@code restore} can produce
    */
   public void restore(LongPredicate isSufficient, long sourceVersion, Restore restore)
       throws IOException {
-    lock.runExclusively(
+    storeLock.runExclusively(
         "it is in use",
         () -> {
-          files.restore(isSufficient, sourceVersion, restore);
+          files.restore(
+              isSufficient, sourceVersion, applier.findRedoBaseVersion(sourceVersion), restore);
           lastUseNanos = System.nanoTime();
         });
     applyPendingChanges();
   }
 
+  /** Runs {@code patch} while the store serves requests, and clears the damage if none remains. */
+  public void patchStore(Patch patch) throws IOException {
+    try (ReplicaHandle handle = acquireHandle()) {
+      patch.run(handle.getStore());
+      files.flushStore(handle.getStore());
+      Failpoints.reach("storage.verifyReplica");
+      handle.getStore().verify(true);
+      state.applyTransition(ReplicaState::recordPatch);
+    }
+  }
+
+  /** Reopens the files and applies the log again, if {@link ReplicaState#mayRedo}. */
+  public void redoFromLog() throws IOException {
+    storeLock.runExclusively("it is in use", applier::redoChanges);
+    applyPendingChanges();
+  }
+
   /**
-   * Deletes the files of a faulty, unsealed replica, so that the next restore reads none of them.
+   * Deletes the files, so that the next restore uses none of them, if {@link
+   * ReplicaState#mayDiscardFiles}.
    */
-  public void discardDamagedFiles() throws IOException {
-    lock.runExclusively("it is in use", files::discardDamagedFiles);
+  public void discardFiles(ReplicaReport source) throws IOException {
+    storeLock.runExclusively(
+        "it is in use",
+        () -> {
+          long redoBaseVersion = applier.findRedoBaseVersion(source.getVersion());
+          if (hasDirectory() && getState().mayDiscardFiles(source, redoBaseVersion)) {
+            files.discardFiles("node " + source.getNodeId() + " has an intact replica");
+          }
+        });
   }
 
   /** Takes the next record and the changes that led to it. Called by the apply thread. */
   void advance(CopyRecord nextRecord, List<Change> changes) {
     applier.addChanges(changes);
-    boolean hasNewVersion = nextRecord.getVersion() != record.getVersion();
-    synchronized (this) {
-      record = nextRecord;
-      notifyAll();
-    }
+    boolean hasNewVersion = nextRecord.getVersion() != getRecord().getVersion();
+    state.applyTransition(current -> current.withRecord(nextRecord));
     writeGate.acceptRecord(nextRecord);
     if (nextRecord.getPinEpoch() == 0) {
       applier.getJournal().clear();
@@ -280,11 +347,6 @@ public final class Replica {
     }
   }
 
-  /** Returns the lowest version from which the unapplied changes lead to the record's version. */
-  public long getRedoBaseVersion() {
-    return applier.getRedoBaseVersion();
-  }
-
   /** Returns false if applied changes are known to leave the heap without a flush. */
   public boolean mayBufferChanges() {
     CopyStore store = files.findOpenStore();
@@ -298,15 +360,7 @@ public final class Replica {
 
   /** Returns the version that is known to be durable in the files, or -1. */
   public long getFlushedVersion() {
-    return files.getFlushedVersion();
-  }
-
-  /**
-   * Returns whether the changes up to {@code version} have been flushed. Stays true during a
-   * restore, which does not use the log, so a long restore does not stop its truncation.
-   */
-  public boolean wasFlushed(long version) {
-    return files.wasFlushed(version);
+    return getState().flushedVersion();
   }
 
   long getLastUseNanos() {
@@ -322,21 +376,25 @@ public final class Replica {
    * {@code idleSinceNanos}, an earlier result of {@link #getLastUseNanos}.
    */
   void closeIfIdle(long idleSinceNanos) {
-    if (lastUseNanos != idleSinceNanos || !lock.tryAcquireShared()) {
+    if (lastUseNanos != idleSinceNanos || !storeLock.tryAcquireShared()) {
       return;
     }
     try {
       files.flushIfUsable();
     } finally {
-      lock.releaseShared();
+      storeLock.releaseShared();
     }
     if (lastUseNanos == idleSinceNanos) {
-      lock.tryRunExclusively(files::closeStoreIfFlushed);
+      directoryLock.tryRunExclusively(
+          () -> storeLock.tryRunExclusively(files::closeStoreIfFlushed));
     }
   }
 
+  /** Runs {@code action} while there is no read and no handle. */
   void runExclusively(ReplicaLock.Action action) throws IOException {
-    lock.runExclusively("a reader holds it", action);
+    String timeoutReason = "a reader holds it";
+    directoryLock.runExclusively(
+        timeoutReason, () -> storeLock.runExclusively(timeoutReason, action));
   }
 
   /** Renames the directory to where the record's state requires it, once no reader holds it. */
@@ -344,30 +402,27 @@ public final class Replica {
     if (files.isAtExpectedPath()) {
       return;
     }
-    lock.runExclusively(
-        "a reader holds it",
-        () -> {
-          files.relocate();
-          if (record.getState() == CopyState.DELETED) {
-            applier.dropAllChanges();
-            faults.clearFault();
-          }
-        });
+    runExclusively(this::relocateFiles);
   }
 
-  /**
-   * Does nothing during a restore, which applies the pending changes when it ends, or on a full
-   * disk, so that the apply thread never waits for space.
-   */
+  private void relocateFiles() throws IOException {
+    files.relocate();
+    if (getState().isDeleted()) {
+      applier.dropAllChanges();
+      state.applyTransition(current -> ReplicaState.create(current.record()));
+    }
+  }
+
+  /** Does nothing during a restore, which applies the pending changes when it ends. */
   public void applyPendingChanges() {
-    if (applier.hasDiskSpace() && lock.tryAcquireShared()) {
+    if (storeLock.tryAcquireShared()) {
       try {
         lastUseNanos = System.nanoTime();
         applier.catchUpStore();
       } catch (ReplicaUnavailableException e) {
         LOG.trace("Changes stay pending", e);
       } finally {
-        lock.releaseShared();
+        storeLock.releaseShared();
       }
     }
   }

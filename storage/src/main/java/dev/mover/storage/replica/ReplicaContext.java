@@ -17,11 +17,13 @@ import java.util.function.BooleanSupplier;
  * @param oldCopyFlushLimiter limits the optional flushes of retired copies; the others wait for a
  *     checkpoint, unless a sweep deletes them first
  * @param openReplicas the replicas whose store is open
- * @param faultyReplicas the replicas that have a {@link ReplicaFault}
+ * @param faultyReplicas the replicas that have a fault
  */
 record ReplicaContext(
     ReplicaLayout layout,
     Map<ResourceKind, ResourceStore> stores,
+    RebaseDirectory rebaseDirectory,
+    ChangeLog log,
     PayloadFiles payloads,
     DiskSpace diskSpace,
     BooleanSupplier memberReadiness,

@@ -4,8 +4,11 @@ import com.google.common.collect.ImmutableSet;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.replica.ReplicaFault;
+import dev.mover.protocol.replica.ReplicaState;
 import dev.mover.runtime.DurableFiles;
 import dev.mover.runtime.Failpoints;
+import dev.mover.runtime.Fatal;
 import dev.mover.storage.spi.BufferingCopyStore;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
@@ -35,20 +38,18 @@ final class ReplicaFiles {
   private final ReentrantLock flushLock = new ReentrantLock();
   private final ReplicaContext context;
   private final Replica replica;
-  private final FaultTracker faults;
+  private final ReplicaStateHolder state;
 
   private volatile @Nullable CopyStore store;
-  private volatile long flushedVersion = -1;
-  private volatile long flushedVersionBeforeRestore = -1;
   private volatile long closedSizeBytes = -1;
 
   /** Held from the start of a state transfer until the next restore. */
   private volatile ImmutableSet<Change> uncommittedChanges = ImmutableSet.of();
 
-  ReplicaFiles(ReplicaContext context, Replica replica, FaultTracker faults) {
+  ReplicaFiles(ReplicaContext context, Replica replica, ReplicaStateHolder state) {
     this.context = context;
     this.replica = replica;
-    this.faults = faults;
+    this.state = state;
   }
 
   Path getPath() {
@@ -67,14 +68,6 @@ final class ReplicaFiles {
     return store;
   }
 
-  long getFlushedVersion() {
-    return flushedVersion;
-  }
-
-  boolean wasFlushed(long version) {
-    return Math.max(flushedVersion, flushedVersionBeforeRestore) >= version;
-  }
-
   /** Returns the size when the store was last closed, or -1. */
   long getClosedSizeBytes() {
     return closedSizeBytes;
@@ -84,42 +77,64 @@ final class ReplicaFiles {
     return getFormat().openDiverged(getPath(), replica.getRecord().getSpec());
   }
 
-  /** Returns the store, which it opens if necessary, or null if there is no complete replica. */
-  @Nullable CopyStore openStore() throws IOException {
-    if (store == null) {
-      openDirectory().ifPresent(existing -> setStore(existing, true));
+  void checkDiskSpace() throws ReplicaUnavailableException {
+    if (!context.diskSpace().isWritable()) {
+      throw state.createUnavailable("its node is out of disk space");
     }
-    return store;
   }
 
-  /** Replaces whatever the directory holds with an empty replica. */
-  CopyStore createStore() throws IOException {
-    Path path = getPath();
-    context.diskSpace().awaitWritable();
-    DurableFiles.deleteRecursively(path);
-    CopyStore created = getFormat().create(path, replica.getRecord().getSpec());
-    setStore(created, false);
-    return created;
+  /** Returns the store. Opens it if necessary, or creates it if {@link ReplicaState#mayCreate}. */
+  CopyStore openOrCreateStore(long redoBaseVersion) throws ReplicaUnavailableException {
+    CopyStore openStore = store;
+    if (openStore != null) {
+      return openStore;
+    }
+    try {
+      openStore = openDirectory().orElse(null);
+      if (openStore != null) {
+        long version = openStore.getVersionedDigest().version();
+        state.applyTransition(current -> current.recordFlush(version));
+      } else if (state.getState().mayCreate(redoBaseVersion)) {
+        checkDiskSpace();
+        state.applyTransition(ReplicaState::recordCreation);
+        DurableFiles.deleteRecursively(getPath());
+        openStore = getFormat().create(getPath(), replica.getRecord().getSpec());
+      } else {
+        throw state.markUnavailable(
+            ReplicaFault.Kind.INCOMPLETE, "it has not been copied to this node");
+      }
+    } catch (IOException | RuntimeException e) {
+      throw state.handleFlushFailure(e);
+    }
+    setStore(openStore);
+    return openStore;
   }
 
   void flushStore(CopyStore openStore) throws ReplicaUnavailableException {
     long requiredVersion = openStore.getVersionedDigest().version();
     flushLock.lock();
     try {
-      faults.checkUsable();
-      if (requiredVersion > flushedVersion) {
-        context.diskSpace().refresh();
-        context.diskSpace().awaitWritable();
-        long version = openStore.getVersionedDigest().version();
-        Failpoints.reach("storage.flush");
-        openStore.flush();
-        flushedVersion = version;
+      state.checkUsable();
+      if (requiredVersion > replica.getFlushedVersion()) {
+        forceFlush(openStore);
       }
-    } catch (IOException | RuntimeException e) {
-      throw faults.handleStoreFailure(e);
     } finally {
       flushLock.unlock();
     }
+  }
+
+  /** Flushes whatever the fault is. The caller excludes other flushes. */
+  void forceFlush(CopyStore openStore) throws ReplicaUnavailableException {
+    context.diskSpace().refresh();
+    context.diskSpace().awaitWritable();
+    long version = openStore.getVersionedDigest().version();
+    try {
+      Failpoints.reach("storage.flush");
+      openStore.flush();
+    } catch (IOException | RuntimeException e) {
+      throw state.handleFlushFailure(e);
+    }
+    state.applyTransition(current -> current.recordFlush(version));
   }
 
   /** Closes the store unless that would need a flush. */
@@ -127,8 +142,8 @@ final class ReplicaFiles {
     CopyStore openStore = store;
     boolean needsFlush =
         openStore != null
-            && faults.isUsable()
-            && openStore.getVersionedDigest().version() > flushedVersion;
+            && state.getState().isUsable()
+            && openStore.getVersionedDigest().version() > replica.getFlushedVersion();
     if (!needsFlush) {
       closeStore();
     }
@@ -153,7 +168,7 @@ final class ReplicaFiles {
       return;
     }
     flushIfUsable();
-    if (faults.isUsable()) {
+    if (state.getState().isUsable()) {
       closedSizeBytes = openStore.getSizeBytes();
     }
     store = null;
@@ -175,42 +190,48 @@ final class ReplicaFiles {
         stored.verifyBeforeRedo(uncommittedChanges.asList());
       }
     } catch (CorruptCopyException e) {
-      faults.recordDivergence(String.valueOf(e.getMessage()));
+      state.applyTransition(current -> current.recordDivergence(String.valueOf(e.getMessage())));
     }
   }
 
   /** See {@link Replica#restore}. */
-  void restore(LongPredicate isSufficient, long sourceVersion, Replica.Restore restore)
+  void restore(
+      LongPredicate isSufficient, long sourceVersion, long redoBaseVersion, Replica.Restore restore)
       throws IOException {
     closeStore();
-    faults.checkNotDeleted();
-    long heldVersion = flushedVersion >= 0 ? flushedVersion : readStoredVersion();
-    ReplicaFault fault = faults.getFault();
-    if (fault == null && heldVersion >= 0 && isSufficient.test(heldVersion)) {
-      return;
+    ReplicaState before = state.getState();
+    if (before.isDeleted()) {
+      throw state.createUnavailable("it is deleted");
     }
-    if (sourceVersion < heldVersion) {
-      throw new ReplicaUnavailableException(
-          replica.getId(),
-          "it has version " + heldVersion + ", but the source has " + sourceVersion);
+    long storedVersion =
+        before.flushedVersion() >= 0 && !before.isCorrupt()
+            ? before.flushedVersion()
+            : readStoredVersion();
+    switch (before.decideRestore(storedVersion, sourceVersion, redoBaseVersion, isSufficient)) {
+      case KEEP -> {}
+      case REPLACE -> {
+        state.applyTransition(ReplicaState::invalidateFiles);
+        finishRestore(restore.run(getFormat(), getPath(), before.isCorrupt()));
+      }
+      case REBASE -> finishRestore(rebaseFiles(sourceVersion, restore));
+      case REFUSE ->
+          throw state.createUnavailable(
+              "it needs version %d, but the source has %d"
+                  .formatted(Math.max(storedVersion, redoBaseVersion), sourceVersion));
     }
-    flushedVersionBeforeRestore = Math.max(flushedVersionBeforeRestore, flushedVersion);
-    flushedVersion = -1;
-    boolean recheckExisting = fault != null && fault.isCorruption();
-    setStore(restore.run(getFormat(), getPath(), recheckExisting), true);
-    uncommittedChanges = ImmutableSet.of();
-    faults.clearFault();
   }
 
   /** Returns whether the open store can be renamed and verified with its changes unflushed. */
   boolean canDeferFlush() {
-    return store instanceof BufferingCopyStore && flushedVersion >= 0 && faults.getFault() == null;
+    return store instanceof BufferingCopyStore
+        && replica.getFlushedVersion() >= 0
+        && replica.getFault().isEmpty();
   }
 
   /** Returns whether a copy that was just retired is flushed now instead of by a checkpoint. */
   boolean shouldFlushOldCopy() {
     return isOpen()
-        && flushedVersion < replica.getRecord().getVersion()
+        && replica.getFlushedVersion() < replica.getRecord().getVersion()
         && (!canDeferFlush() || context.oldCopyFlushLimiter().tryAcquire());
   }
 
@@ -231,28 +252,60 @@ final class ReplicaFiles {
       try {
         store = previous.reopenAfterRename(expectedPath);
       } catch (IOException | RuntimeException e) {
-        throw faults.handleStoreFailure(e);
+        throw state.handleFlushFailure(e);
       }
     }
   }
 
-  /** See {@link Replica#discardDamagedFiles}. */
-  void discardDamagedFiles() throws IOException {
-    if (faults.getFault() != null
-        && !replica.getRecord().hasSuccessor()
-        && Files.exists(getPath())) {
-      faults.recordFault(ReplicaFault.Kind.UNREADABLE, "its files were discarded");
-      closeStore();
-      flushedVersion = -1;
-      context.layout().moveToTrash(getPath());
+  void discardFiles(String reason) throws IOException {
+    LOG.warn("Discarding {}: {}", getPath(), reason);
+    state.recordFault(ReplicaFault.Kind.UNREADABLE, "its files were discarded");
+    closeStore();
+    state.applyTransition(ReplicaState::invalidateFiles);
+    context.layout().moveToTrash(getPath());
+  }
+
+  /** The damaged files are not modified until their replacement is verified and durable. */
+  private CopyStore rebaseFiles(long sourceVersion, Replica.Restore restore) throws IOException {
+    RebaseDirectory rebases = context.rebaseDirectory();
+    Path basePath = rebases.preparePath(replica.getId());
+    try {
+      restore.run(getFormat(), basePath, true).close();
+      addLaterWrites(basePath, sourceVersion);
+    } catch (IOException | RuntimeException e) {
+      rebases.discardReplica(replica.getId());
+      throw e;
     }
+    try {
+      rebases.installReplica(replica.getId());
+    } catch (IOException e) {
+      throw Fatal.halt("cannot replace the replica at " + getPath(), e);
+    }
+    return openDirectory().orElseThrow();
+  }
+
+  private void addLaterWrites(Path basePath, long sourceVersion) throws IOException {
+    try {
+      getFormat().rebaseReplica(getPath(), basePath, replica.getRecord().getSpec());
+    } catch (CorruptCopyException e) {
+      state.applyTransition(current -> current.recordFailedRebase(sourceVersion));
+      LOG.warn("{} is damaged beyond version {}: {}", getPath(), sourceVersion, e.getMessage());
+      throw state.createUnavailable("its writes after version " + sourceVersion + " are damaged");
+    }
+  }
+
+  private void finishRestore(CopyStore restored) {
+    setStore(restored);
+    uncommittedChanges = ImmutableSet.of();
+    long version = restored.getVersionedDigest().version();
+    state.applyTransition(current -> current.recordRepair(version));
   }
 
   private long readStoredVersion() throws IOException {
     try (CopyStore stored = openDirectory().orElse(null)) {
-      return stored == null ? -1 : stored.getVersionedDigest().version();
+      return stored == null ? ReplicaState.NO_VERSION : stored.getVersionedDigest().version();
     } catch (CorruptCopyException e) {
-      return -1;
+      return ReplicaState.NO_VERSION;
     }
   }
 
@@ -260,12 +313,11 @@ final class ReplicaFiles {
     try {
       return getFormat().open(getPath(), replica.getRecord().getSpec());
     } catch (IOException e) {
-      throw faults.classifyReadFailure(e);
+      throw state.classifyReadFailure(e);
     }
   }
 
-  private void setStore(CopyStore openStore, boolean isDurable) {
-    flushedVersion = isDurable ? openStore.getVersionedDigest().version() : -1;
+  private void setStore(CopyStore openStore) {
     store = openStore;
     context.openReplicas().add(replica);
   }

@@ -87,6 +87,10 @@ public final class ReplicaLayout {
     return parent.resolve(Copies.formatId(record.getId()));
   }
 
+  Path getRebaseDirectory() {
+    return copiesDirectory.resolveSibling("rebase");
+  }
+
   public int countTrashEntries() throws IOException {
     return MoreFiles.listFiles(trashDirectory).size();
   }

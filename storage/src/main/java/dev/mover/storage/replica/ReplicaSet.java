@@ -28,13 +28,17 @@ public final class ReplicaSet {
   public ReplicaSet(
       ReplicaLayout layout,
       List<ResourceStore> stores,
+      ChangeLog log,
       PayloadFiles payloads,
       DiskSpace diskSpace,
-      BooleanSupplier memberReadiness) {
+      BooleanSupplier memberReadiness)
+      throws IOException {
     context =
         new ReplicaContext(
             layout,
             Maps.uniqueIndex(stores, ResourceStore::getKind),
+            new RebaseDirectory(layout),
+            log,
             payloads,
             diskSpace,
             memberReadiness,

@@ -4,9 +4,11 @@ import dev.mover.rpc.NodeMetrics;
 import dev.mover.storage.payload.PayloadStore;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.function.IntSupplier;
 
 /** Measures the open replicas and the deferred work of a storage node. */
-public record StorageMetrics(ReplicaSet replicas, ReplicaLayout layout, PayloadStore payloads)
+public record StorageMetrics(
+    ReplicaSet replicas, ReplicaLayout layout, PayloadStore payloads, IntSupplier logPinningCount)
     implements NodeMetrics.Source {
   @Override
   public void addMetrics(NodeMetrics metrics) throws IOException {
@@ -18,6 +20,10 @@ public record StorageMetrics(ReplicaSet replicas, ReplicaLayout layout, PayloadS
         openReplicas.stream()
             .filter(replica -> replica.getFlushedVersion() < replica.getRecord().getVersion())
             .count());
+    metrics.addSample(
+        "storage.log.pinning.replicas",
+        "Faulty replicas that kept the last checkpoint from truncating the log",
+        logPinningCount.getAsInt());
     metrics.addSample(
         "storage.trash.replicas",
         "Deleted replicas that await unlinking",

@@ -65,6 +65,14 @@ public interface CopyStore extends Closeable {
   }
 
   /**
+   * Returns whether a {@link #read} may be in progress at {@link #close}, and then finishes on the
+   * state that it started with, whatever happens to the directory.
+   */
+  default boolean keepsReadsAfterClose() {
+    return false;
+  }
+
+  /**
    * Returns what {@link #read} would write, or empty if that could need the disk, a contended lock
    * or much CPU time, if it would fail, or if the store has not reached {@code minimumVersion}.
    */
@@ -131,7 +139,10 @@ public interface CopyStore extends Closeable {
    */
   void runMaintenance(boolean pinned) throws IOException;
 
-  /** Releases memory and file descriptors without flushing. No other call is in progress. */
+  /**
+   * Releases memory and file descriptors without flushing. No other call is in progress, except
+   * reads that {@link #keepsReadsAfterClose} allows, and reads whose response is about to throw.
+   */
   @Override
   void close();
 }

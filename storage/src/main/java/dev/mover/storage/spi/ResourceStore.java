@@ -41,6 +41,16 @@ public interface ResourceStore {
       Path directory, ResourceSpec spec, SnapshotSource source, boolean recheckExisting)
       throws IOException;
 
+  /**
+   * Brings the intact, older replica in {@code baseDirectory} to the version of the one in {@code
+   * damagedDirectory}, from which it takes only what differs. Both are closed, and the damaged one
+   * is not modified. The result is durable and has that replica's digest.
+   *
+   * @throws CorruptCopyException if data that the older replica lacks is damaged
+   */
+  void rebaseReplica(Path damagedDirectory, Path baseDirectory, ResourceSpec spec)
+      throws IOException;
+
   /** Returns a reader of {@code directory} that trusts no file. A store may be open meanwhile. */
   DivergedReplica openDiverged(Path directory, ResourceSpec spec);
 }

@@ -149,6 +149,11 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     return List.copyOf(cutovers.values());
   }
 
+  /** Returns the number of replicas that kept the last checkpoint from truncating the log. */
+  public int getLogPinningCount() {
+    return unflushedReplicas.getPinningCount();
+  }
+
   /** Returns the number of changes applied since the process started. */
   public long getWriteCount() {
     return writeCount.get();
@@ -255,7 +260,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     return NamespaceCommand.parseFrom(bytes);
   }
 
-  private static NamespaceCommand parseWithoutCopying(ByteString bytes) throws IOException {
+  static NamespaceCommand parseWithoutCopying(ByteString bytes) throws IOException {
     CodedInputStream input = bytes.newCodedInput();
     input.enableAliasing(true);
     return NamespaceCommand.parseFrom(input);

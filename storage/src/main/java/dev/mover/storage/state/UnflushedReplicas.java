@@ -2,22 +2,23 @@ package dev.mover.storage.state;
 
 import com.google.common.util.concurrent.RateLimiter;
 import dev.mover.protocol.CopyId;
-import dev.mover.protocol.CopyRecord;
-import dev.mover.protocol.CopyState;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.ReplicaReport;
+import dev.mover.protocol.replica.ReplicaState;
+import dev.mover.protocol.replica.ReplicaState.TruncationRequirement;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.ParallelTasks;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaUnavailableException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +54,7 @@ final class UnflushedReplicas {
   private final Map<Replica, Long> requiredVersions = new ConcurrentHashMap<>();
   private final long maxBufferedBytes;
   private final AtomicLong bufferedBytes = new AtomicLong();
+  private volatile int pinningCount;
   private volatile CompletableFuture<Void> runningFlush = CompletableFuture.completedFuture(null);
 
   UnflushedReplicas(NamespaceGroup group, long maxBufferedBytes) {
@@ -76,7 +78,7 @@ final class UnflushedReplicas {
 
   /** Flushes the replicas, and returns whether the log entries behind {@code versions} may go. */
   boolean flushReplicas(Map<Replica, Long> versions) throws IOException {
-    AtomicBoolean isComplete = new AtomicBoolean(true);
+    AtomicInteger failureCount = new AtomicInteger();
     RateLimiter pace =
         RateLimiter.create(Math.max(MIN_FLUSHES_PER_SECOND, versions.size() / MAX_SPREAD_SECONDS));
     try {
@@ -87,13 +89,18 @@ final class UnflushedReplicas {
             if (flushReplica(entry.getKey(), entry.getValue(), pace)) {
               requiredVersions.remove(entry.getKey(), entry.getValue());
             } else {
-              isComplete.set(false);
+              failureCount.incrementAndGet();
             }
           });
     } finally {
       runningFlush.complete(null);
     }
-    return isComplete.get();
+    pinningCount = failureCount.get();
+    return pinningCount == 0;
+  }
+
+  int getPinningCount() {
+    return pinningCount;
   }
 
   private static int computeFlushConcurrency(int replicaCount) {
@@ -103,7 +110,7 @@ final class UnflushedReplicas {
 
   private boolean flushReplica(Replica replica, long version, RateLimiter pace) {
     try {
-      if (!replica.wasFlushed(version) && replica.getRecord().getState() != CopyState.DELETED) {
+      if (replica.getState().decideTruncation(version) != TruncationRequirement.NONE) {
         if (bufferedBytes.get() <= maxBufferedBytes / 2) {
           pace.acquire();
         }
@@ -111,10 +118,8 @@ final class UnflushedReplicas {
       }
       return true;
     } catch (ReplicaUnavailableException e) {
-      CopyRecord record = replica.getRecord();
-      if ((record.hasSuccessor() && replica.getFault().isPresent())
-          || record.getState() == CopyState.DELETED
-          || isFlushedByAllPeers(record.getId(), version)) {
+      if (replica.getState().decideTruncation(version) == TruncationRequirement.NONE
+          || ReplicaState.isFlushedByAll(collectPeerReports(replica.getId()), version)) {
         return true;
       }
       LOG.warn("The log is not truncated because {}", e.getMessage());
@@ -122,20 +127,17 @@ final class UnflushedReplicas {
     }
   }
 
-  private boolean isFlushedByAllPeers(CopyId id, long version) {
+  /** Returns no report unless every other member answers. */
+  private List<ReplicaReport> collectPeerReports(CopyId id) {
     InspectRequest request = InspectRequest.newBuilder().setCopy(id).build();
-    List<NodeAddress> peers = group.getPeers();
+    List<ReplicaReport> reports = new ArrayList<>();
     try {
-      for (NodeAddress peer : peers) {
-        ReplicaReport report = group.inspectReplica(peer, request, NamespaceGroup.CALL_TIMEOUT);
-        if (report.getCondition() != ReplicaReport.Condition.INTACT
-            || report.getVersion() < version) {
-          return false;
-        }
+      for (NodeAddress peer : group.getPeers()) {
+        reports.add(group.inspectReplica(peer, request, NamespaceGroup.CALL_TIMEOUT));
       }
-      return !peers.isEmpty();
+      return reports;
     } catch (RpcException e) {
-      return false;
+      return List.of();
     }
   }
 }

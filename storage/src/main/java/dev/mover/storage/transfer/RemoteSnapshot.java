@@ -122,7 +122,7 @@ final class RemoteSnapshot {
     if (record.hasSuccessor()) {
       replica.verifyFlushedVersion();
     }
-    return replica.getFault().filter(fault -> fault.isDivergence(record)).isPresent();
+    return replica.getState().isDiverged(record);
   }
 
   /** Returns whether {@code failure} says that the source's data is corrupt. */

@@ -1,6 +1,6 @@
 package dev.mover.storage.transfer;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.common.collect.MapMaker;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
@@ -8,6 +8,8 @@ import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.replica.ReplicaState;
+import dev.mover.protocol.replica.ReplicaState.RepairSource;
 import dev.mover.rpc.NamespaceLocator;
 import dev.mover.runtime.ParallelTasks;
 import dev.mover.runtime.WorkerThreads;
@@ -18,11 +20,11 @@ import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.ReplicaUnavailableException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,14 +34,24 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Restores this member's incomplete and damaged replicas from the other members. Damage that is
- * found in a sealed copy is evidence of divergence and is left as it is.
- */
+/** Repairs this member's faulty replicas from the sources that {@link ReplicaState} lists. */
 public final class ReplicaRepairer {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaRepairer.class);
   private static final int CONCURRENCY = 16;
+
+  /**
+   * A repair that may read much data before it fails is tried again only after this multiple of the
+   * time that it took.
+   */
+  private static final int RETRY_DELAY_FACTOR = 4;
+
+  private static final long MAX_RETRY_DELAY_NANOS = Duration.ofMinutes(10).toNanos();
+
   private static final Duration LEADERSHIP_TRANSFER_DELAY = Duration.ofSeconds(2);
+
+  private interface RepairStep {
+    void run() throws IOException;
+  }
 
   private final NamespaceGroup group;
   private final ReplicaSet replicas;
@@ -47,6 +59,7 @@ public final class ReplicaRepairer {
   private final DiskSpace diskSpace;
   private final Semaphore permits = new Semaphore(CONCURRENCY);
   private final Set<Replica> runningRepairs = ConcurrentHashMap.newKeySet();
+  private final Map<Replica, Long> retryNanos = new MapMaker().weakKeys().makeMap();
   private final Queue<CopyId> scheduledChecks = new ConcurrentLinkedQueue<>();
 
   public ReplicaRepairer(
@@ -55,13 +68,6 @@ public final class ReplicaRepairer {
     this.namespaces = namespaces;
     this.group = group;
     this.replicas = replicas;
-  }
-
-  /** Returns whether {@code replica} has a fault that a restore should remove. */
-  public static boolean needsRepair(Replica replica) {
-    CopyRecord record = replica.getRecord();
-    return replica.getFault().filter(fault -> !fault.isDivergence(record)).isPresent()
-        && needsData(record, replica);
   }
 
   /** Has the replicas verified once the member is ready, which detects their faults again. */
@@ -76,7 +82,7 @@ public final class ReplicaRepairer {
   }
 
   public long getBacklogCount() {
-    return replicas.getFaultyReplicas().stream().filter(ReplicaRepairer::needsRepair).count();
+    return replicas.getFaultyReplicas().stream().filter(Replica::needsRepair).count();
   }
 
   /** Starts a repair of each replica that needs one and has none running. */
@@ -87,7 +93,7 @@ public final class ReplicaRepairer {
     List<Replica> faultyReplicas = new ArrayList<>(replicas.getFaultyReplicas());
     Collections.shuffle(faultyReplicas);
     for (Replica replica : faultyReplicas) {
-      if (needsRepair(replica) && runningRepairs.add(replica)) {
+      if (replica.needsRepair() && runningRepairs.add(replica)) {
         permits.acquireUninterruptibly();
         WorkerThreads.startTask(() -> repairReplica(replica));
       }
@@ -97,7 +103,7 @@ public final class ReplicaRepairer {
   /**
    * Makes each replica durable at the version of its record in {@code records} or a later one,
    * copying from {@code peer} only those that are behind. A replica that the peer cannot supply
-   * either is repaired later.
+   * either, or whose files cannot be overwritten, is repaired later.
    */
   public void catchUpReplicas(List<CopyRecord> records, NodeAddress peer) throws IOException {
     diskSpace.checkSpaceForReplication(0);
@@ -107,7 +113,7 @@ public final class ReplicaRepairer {
         record -> {
           Replica replica = replicas.getOrAddReplica(record);
           if (record.getVersion() > 0
-              && needsData(record, replica)
+              && ReplicaState.needsData(record, replica.hasDirectory())
               && !flushUpTo(replica, record.getVersion())) {
             try {
               RemoteSnapshot.restoreReplica(
@@ -119,7 +125,9 @@ public final class ReplicaRepairer {
                   version -> version >= record.getVersion(),
                   diskSpace::checkSpaceForReplication);
             } catch (IOException e) {
-              if (!(e instanceof RemoteSnapshot.NoReplicaException
+              if (DeviceErrors.isUnusableFile(e)) {
+                replica.reportUnusableFiles(e);
+              } else if (!(e instanceof RemoteSnapshot.NoReplicaException
                   || RemoteSnapshot.isCorruption(e))) {
                 throw e;
               }
@@ -127,18 +135,6 @@ public final class ReplicaRepairer {
             }
           }
         });
-  }
-
-  /**
-   * An old copy is brought up to its sealed version, but is not copied to a member that lacks it.
-   */
-  private static boolean needsData(CopyRecord record, Replica replica) {
-    return switch (record.getState()) {
-      case ACTIVE, PAUSED -> true;
-      case STAGING -> Copies.isVerified(record);
-      case SEALED, RETIRED, QUARANTINED -> Files.exists(replica.getPath());
-      case ABSENT, DIVERGED, DELETED, UNRECOGNIZED -> false;
-    };
   }
 
   /** Returns whether the replica is durable at {@code version} or a later one. */
@@ -156,15 +152,22 @@ public final class ReplicaRepairer {
 
   private void repairReplica(Replica replica) {
     try {
-      CopyRecord record = replica.getRecord();
-      if (!restoreFromAny(replica, group.getPeers(), record.getId())
-          && Copies.isCurrent(record)
-          && record.hasPredecessor()) {
-        // The sweep keeps the old copy meanwhile, and the unapplied changes bring it up to date.
-        restoreFromAny(
+      long nowNanos = System.nanoTime();
+      boolean isRetryDue = nowNanos - retryNanos.getOrDefault(replica, nowNanos) >= 0;
+      long costNanos = 0;
+      for (RepairSource source : replica.getState().listRepairSources(replica.hasDirectory())) {
+        boolean isCostly = source != RepairSource.PEERS || replica.getState().needsVerifiedSource();
+        long startNanos = System.nanoTime();
+        if ((isRetryDue || !isCostly) && tryRepair(replica, source)) {
+          retryNanos.remove(replica);
+          return;
+        }
+        costNanos += isCostly ? System.nanoTime() - startNanos : 0;
+      }
+      if (isRetryDue) {
+        retryNanos.put(
             replica,
-            namespaces.getMembers(record.getPredecessor().getNamespace()),
-            Copies.getPredecessorId(record));
+            System.nanoTime() + Math.min(RETRY_DELAY_FACTOR * costNanos, MAX_RETRY_DELAY_NANOS));
       }
     } finally {
       runningRepairs.remove(replica);
@@ -172,20 +175,66 @@ public final class ReplicaRepairer {
     }
   }
 
-  /** Returns false if the replica still needs a repair. */
-  @CanIgnoreReturnValue
+  /** Returns false if {@code source} did not help. */
+  private boolean tryRepair(Replica replica, RepairSource source) {
+    CopyRecord record = replica.getRecord();
+    return switch (source) {
+      case PEER_PATCHES -> runRepair(replica, "the other members", () -> patchFromPeers(replica));
+      case PEERS -> restoreFromAny(replica, group.getPeers(), record.getId());
+      case LOG -> runRepair(replica, "the log", replica::redoFromLog);
+      case OLD_COPY ->
+          restoreFromAny(
+              replica,
+              namespaces.getMembers(record.getPredecessor().getNamespace()),
+              Copies.getPredecessorId(record));
+    };
+  }
+
+  private static boolean runRepair(Replica replica, String source, RepairStep step) {
+    try {
+      step.run();
+    } catch (IOException e) {
+      LOG.debug("Cannot repair {} from {}", replica.getPath(), source, e);
+      return false;
+    }
+    if (replica.getFault().isPresent()) {
+      return false;
+    }
+    LOG.info("Repaired {} from {}", replica.getPath(), source);
+    return true;
+  }
+
+  private void patchFromPeers(Replica replica) throws IOException {
+    replica.patchStore(
+        store ->
+            RemoteSnapshot.patchStore(
+                group.getClient(),
+                store,
+                replica.getId(),
+                group.getPeers(),
+                peerRecord -> !replica.getState().isDiverged(peerRecord),
+                diskSpace::checkSpaceForReplication));
+  }
+
   private boolean restoreFromAny(Replica replica, List<NodeAddress> members, CopyId sourceCopy) {
     TransferObserver observer = new LeadershipHandover(replica);
     for (NodeAddress member : members) {
       try {
-        if (needsRepair(replica)) {
+        if (replica.needsRepair()) {
+          boolean isPeer = sourceCopy.equals(replica.getId());
+          if (isPeer
+              && replica.getState().needsVerifiedSource()
+              && verifySource(member, sourceCopy).getCondition()
+                  != ReplicaReport.Condition.INTACT) {
+            continue;
+          }
           long requiredVersion = replica.getRecord().getVersion();
           RemoteSnapshot.restoreReplica(
               group.getClient(),
               replica,
               member,
               sourceCopy,
-              sourceCopy.equals(replica.getId()) ? requiredVersion : replica.getRedoBaseVersion(),
+              isPeer ? requiredVersion : 0,
               version -> version >= requiredVersion,
               observer);
           LOG.info("Repaired {} from node {}", replica.getPath(), member.getNodeId());
@@ -193,7 +242,7 @@ public final class ReplicaRepairer {
         return true;
       } catch (IOException e) {
         LOG.debug("Cannot repair {} from node {}", replica.getPath(), member.getNodeId(), e);
-        if (DeviceErrors.isDeviceError(e)) {
+        if (DeviceErrors.isUnusableFile(e)) {
           discardIfIntactElsewhere(replica, member, sourceCopy);
         }
       }
@@ -201,23 +250,19 @@ public final class ReplicaRepairer {
     return false;
   }
 
-  /** A restore reads the files that it reuses, so it cannot repair an unreadable sector. */
+  /** A restore reuses files, so it cannot repair an unreadable sector or a path of another type. */
   private void discardIfIntactElsewhere(Replica replica, NodeAddress member, CopyId sourceCopy) {
-    InspectRequest.Builder inspection =
-        InspectRequest.newBuilder().setCopy(sourceCopy).setDepth(InspectRequest.Depth.CONTENT);
     try {
-      ReplicaReport report =
-          group.inspectReplica(member, inspection.build(), NamespaceGroup.BULK_CALL_TIMEOUT);
-      if (report.getCondition() == ReplicaReport.Condition.INTACT) {
-        LOG.warn(
-            "Discarding {} after EIO; node {} has an intact replica",
-            replica.getPath(),
-            member.getNodeId());
-        replica.discardDamagedFiles();
-      }
+      replica.discardFiles(verifySource(member, sourceCopy));
     } catch (IOException e) {
       LOG.warn("Cannot discard {}: {}", replica.getPath(), e.getMessage());
     }
+  }
+
+  private ReplicaReport verifySource(NodeAddress member, CopyId sourceCopy) throws IOException {
+    InspectRequest.Builder inspection =
+        InspectRequest.newBuilder().setCopy(sourceCopy).setDepth(InspectRequest.Depth.CONTENT);
+    return group.inspectReplica(member, inspection.build(), NamespaceGroup.BULK_CALL_TIMEOUT);
   }
 
   /**

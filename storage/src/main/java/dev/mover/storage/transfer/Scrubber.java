@@ -1,13 +1,20 @@
 package dev.mover.storage.transfer;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.mover.protocol.CopyId;
+import dev.mover.protocol.CopyIds;
 import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.rpc.RpcException;
+import dev.mover.rpc.StorageMethods;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaHandle;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.ReplicaUnavailableException;
+import dev.mover.storage.spi.CopyStore;
+import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,6 +50,7 @@ public final class Scrubber {
       CopyRecord record = replica.getRecord();
       if (group.getStatus().ready() && Copies.isCurrent(record) && record.getVersion() > 0) {
         verifyReplica(replica);
+        discardOverwrittenData(replica);
         if (maxBytesPerSecond > 0) {
           double seconds =
               (double) (replica.getSizeBytes() + REPLICA_OVERHEAD_BYTES) / maxBytesPerSecond;
@@ -50,6 +58,50 @@ public final class Scrubber {
         }
       }
     }
+  }
+
+  /**
+   * What a change has overwritten is evidence only in an old copy. This member may not have applied
+   * Seal yet, so the leader decides whether the copy is one.
+   */
+  private void discardOverwrittenData(Replica replica) {
+    try (ReplicaHandle handle = replica.acquireHandle()) {
+      long version = replica.getFlushedVersion();
+      if (hasOverwrittenData(handle.getStore()) && isCurrentAtLeader(replica.getId())) {
+        handle.getStore().discardOverwrittenData(version);
+      }
+    } catch (IOException e) {
+      LOG.debug("Overwritten data is left to the next scrub", e);
+    }
+  }
+
+  private static boolean hasOverwrittenData(CopyStore store) throws IOException {
+    try {
+      store.verifyOverwrittenData();
+      return false;
+    } catch (CorruptCopyException e) {
+      return true;
+    }
+  }
+
+  private boolean isCurrentAtLeader(CopyId id) {
+    CopyIds request = CopyIds.newBuilder().addIds(id).build();
+    for (NodeAddress member : group.getStatus().members()) {
+      try {
+        return Copies.isCurrent(
+            group
+                .getClient()
+                .call(
+                    member.getAddress(),
+                    StorageMethods.GET_COPIES,
+                    request,
+                    NamespaceGroup.CALL_TIMEOUT)
+                .getRecords(0));
+      } catch (RpcException e) {
+        LOG.debug("Node {} did not answer as the leader", member.getNodeId(), e);
+      }
+    }
+    return false;
   }
 
   static void verifyReplica(Replica replica) {

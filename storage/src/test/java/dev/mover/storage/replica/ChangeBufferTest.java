@@ -15,14 +15,16 @@ final class ChangeBufferTest {
   private final ChangeBuffer buffer = new ChangeBuffer(budget);
 
   @Test
-  void pollSkipsAppliedChangesAndNeverCrossesGap() {
+  void peekSkipsAppliedChangesAndNeverCrossesGap() {
     addChanges(buffer, 5, 7, ByteString.EMPTY);
 
-    assertThat(buffer.pollChangeAfter(3)).isNull();
-    assertThat(buffer.pollChangeAfter(5)).isEqualTo(createChange(6, ByteString.EMPTY));
+    assertThat(buffer.peekChangeAfter(3)).isNull();
+    assertThat(buffer.peekChangeAfter(5)).isEqualTo(createChange(6, ByteString.EMPTY));
+    assertThat(listVersionsAfter(5)).containsExactly(6L, 7L);
+    buffer.dropThrough(6);
     assertThat(listVersionsAfter(5)).isEmpty();
     assertThat(listVersionsAfter(6)).containsExactly(7L);
-    assertThat(buffer.pollChangeAfter(7)).isNull();
+    assertThat(buffer.peekChangeAfter(7)).isNull();
   }
 
   @Test

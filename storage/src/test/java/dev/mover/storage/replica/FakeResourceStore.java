@@ -52,6 +52,11 @@ public final class FakeResourceStore implements ResourceStore {
   }
 
   @Override
+  public void rebaseReplica(Path damagedDirectory, Path baseDirectory, ResourceSpec spec) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public DivergedReplica openDiverged(Path directory, ResourceSpec spec) {
     throw new UnsupportedOperationException();
   }

@@ -16,6 +16,7 @@ public final class TestReplicas {
     return new ReplicaSet(
         new ReplicaLayout(directory),
         List.of(stores),
+        (_, _) -> {},
         new PayloadStore(directory),
         new DiskSpace(directory, 0),
         () -> true);

@@ -84,6 +84,23 @@ public final class VolumeResourceStore implements ResourceStore {
   }
 
   @Override
+  public void rebaseReplica(Path damagedDirectory, Path baseDirectory, ResourceSpec spec)
+      throws IOException {
+    VolumeState state =
+        VolumeState.readFile(damagedDirectory, new VolumeGeometry(spec.getVolumeSizeBytes()))
+            .orElseThrow(() -> new CorruptCopyException(damagedDirectory + " has no state file"));
+    try (VolumeFiles damaged = openFiles(damagedDirectory, spec, SparseFile.Mode.READ_ONLY)) {
+      VolumeFiles base = openFiles(baseDirectory, spec, SparseFile.Mode.READ_WRITE);
+      try (VolumeCopyStore store =
+          new VolumeCopyStore(new VolumeReplica(base, state, trackerCapacity), null)) {
+        new VolumeRebase(damaged, base).addLaterWrites();
+        store.flush();
+        store.verify(true);
+      }
+    }
+  }
+
+  @Override
   public DivergedReplica openDiverged(Path directory, ResourceSpec spec) {
     return new DivergedVolume(
         directory,

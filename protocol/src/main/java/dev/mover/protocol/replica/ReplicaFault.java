@@ -1,4 +1,4 @@
-package dev.mover.storage.replica;
+package dev.mover.protocol.replica;
 
 import dev.mover.protocol.CopyRecord;
 
@@ -17,12 +17,12 @@ public record ReplicaFault(Kind kind, String detail, boolean foundBeforeSeal) {
     DAMAGED,
     /** The replica is absent, or lacks changes that this member no longer has. */
     INCOMPLETE,
-    /** Corruption stops the store from opening, applying or flushing. */
+    /** Corruption or another failure stops the store from opening, applying or flushing. */
     UNREADABLE
   }
 
   /** Returns whether the fault is evidence that an old copy diverged, which is never repaired. */
-  public boolean isDivergence(CopyRecord record) {
+  boolean isDivergence(CopyRecord record) {
     return isCorruption() && record.hasSuccessor() && !foundBeforeSeal;
   }
 

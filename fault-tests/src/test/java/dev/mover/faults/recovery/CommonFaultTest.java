@@ -1,0 +1,109 @@
+package dev.mover.faults.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mover.faults.injection.NodeFailpoints.Action;
+import dev.mover.faults.recovery.TestResource.Kind;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Faults that every member has, so that no member's replica can replace the others. */
+final class CommonFaultTest extends RecoveryTestBase {
+  @Test
+  void destinationDamagedBeforeSealIsRebasedAfterItsLogIsTruncated() throws IOException {
+    List<TestResource> resources = new ArrayList<>(createResources(source, 8 * MEBIBYTE));
+    resources.add(createResource(Kind.REPOSITORY, source, 4096));
+    List<String> movePaths = new ArrayList<>();
+    for (TestResource resource : resources) {
+      movePaths.add(holdMove(resource));
+      awaitCompleteReplicas(resource, destination);
+      for (String nodeId : destination.getMemberIds()) {
+        resource.corruptReplica(locateReplica(resource, nodeId));
+      }
+    }
+    source.setFailpoint("storage.serveSnapshot", Action.THROW);
+    for (String movePath : movePaths) {
+      gateway.postJson(movePath + "/release", Map.of());
+      waitUntil(
+          movePath + " has switched",
+          () -> gateway.getJson(movePath).get("state").asText().equals("SWITCHED"));
+    }
+    for (TestResource resource : resources) {
+      resource.writeData(4096);
+    }
+    destination.awaitTruncation();
+    destination.forEachMember(cluster::killNode);
+    source.clearFailpoint("storage.serveSnapshot");
+    destination.startMembers();
+
+    for (String movePath : movePaths) {
+      sweepOldCopy(movePath, "COMPLETED");
+    }
+    for (TestResource resource : resources) {
+      resource.assertContent();
+      awaitCompleteReplicas(resource, destination);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void differentDamageOnEachMemberIsPatched(Kind kind) throws IOException {
+    TestResource resource = createResource(kind, source, 8 * MEBIBYTE);
+    String movePath = moveResource(resource);
+    awaitCompleteReplicas(resource, destination);
+    source.setFailpoint("storage.serveSnapshot", Action.THROW);
+    List<Path> replicas = new ArrayList<>();
+    for (String nodeId : destination.getMemberIds()) {
+      replicas.add(locateReplica(resource, nodeId));
+    }
+    for (int index = 0; index < replicas.size(); index++) {
+      resource.corruptReplica(replicas.get(index), (2L * index + 1) * MEBIBYTE);
+    }
+
+    sweepOldCopy(movePath, "COMPLETED");
+
+    resource.assertContent();
+    awaitCompleteReplicas(resource, destination);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void changeThatNoMemberCanApplyFaultsOnlyItsResource(Kind kind) throws IOException {
+    TestResource resource = createResource(kind, source, 4096);
+    TestResource neighbor = createResource(kind, source, 4096);
+    String resourceId =
+        gateway.getJson(kind.apiPath + "/show?name=" + resource.getName()).get("id").asText();
+    String failpoint = "storage.applyContent@" + resourceId;
+    source.setFailpoint(failpoint, Action.THROW);
+
+    resource.writeData(4096);
+
+    source.forEachMember(id -> awaitLogMessage(id, "The log is not truncated"));
+    waitUntil(
+        "the pinned log is reported",
+        () ->
+            gateway
+                .sendRequest("GET", "/api/v1/metrics/nodes", "")
+                .body()
+                .matches("(?s).*log_pinning_replicas\\{[^}]*} 1.*"));
+    if (kind == Kind.VOLUME) {
+      source.forEachMember(cluster::killNode);
+      source.startMembers();
+    }
+    neighbor.writeData(4096);
+    neighbor.assertContent();
+
+    source.clearFailpoint(failpoint);
+
+    resource.assertContent();
+    awaitCompleteReplicas(resource, source);
+    source.awaitTruncation();
+    source.forEachMember(id -> assertThat(readLog(id)).doesNotContain("Halting"));
+  }
+}

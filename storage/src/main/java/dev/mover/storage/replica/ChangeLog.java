@@ -1,0 +1,18 @@
+package dev.mover.storage.replica;
+
+import dev.mover.protocol.Change;
+import dev.mover.protocol.CopyId;
+import java.io.IOException;
+
+/** The committed changes that this member's log holds above its checkpoint. */
+@FunctionalInterface
+public interface ChangeLog {
+  /** Receives changes in log order. */
+  @FunctionalInterface
+  interface ChangeConsumer {
+    void acceptChange(Change change) throws IOException;
+  }
+
+  /** Reads the whole log to find the changes of one copy. */
+  void readChanges(CopyId id, ChangeConsumer consumer) throws IOException;
+}

@@ -1,0 +1,132 @@
+package dev.mover.storage.replica;
+
+import com.google.common.base.Throwables;
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.replica.ReplicaFault;
+import dev.mover.protocol.replica.ReplicaState;
+import dev.mover.runtime.Fatal;
+import dev.mover.storage.spi.CorruptCopyException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serializes the transitions of one {@link ReplicaState}, and converts exceptions to transitions.
+ * Thread-safe; reading the state takes no lock.
+ */
+final class ReplicaStateHolder {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaStateHolder.class);
+
+  private final ReplicaContext context;
+  private final Replica replica;
+  private volatile ReplicaState state;
+
+  ReplicaStateHolder(ReplicaContext context, Replica replica, CopyRecord record) {
+    this.context = context;
+    this.replica = replica;
+    state = ReplicaState.create(record);
+  }
+
+  ReplicaState getState() {
+    return state;
+  }
+
+  synchronized void applyTransition(UnaryOperator<ReplicaState> transition) {
+    ReplicaFault previous = state.fault();
+    state = transition.apply(state);
+    notifyAll();
+    ReplicaFault fault = state.fault();
+    if (fault == null && previous != null) {
+      context.faultyReplicas().remove(replica);
+    } else if (fault != null && !fault.equals(previous)) {
+      context.faultyReplicas().add(replica);
+      if (fault.isCorruption()) {
+        LOG.warn("Replica {} is {}: {}", getPath(), fault.kind(), fault.detail());
+      }
+    }
+  }
+
+  /** Makes the callers of {@link #awaitRecord} test their conditions again. */
+  synchronized void wakeWaiters() {
+    notifyAll();
+  }
+
+  synchronized CopyRecord awaitRecord(Predicate<CopyRecord> condition, Duration timeout)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!condition.test(state.record()) && deadlineNanos - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+    }
+    return state.record();
+  }
+
+  /** Throws unless {@link ReplicaState#isUsable}. */
+  void checkUsable() throws ReplicaUnavailableException {
+    ReplicaState current = state;
+    if (!current.isUsable()) {
+      ReplicaFault fault = current.fault();
+      throw createUnavailable(
+          fault == null || current.isDeleted() ? "it is deleted" : fault.detail());
+    }
+  }
+
+  void recordFault(ReplicaFault.Kind kind, String detail) {
+    boolean isMemberReady = context.memberReadiness().getAsBoolean();
+    applyTransition(current -> current.recordFault(kind, detail, isMemberReady));
+  }
+
+  /** Records the fault and returns the exception for the caller to throw. */
+  ReplicaUnavailableException markUnavailable(ReplicaFault.Kind kind, String detail) {
+    recordFault(kind, detail);
+    return createUnavailable(detail);
+  }
+
+  /**
+   * Confines the failure to this replica. It may be the same on every member, and in every redo.
+   */
+  ReplicaUnavailableException handleApplyFailure(Exception failure) {
+    if (failure instanceof ReplicaUnavailableException unavailable) {
+      return unavailable;
+    }
+    if (failure instanceof RuntimeException && state.isUsable()) {
+      LOG.error("Cannot update the replica at {}", getPath(), failure);
+    }
+    return markUnavailable(
+        ReplicaFault.Kind.UNREADABLE,
+        failure instanceof CorruptCopyException
+            ? String.valueOf(failure.getMessage())
+            : failure.toString());
+  }
+
+  /**
+   * Like {@link #handleApplyFailure}, but halts if an fsync may have failed, which Java reports as
+   * a plain {@link IOException}. The page cache then no longer says what is on disk.
+   */
+  ReplicaUnavailableException handleFlushFailure(Exception failure) {
+    if (!(failure instanceof CorruptCopyException)
+        && Throwables.getRootCause(failure).getClass() == IOException.class) {
+      throw Fatal.halt("cannot update the replica at " + getPath(), failure);
+    }
+    return handleApplyFailure(failure);
+  }
+
+  /** Converts EIO to corruption, except in an old copy, where that would count as divergence. */
+  IOException classifyReadFailure(IOException failure) {
+    return DeviceErrors.isDeviceError(failure) && !state.record().hasSuccessor()
+        ? new CorruptCopyException("a read failed: " + failure.getMessage(), failure)
+        : failure;
+  }
+
+  ReplicaUnavailableException createUnavailable(String reason) {
+    return new ReplicaUnavailableException(state.record().getId(), reason);
+  }
+
+  private Path getPath() {
+    return context.layout().locateReplica(state.record().getId());
+  }
+}

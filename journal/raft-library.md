@@ -36,12 +36,13 @@ is more than one entry, a snapshot soon after a restored one moves the ring's he
 
 ## Workarounds
 
-All were found by reading the source. Those marked * use implementation classes, which only `RaftCore` imports;
+All were found by reading the source. Those marked * use implementation classes, which only `RaftCore` and `RaftFailureGuard` import;
 check each when the library is upgraded.
 
 | Library behavior | Workaround |
 |---|---|
 | An exception while applying is logged and the entry skipped | Its state machine does nothing; `Applier` applies on its own thread and halts |
+| Timers, message handlers, proposals and sends catch every exception and log it, and a failure that the library calls fatal stops only the Raft node | * `RaftFailureGuard` calls the body of each task itself, watches the futures and the reports, and halts |
 | `nextIndex` falls by one per round trip, and never to `matchIndex`, so a rolled-back follower stalls | * The failure response carries the follower's last and commit index; the leader sets both |
 | After a response that acknowledges nothing new, waiting entries are not sent until the next heartbeat or proposal | * The leader sends at once |
 | An unanswered request is resent whole | The resend is a heartbeat; its response reveals whether the entries were lost |

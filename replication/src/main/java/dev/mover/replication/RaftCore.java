@@ -8,6 +8,7 @@ import io.microraft.MembershipChangeMode;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.RaftNodeImpl;
@@ -31,9 +32,9 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A MicroRaft node. This is the only class that uses the library's implementation packages;
- * journal/raft-library.md gives the reason for each use. Confined to the Raft thread, on which
- * every method takes effect before it returns.
+ * A MicroRaft node. Only this class and its {@link RaftFailureGuard} use the library's
+ * implementation packages; journal/raft-library.md gives the reason for each use. Confined to the
+ * Raft thread, on which every method takes effect before it returns.
  */
 final class RaftCore {
   /** Bounds the uncommitted entries of a leader, and the entries of one request. */
@@ -55,6 +56,7 @@ final class RaftCore {
 
   private final RaftNodeImpl node;
   private final RaftState state;
+  private final RaftFailureGuard guard;
   private final RaftClock clock;
   private final Duration leaderTimeout;
 
@@ -73,9 +75,11 @@ final class RaftCore {
       RestoredRaftState restoredState,
       StoreAdapter store,
       RaftThread thread,
+      Lifecycle lifecycle,
       Duration leaderTimeout,
       BiConsumer<Endpoint, RaftMessage> sender) {
     this.leaderTimeout = leaderTimeout;
+    guard = new RaftFailureGuard(lifecycle, this::getNodeStatus);
     clock = new RaftClock(leaderTimeout);
     long electionTimeoutMillis =
         Math.clamp(
@@ -104,6 +108,7 @@ final class RaftCore {
                 .setClock(clock)
                 .setRandom(new JitterRandom((int) electionTimeoutMillis))
                 .setExecutor(new ExecutorAdapter(thread))
+                .setRaftNodeReportListener(guard::checkReport)
                 .setTransport(new TransportAdapter(sender))
                 .build();
     state = node.state();
@@ -162,7 +167,7 @@ final class RaftCore {
   }
 
   CompletableFuture<?> replicateBatch(ByteString body) {
-    return node.replicate(new RaftModels.BatchOperation(body));
+    return guard.watchOperation(node.replicate(new RaftModels.BatchOperation(body)));
   }
 
   /** Returns whether this member leads and has committed an entry of its term. */
@@ -172,7 +177,7 @@ final class RaftCore {
 
   CompletableFuture<?> changeMembership(
       Member member, MembershipChangeMode mode, long expectedIndex) {
-    return node.changeMembership(new Endpoint(member), mode, expectedIndex);
+    return guard.watchOperation(node.changeMembership(new Endpoint(member), mode, expectedIndex));
   }
 
   CompletableFuture<?> transferLeadership(Member target) {
@@ -253,6 +258,10 @@ final class RaftCore {
     node.sendAppendEntriesRequest(follower);
   }
 
+  private RaftNodeStatus getNodeStatus() {
+    return node.getStatus();
+  }
+
   /** Replaces MicroRaft's task, which raises the term at once and so deposes the winner. */
   private void handleElectionTimeout(int electionTerm) {
     if (state.role() == RaftRole.CANDIDATE && getTerm() == electionTerm) {
@@ -270,14 +279,14 @@ final class RaftCore {
 
     @Override
     public void execute(Runnable task) {
-      task.run();
+      guard.runTask(task);
     }
 
     /** Drops the leader's blocking flush, which {@link LeaderFlusher} replaces. */
     @Override
     public void submit(Runnable task) {
       if (!(task instanceof FlushTask)) {
-        thread.submit(task);
+        thread.submit(() -> guard.runTask(task));
       }
     }
 
@@ -287,7 +296,7 @@ final class RaftCore {
       int term = getTerm();
       Runnable action =
           task instanceof LeaderElectionTimeoutTask ? () -> handleElectionTimeout(term) : task;
-      thread.schedule(action, clock.toRealDuration(unit.toMillis(delay)));
+      thread.schedule(() -> guard.runTask(action), clock.toRealDuration(unit.toMillis(delay)));
     }
   }
 
@@ -313,7 +322,7 @@ final class RaftCore {
         }
         preferredCandidate = null;
       }
-      sender.accept((Endpoint) target, message);
+      guard.runTask(() -> sender.accept((Endpoint) target, message));
     }
 
     @Override

@@ -75,6 +75,7 @@ final class RaftMember implements PeerTransport.Receiver, Closeable {
             RaftModels.restoreState(store, context.getLocalMember()),
             new StoreAdapter(store, context.lifecycle()),
             thread,
+            context.lifecycle(),
             context.getSetting(Settings.LOG_LEADER_TIMEOUT),
             this::sendMessage);
     replicator =

@@ -2,6 +2,7 @@ package dev.mover.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mover.replication.proto.AppendRequest;
 import dev.mover.replication.proto.ElectionRequest;
 import dev.mover.replication.proto.ElectionResponse;
 import dev.mover.replication.proto.Member;
@@ -31,8 +32,8 @@ class ElectionTest {
           .toList();
 
   private final BlockingQueue<RaftMessage> sentMessages = new LinkedBlockingQueue<>();
-  private final CompletableFuture<Throwable> haltCause = new CompletableFuture<>();
-  private final Lifecycle lifecycle = new Lifecycle((_, cause) -> haltCause.complete(cause));
+  private final BlockingQueue<Throwable> haltCauses = new LinkedBlockingQueue<>();
+  private final Lifecycle lifecycle = new Lifecycle((_, cause) -> haltCauses.add(cause));
   private final RaftThread thread = new RaftThread(lifecycle, () -> {});
   private LogStore store;
   private RaftCore core;
@@ -53,6 +54,7 @@ class ElectionTest {
             RaftModels.restoreState(store, VOTERS.getFirst()),
             new StoreAdapter(store, lifecycle),
             thread,
+            lifecycle,
             Duration.ofSeconds(2),
             (_, message) -> sentMessages.add(message));
     thread.submit(core::start);
@@ -62,7 +64,7 @@ class ElectionTest {
   void stopMember() throws IOException {
     thread.close();
     store.close();
-    assertThat(haltCause).isNotDone();
+    assertThat(haltCauses).isEmpty();
   }
 
   @Test
@@ -89,6 +91,21 @@ class ElectionTest {
 
     assertThat(answerPreVote(1, true, request)).as("the term after concurrent pre-votes").isZero();
     assertThat(answerPreVote(1, true)).as("the term after the next pre-vote").isEqualTo(1);
+  }
+
+  @Test
+  void invariantThatBreaksInAMessageHandlerHaltsTheMember() throws Exception {
+    AppendRequest.Builder decreasingTerms = AppendRequest.newBuilder();
+    decreasingTerms.addEntriesBuilder().setTerm(2);
+    decreasingTerms.addEntriesBuilder().setTerm(1);
+    RaftMessage request =
+        MessageCodec.decodeAppendRequest(
+            new Endpoint(VOTERS.getLast()), 2, decreasingTerms.build());
+
+    CompletableFuture.runAsync(() -> core.handleMessage(request), thread::submit)
+        .get(60, TimeUnit.SECONDS);
+
+    assertThat(haltCauses.poll()).rootCause().hasMessageContaining("term");
   }
 
   /** Returns the member's term after the response, and discards the messages sent until then. */

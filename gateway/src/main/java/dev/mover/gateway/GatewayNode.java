@@ -166,7 +166,7 @@ public final class GatewayNode implements Closeable {
     SpoolFactory spools =
         new SpoolFactory(
             Files.createDirectories(config.dataDirectory().resolve("spool")),
-            Runtime.getRuntime().maxMemory() / 3,
+            MemoryBudget.PROCESS,
             settings.get(Settings.GATEWAY_MAX_SPOOL_SIZE));
     PushHandler pushes =
         components.register(

@@ -13,6 +13,7 @@ import dev.mover.gateway.routing.Router;
 import dev.mover.gateway.smarthttp.GitService;
 import dev.mover.gateway.smarthttp.PushHandler;
 import dev.mover.gateway.smarthttp.SpoolFactory;
+import dev.mover.runtime.memory.MemoryBudget;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -63,7 +64,7 @@ abstract class GitServiceFixture {
       throws IOException {
     Path directory = Files.createTempDirectory("spool");
     closer.register(() -> Files.delete(directory)); // Fails if a spool file remains.
-    SpoolFactory spools = new SpoolFactory(directory, memoryBytes, diskBytes);
+    SpoolFactory spools = new SpoolFactory(directory, new MemoryBudget(4 * memoryBytes), diskBytes);
     Router router = cluster.createRouter(holdTimeout);
     GitService service =
         new GitService(

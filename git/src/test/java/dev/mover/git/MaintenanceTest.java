@@ -5,8 +5,12 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
-import dev.mover.git.pack.MemoryReservation;
+import dev.mover.runtime.Deadline;
 import dev.mover.runtime.ParallelTasks;
+import dev.mover.runtime.memory.MemoryAccount;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.storage.spi.CopyStore;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -51,8 +55,8 @@ class MaintenanceTest extends RepositoryFixture {
       push.addObject(OBJ_BLOB, Ints.toByteArray(index));
     }
     pushCommit(push, push.addObject(OBJ_BLOB, createRandomBytes(10)));
-    try (MemoryReservation requests = new MemoryReservation()) {
-      requests.reserveBytes(Runtime.getRuntime().maxMemory() / 2);
+    MemoryAccount requests = MemoryBudget.PROCESS.getAccount(MemoryPool.WORK, "requests");
+    try (MemoryReservation _ = requests.reserve(requests.getMaxReservationBytes(), Deadline.NONE)) {
       repository.store.flush();
     }
     assertThat(repository.listPackFiles()).hasSize(1);

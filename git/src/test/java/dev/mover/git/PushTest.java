@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
 import dev.mover.git.wire.GitRequests;
+import dev.mover.runtime.DurableFiles;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.PreparedWrite;
@@ -184,6 +185,8 @@ class PushTest extends RepositoryFixture {
     }
     assertThat(repository.commitPush(push.build())).isEmpty();
     flipBit(repository.getPath(repository.changes.getLast().getPayloads(0)), 8);
+    // A crash before the first flush leaves no replica.
+    DurableFiles.deleteRecursively(repository.directory);
     assertThatThrownBy(repository::restartStore)
         .isInstanceOf(CorruptCopyException.class)
         .hasMessageContaining("checksum");

@@ -55,9 +55,13 @@ final class TestRepository implements PayloadFiles, AutoCloseable {
   private final HttpServer server;
 
   TestRepository(Path parentDirectory) throws IOException {
+    this(parentDirectory, RESOURCE_STORE);
+  }
+
+  TestRepository(Path parentDirectory, GitResourceStore format) throws IOException {
     directory = parentDirectory.resolve("replica");
     payloadDirectory = Files.createDirectories(parentDirectory.resolve("payloads"));
-    store = RESOURCE_STORE.create(directory, SPEC);
+    store = format.create(directory, SPEC);
     System.setProperty("sun.net.httpserver.nodelay", "true");
     server =
         HttpServer.create(new InetSocketAddress(java.net.InetAddress.ofLiteral("127.0.0.1"), 0), 0);
@@ -217,9 +221,9 @@ final class TestRepository implements PayloadFiles, AutoCloseable {
   }
 
   private void servePush(byte[] body, OutputStream response) throws IOException {
-    PushRequest request = PushRequest.parse(new ByteArrayInputStream(body));
+    PushRequest request = PushRequest.parse(() -> new ByteArrayInputStream(body));
     try {
-      if (!request.commands().isEmpty()) {
+      if (request.commandCount() > 0) {
         PushReport.writeKeepalive(request, response);
         PushReport.writeOutcome(request, commitPush(body), response);
       }

@@ -202,7 +202,7 @@ public final class StorageNode implements Closeable {
                 writePool,
                 request.getCredential().getCopy().getResourceId(),
                 request,
-                writes::handleWrite));
+                writes.createQueuedHandler()));
     server.registerMultiplexed(StorageMethods.READ, readBatcher::enqueueRead);
     server.register(
         StorageMethods.EXECUTE, new CommandService(group, replicas, reports)::handleCommand);

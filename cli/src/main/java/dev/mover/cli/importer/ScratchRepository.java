@@ -1,6 +1,7 @@
 package dev.mover.cli.importer;
 
 import com.google.common.hash.Hashing;
+import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.mover.git.proto.WriteHeader;
@@ -53,9 +54,15 @@ final class ScratchRepository implements PushTarget, PayloadFiles, Closeable {
     }
     ByteString outcome = applyWrite(requestFile);
     ByteString.Output report = ByteString.newOutput();
-    try (InputStream input = new BufferedInputStream(Files.newInputStream(requestFile))) {
-      var _ = GitRequests.parseHeader(input, WriteHeader.parser());
-      PushReport.writeOutcome(PushRequest.parse(input), outcome, report);
+    try (Closer streams = Closer.create()) {
+      PushRequest.Source commands =
+          () -> {
+            InputStream input =
+                streams.register(new BufferedInputStream(Files.newInputStream(requestFile)));
+            var _ = GitRequests.parseHeader(input, WriteHeader.parser());
+            return input;
+          };
+      PushReport.writeOutcome(PushRequest.parse(commands), outcome, report);
     }
     return report.toByteString().newInput();
   }

@@ -1,14 +1,19 @@
 package dev.mover.gateway.routing;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.CopyId;
+import dev.mover.protocol.WriteRequest;
 import dev.mover.rpc.GroupClient;
 import dev.mover.rpc.RpcCall;
+import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcMethod;
+import dev.mover.rpc.StorageMethods;
 import dev.mover.storage.spi.ResourceAccess;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +51,39 @@ interface AttemptSender {
       } catch (IOException | RuntimeException e) {
         call.close();
         throw e;
+      }
+    }
+
+    /** Like {@link #sendStreaming}, and waits for as long as storage reports progress. */
+    CompletableFuture<Answer> streamWrite(
+        WriteRequest.Builder request, ResourceAccess.RequestBody body, HoldTimer timer)
+        throws IOException {
+      Duration timeout = timer.getAttemptTimeout();
+      request.setTimeoutMillis(timeout.toMillis()).setAcceptsProgress(true);
+      long workMillis = 0;
+      try (RpcCall<AccessResponse> call =
+          group.getRpcClient().open(address, StorageMethods.WRITE, request.build(), timeout)) {
+        body.writeTo(call.getRequestBody());
+        AccessResponse response = call.awaitResponse();
+        while (response.getWorkMillis() > 0) {
+          workMillis = response.getWorkMillis();
+          response = readDelimitedResponse(call.getResponseBody());
+        }
+        return CompletableFuture.completedFuture(new Answer(response, null, null));
+      } finally {
+        timer.recordWork(Duration.ofMillis(workMillis));
+      }
+    }
+
+    private static AccessResponse readDelimitedResponse(InputStream input) throws IOException {
+      try {
+        AccessResponse response = AccessResponse.parseDelimitedFrom(input);
+        if (response == null) {
+          throw new RpcException(RpcException.Status.DISCONNECTED, "the write has no answer");
+        }
+        return response;
+      } catch (InvalidProtocolBufferException e) {
+        throw e.unwrapIOException();
       }
     }
   }

@@ -9,16 +9,21 @@ import java.time.Duration;
  * The time budget of one request across its attempts.
  *
  * <p>A large body also has a transfer allowance. Time inside attempts is charged to the allowance
- * until that is spent, so sending and validating the body does not count as being held.
+ * until that is spent, so sending the body does not count as being held. Neither does the time for
+ * which storage reports work on it.
  */
 final class HoldTimer {
   /** An attempt with less time would turn a definite refusal into an unknown outcome. */
   private static final long MIN_ATTEMPT_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** A write is validated again after a move or an election, but not without end. */
+  private static final int MAX_CREDITED_ATTEMPT_COUNT = 3;
+
   private final Backoff backoff = new Backoff();
   private final long overloadReserveNanos;
   private long deadlineNanos;
   private long allowanceNanos;
+  private int creditedAttemptCount;
 
   HoldTimer(Duration holdTimeout, Duration transferAllowance) {
     // The last 1% is reserved for delivering the refusal within holdTimeout.
@@ -35,6 +40,13 @@ final class HoldTimer {
     long chargedNanos = Math.min(elapsedNanos, allowanceNanos);
     allowanceNanos -= chargedNanos;
     deadlineNanos += chargedNanos;
+  }
+
+  /** Extends the hold by the {@code work} that storage has reported for one attempt. */
+  void recordWork(Duration work) {
+    if (work.isPositive() && creditedAttemptCount++ < MAX_CREDITED_ATTEMPT_COUNT) {
+      deadlineNanos += work.toNanos();
+    }
   }
 
   boolean isExpired() {

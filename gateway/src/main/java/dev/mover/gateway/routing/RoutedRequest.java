@@ -57,6 +57,7 @@ final class RoutedRequest {
   private long knownVersion;
   private boolean mayBeApplied;
   private boolean metCutover;
+  private boolean needsStream;
   private int attemptCount;
   private String holdReason = "";
 
@@ -168,6 +169,11 @@ final class RoutedRequest {
 
   int getAttemptCount() {
     return attemptCount;
+  }
+
+  /** Returns whether storage has asked for the next attempt as a stream. */
+  boolean needsStream() {
+    return needsStream;
   }
 
   boolean hasMetCutover() {
@@ -288,6 +294,7 @@ final class RoutedRequest {
         }
       }
       case RETRY -> {
+        needsStream |= response.getNeedsStream();
         hasPriority = false; // Paused resources would otherwise keep the whole window.
         holdRequest(response.getMessage().isEmpty() ? "writes are paused" : response.getMessage());
       }

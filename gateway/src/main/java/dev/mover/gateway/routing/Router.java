@@ -199,9 +199,14 @@ public final class Router implements ResourceAccess {
         new Write(RequestClass.PUSH, resource.getId(), WriteRequest.newBuilder(), Duration.ZERO);
     AttemptSender sender =
         attempt -> {
+          if (write.routed.needsStream()) {
+            // Only a replay gets here, and it has a thread.
+            return attempt.streamWrite(write.updateRequest(attempt), body::writeTo, write.timer);
+          }
           Duration timeout = write.timer.getAttemptTimeout();
-          return attempt.sendMultiplexed(
-              StorageMethods.WRITE, write.createRequest(attempt), body, timeout);
+          WriteRequest request =
+              write.updateRequest(attempt).setTimeoutMillis(timeout.toMillis()).build();
+          return attempt.sendMultiplexed(StorageMethods.WRITE, request, body, timeout);
         };
     return write
         .routed
@@ -249,11 +254,7 @@ public final class Router implements ResourceAccess {
             Failpoints.reachUnchecked(BEFORE_SEND_FAILPOINT, resourceId);
             body.writeTo(output);
           };
-      return attempt -> {
-        Duration timeout = timer.getAttemptTimeout();
-        return attempt.sendStreaming(
-            StorageMethods.WRITE, createRequest(attempt), observedBody, timeout);
-      };
+      return attempt -> attempt.streamWrite(updateRequest(attempt), observedBody, timer);
     }
 
     AccessResponse commit(AttemptSender sender) throws IOException {
@@ -267,14 +268,14 @@ public final class Router implements ResourceAccess {
       }
     }
 
-    WriteRequest createRequest(Attempt attempt) {
+    WriteRequest.Builder updateRequest(Attempt attempt) {
       request
           .setCredential(credentials.issue(attempt.copy(), attempt.storageTimeMillis()))
           .setKnownVersion(attempt.knownVersion())
           .setPushLatencyMillis(attempt.pushLatencyMillis());
       Failpoints.reachUnchecked("gateway.after-credential", resourceId);
 
-      return request.build();
+      return request;
     }
 
     AccessResponse acceptAnswer(Answer answer) {

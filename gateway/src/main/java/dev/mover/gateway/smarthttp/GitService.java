@@ -167,8 +167,8 @@ public final class GitService implements HttpService {
     try {
       switch (request.path().endpoint()) {
         case ADVERTISEMENT -> serveAdvertisement(exchange, request.service(), repository.getId());
-        case UPLOAD_PACK -> serveFetch(exchange, repository.getId());
-        case RECEIVE_PACK -> pushes.servePush(exchange, repository.getId());
+        case UPLOAD_PACK -> serveFetch(exchange, repository);
+        case RECEIVE_PACK -> pushes.servePush(exchange, repository);
       }
     } finally {
       limiter.releasePermit(repository);
@@ -232,20 +232,20 @@ public final class GitService implements HttpService {
     }
   }
 
-  private void serveFetch(Exchange exchange, String resourceId) throws IOException {
+  private void serveFetch(Exchange exchange, ResourceRoute repository) throws IOException {
     exchange.setContentType(UPLOAD_PACK_RESULT_TYPE);
-    try (InputStream response = startFetch(exchange, resourceId)) {
+    try (InputStream response = startFetch(exchange, repository)) {
       streamResponse(response, exchange);
     }
   }
 
-  private InputStream startFetch(Exchange exchange, String resourceId) throws IOException {
-    try (Spool spool = spools.createSpool()) {
+  private InputStream startFetch(Exchange exchange, ResourceRoute repository) throws IOException {
+    try (Spool spool = spools.createSpool(repository)) {
       try (InputStream body = exchange.openRequestBody()) {
         spool.readFrom(body, exchange.getRequestBodyLength(), MAX_FETCH_REQUEST_BYTES);
       }
       return router.readRepository(
-          resourceId, GitRequests.encodeUploadPack(getProtocolVersion(exchange), spool));
+          repository.getId(), GitRequests.encodeUploadPack(getProtocolVersion(exchange), spool));
     }
   }
 

@@ -13,8 +13,8 @@ import dev.mover.git.wire.PushRequest;
 import dev.mover.protocol.ResourceRoute;
 import dev.mover.rpc.RpcClient;
 import dev.mover.runtime.Failpoints;
+import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.storage.spi.AccessException;
-import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -57,29 +57,32 @@ public final class PushHandler implements Closeable {
     this.maxPushBytes = maxPushBytes;
   }
 
-  void servePush(Exchange exchange, String resourceId) throws IOException {
+  void servePush(Exchange exchange, ResourceRoute repository) throws IOException {
     exchange.setContentType(RESULT_TYPE);
-    ByteArrayOutputStream report = new ByteArrayOutputStream();
-    try (Spool spool = spools.createSpool()) {
+    ReportStream report = new ReportStream(exchange);
+    try (Spool spool = spools.createSpool(repository)) {
       Optional<HttpError> refusal = receiveBody(exchange, spool);
       if (refusal.isPresent()) {
         reportRefusal(spool, refusal.get(), report);
       } else {
-        forwardPush(exchange, resourceId, spool, report);
+        forwardPush(exchange, repository.getId(), spool, report);
       }
     }
-    exchange.finishResponse(report.toByteArray());
+    report.finishResponse();
   }
 
   /** Serves a push that fits in a multiplexed call; see {@link HttpService#serveAsync}. */
   CompletableFuture<Optional<ByteString>> servePushAsync(
       Exchange exchange, ResourceRoute repository) {
     long sizeBytes = exchange.getRequestBodyLength();
-    ByteBudget.Reservation memory = spools.openMemoryReservation();
+
     if (sizeBytes < 0
         || sizeBytes > MAX_MULTIPLEXED_PUSH_BYTES
-        || Failpoints.isConfigured(Router.BEFORE_SEND_FAILPOINT)
-        || !memory.tryReserve(sizeBytes)) {
+        || Failpoints.isConfigured(Router.BEFORE_SEND_FAILPOINT)) {
+      return HttpService.declineAsync();
+    }
+    MemoryReservation memory = spools.getMemoryAccount(repository).tryReserve(sizeBytes);
+    if (memory == null) {
       return HttpService.declineAsync();
     }
     exchange.setContentType(RESULT_TYPE);
@@ -118,7 +121,7 @@ public final class PushHandler implements Closeable {
       throws IOException {
     PushRequest request;
     try {
-      request = PushRequest.parse(prefix.openForParsing());
+      request = PushRequest.parse(prefix::openForParsing);
     } catch (IOException e) {
       refusal.addSuppressed(e);
       throw refusal;
@@ -131,8 +134,8 @@ public final class PushHandler implements Closeable {
 
   private void forwardPush(Exchange exchange, String resourceId, Spool spool, OutputStream report)
       throws IOException {
-    PushRequest request = PushRequest.parse(spool.openForParsing());
-    if (request.commands().isEmpty()) {
+    PushRequest request = PushRequest.parse(spool::openForParsing);
+    if (request.commandCount() == 0) {
       return; // The probe with which git tests its credentials before a large push.
     }
     try (Closeable _ = keepalives.registerPush(request, exchange)) {
@@ -152,8 +155,8 @@ public final class PushHandler implements Closeable {
     PushRequest request;
     CompletableFuture<ByteString> write;
     try {
-      request = PushRequest.parse(body.newInput());
-      if (request.commands().isEmpty()) {
+      request = PushRequest.parse(body::newInput);
+      if (request.commandCount() == 0) {
         return CompletableFuture.completedFuture(ByteString.EMPTY);
       }
       write = router.writeAsync(repository, GitRequests.encodeBufferedPush(body));

@@ -3,11 +3,12 @@ package dev.mover.gateway.smarthttp;
 import com.google.common.primitives.Bytes;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.runtime.Sizes;
+import dev.mover.runtime.memory.MemoryAccount;
+import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.storage.spi.ResourceAccess;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -18,8 +19,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Collections;
-import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -37,19 +36,17 @@ final class Spool implements ResourceAccess.RequestBody, Closeable {
   private static final int FIRST_READ_BYTES = 16 << 10;
   private static final int BUFFER_BYTES = 64 << 10;
 
-  /** The heap size of parsed push commands, relative to their encoding. */
-  private static final long PARSED_SIZE_FACTOR = 2;
-
   private final Path directory;
-  private final ByteBudget.Reservation memory;
-  private final ByteBudget.Reservation disk;
+  private final MemoryAccount account;
+  private final SpoolFactory.DiskUsage disk;
+  private @Nullable MemoryReservation memory;
   private byte[] head = new byte[0];
   private @Nullable FileChannel tail;
   private long sizeBytes;
 
-  Spool(Path directory, ByteBudget.Reservation memory, ByteBudget.Reservation disk) {
+  Spool(Path directory, MemoryAccount account, SpoolFactory.DiskUsage disk) {
     this.directory = directory;
-    this.memory = memory;
+    this.account = account;
     this.disk = disk;
   }
 
@@ -66,7 +63,7 @@ final class Spool implements ResourceAccess.RequestBody, Closeable {
             : (int) expectedBytes + 1;
     // A body of unknown length reserves memory as it arrives, since most are small.
     int limit = expectedBytes < 0 ? FIRST_READ_BYTES : headBytes;
-    while (limit > head.length && memory.tryReserve(limit - head.length)) {
+    while (limit > head.length && tryReserveHead(limit)) {
       byte[] received = input.readNBytes(limit - head.length);
       head = head.length == 0 ? received : Bytes.concat(head, received);
       sizeBytes = head.length;
@@ -88,33 +85,19 @@ final class Spool implements ResourceAccess.RequestBody, Closeable {
     return sizeBytes;
   }
 
-  /** Opens the content for a parser, whose result counts toward the memory limit until close. */
+  /** Opens the content as a buffered stream, which need not be closed. */
   InputStream openForParsing() throws IOException {
     InputStream headStream = new ByteArrayInputStream(head);
     if (tail == null) {
       return headStream;
     }
-    InputStream meteredTail =
-        new FilterInputStream(Channels.newInputStream(tail.position(0))) {
-          @Override
-          public int read(byte[] target, int offset, int length) throws IOException {
-            int count = in.read(target, offset, length);
-            if (count > 0 && !memory.tryReserve(count * PARSED_SIZE_FACTOR)) {
-              throw HttpError.unavailable(
-                  "the gateway has no memory for the ref updates; retry, or push fewer refs");
-            }
-            return count;
-          }
-
+    InputStream tailStream =
+        new BufferedInputStream(Channels.newInputStream(tail.position(0))) {
+          // A sequence closes each stream at its end.
           @Override
           public void close() {}
         };
-    // The first buffer is not metered, so an ordinary push succeeds when the memory is exhausted.
-    InputStream firstBuffer =
-        new ByteArrayInputStream(Channels.newInputStream(tail).readNBytes(BUFFER_BYTES));
-    return new SequenceInputStream(
-        Collections.enumeration(
-            List.of(headStream, firstBuffer, new BufferedInputStream(meteredTail))));
+    return new SequenceInputStream(headStream, tailStream);
   }
 
   @Override
@@ -131,16 +114,24 @@ final class Spool implements ResourceAccess.RequestBody, Closeable {
 
   @Override
   public void close() throws IOException {
-    try (memory;
-        disk) {
+    try (disk;
+        MemoryReservation _ = memory) {
       if (tail != null) {
         tail.close();
       }
     }
   }
 
+  private boolean tryReserveHead(int headBytes) {
+    if (memory != null) {
+      return memory.tryResize(headBytes);
+    }
+    memory = account.tryReserve(headBytes);
+    return memory != null;
+  }
+
   private void appendToTail(ByteBuffer content) throws HttpError {
-    if (!disk.tryReserve(content.remaining())) {
+    if (!disk.tryAddBytes(content.remaining())) {
       throw HttpError.unavailable("requests in progress exceed gateway.maxSpoolSize, please retry");
     }
     try {

@@ -2,29 +2,26 @@ package dev.mover.git.fetch;
 
 import dev.mover.git.fetch.CommitGraph.Node;
 import dev.mover.git.pack.ObjectReader;
-import dev.mover.git.pack.PackWriter;
+import dev.mover.git.pack.PackSelection;
 import dev.mover.git.refs.RefState;
-import dev.mover.storage.spi.CorruptCopyException;
-import dev.mover.storage.spi.InvalidRequestException;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.transport.SideBandOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Answers one round of a fetch: acknowledgments, the shallow boundary and the pack.
+ * Computes one round of a fetch: acknowledgments, the shallow boundary and the pack's objects.
  *
  * <p>A client may request any stored object. Objects are never dropped and their history is always
  * complete, so a fetch that races a force push succeeds.
  */
 final class FetchResponder {
-  private static final int PACKET_BYTES_PER_OBJECT = 2048;
+  /** An entry of the selection, and the share of a commit among every five objects. */
+  private static final int CLONE_BYTES_PER_OBJECT = PackSelection.BYTES_PER_OBJECT + 40;
 
   /** A shallow fetch has no parent edges, so the content of this many haves is excluded instead. */
   private static final int MAX_SHALLOW_BASE_COUNT = 16;
@@ -33,7 +30,7 @@ final class FetchResponder {
   private final RefState state;
   private final ObjectReader reader;
   private final PacketOutput output;
-  private final PeerContinuation peers;
+
   private final CommitGraph graph;
   private final Set<ObjectId> peeledWants = new LinkedHashSet<>();
   private final List<Node> requestedCommits;
@@ -43,18 +40,13 @@ final class FetchResponder {
 
   private final List<Node> commonCommits;
 
-  FetchResponder(
-      FetchRequest request,
-      RefState state,
-      ObjectReader reader,
-      PacketOutput output,
-      PeerContinuation peers)
+  FetchResponder(FetchRequest request, RefState state, ObjectReader reader, PacketOutput output)
       throws IOException {
     this.request = request;
     this.state = state;
     this.reader = reader;
     this.output = output;
-    this.peers = peers;
+
     this.graph = new CommitGraph(reader);
     for (ObjectId want : request.wants) {
       if (reader.findObject(want) == null) {
@@ -74,28 +66,28 @@ final class FetchResponder {
     this.commonCommits = graph.findCommits(peeledHaves);
   }
 
-  void respondVersion0() throws IOException {
+  /** See {@link FetchRound.Preamble}. */
+  @Nullable ShallowUpdate negotiateVersion0() throws IOException {
     if (request.wants.isEmpty()) {
-      return;
+      return null;
     }
     ShallowUpdate shallowUpdate = computeShallowUpdate();
     if (request.changesDepth()) {
       shallowUpdate.writeTo(output);
       output.writeFlushPacket();
     }
-    if (request.negotiating && acknowledgeVersion0()) {
-      sendPack(shallowUpdate);
-    }
+    return request.negotiating && acknowledgeVersion0() ? shallowUpdate : null;
   }
 
-  void respondVersion2() throws IOException {
+  /** See {@link FetchRound.Preamble}. */
+  @Nullable ShallowUpdate negotiateVersion2() throws IOException {
     boolean waitForDone = request.hasOption("wait-for-done");
     if (request.wants.isEmpty() && !waitForDone) {
-      return;
+      return null;
     }
     boolean negotiating = !request.hasOption("done") && (waitForDone || !request.haves.isEmpty());
     if (negotiating && !acknowledgeVersion2(waitForDone)) {
-      return;
+      return null;
     }
     ShallowUpdate shallowUpdate = computeShallowUpdate();
     if (request.changesDepth() || !request.clientShallows.isEmpty()) {
@@ -104,12 +96,7 @@ final class FetchResponder {
       output.writeDelimiterPacket();
     }
     output.writeLine("packfile");
-    sendPack(shallowUpdate);
-  }
-
-  /** Answers {@link PeerContinuation#copyPack}. */
-  void respondWithPackOnly() throws IOException {
-    sendPack(computeShallowUpdate());
+    return shallowUpdate;
   }
 
   /** Returns whether the pack follows. */
@@ -161,54 +148,15 @@ final class FetchResponder {
     return ready;
   }
 
-  private ShallowUpdate computeShallowUpdate() throws IOException {
+  ShallowUpdate computeShallowUpdate() throws IOException {
     return ShallowUpdate.compute(request, requestedCommits, graph, state, reader);
   }
 
-  private void sendPack(ShallowUpdate shallowUpdate) throws IOException {
-    boolean largePackets = request.hasOption("side-band-64k");
-    boolean sideband = largePackets || request.hasOption("side-band");
-    try {
-      PackWriter writer;
-      try {
-        writer = selectObjects(shallowUpdate, new Keepalive(output, sideband));
-      } catch (CorruptCopyException e) {
-        if (!output.hasStarted()) {
-          throw e;
-        }
-        peers.copyPack(e, request, output.drainBuffer());
-        return;
-      }
-      if (sideband && !request.hasOption("no-progress")) {
-        String message = "Enumerating objects: " + writer.getObjectCount() + ", done.\n";
-        output.writeBandMessage(PacketOutput.PROGRESS_BAND, message);
-      }
-      // The stream allocates one whole packet, and most packs are a few KiB.
-      int packetBytes =
-          (int)
-              Math.min(
-                  (writer.getObjectCount() + 1L) * PACKET_BYTES_PER_OBJECT,
-                  largePackets ? SideBandOutputStream.MAX_BUF : SideBandOutputStream.SMALL_BUF);
-      OutputStream pack =
-          sideband
-              ? new SideBandOutputStream(PacketOutput.DATA_BAND, packetBytes, output.drainBuffer())
-              : new BufferedOutputStream(output.drainBuffer());
-      writer.writePack(pack, peers.createEntryFallback(request.hasOption("ofs-delta")));
-      pack.flush();
-    } catch (InvalidRequestException e) {
-      // The memory budget is exhausted, and part of the response may have been sent.
-      if (!sideband) {
-        throw new IOException(e.getMessage(), e);
-      }
-      output.writeBandMessage(PacketOutput.ERROR_BAND, e.getMessage() + "\n");
-    }
-    if (sideband) {
-      output.writeFlushPacket();
-    }
-  }
-
-  private PackWriter selectObjects(ShallowUpdate shallowUpdate, Keepalive keepalive)
+  PackResponse.Content selectObjects(ShallowUpdate shallowUpdate, Keepalive keepalive)
       throws IOException {
+    if (commonCommits.isEmpty() && !requestedCommits.isEmpty() && !request.changesDepth()) {
+      reader.getMemory().expectBytes(reader.countStoredObjects() * CLONE_BYTES_PER_OBJECT);
+    }
     Set<ObjectId> shallowCommits = new HashSet<>(request.clientShallows);
     shallowCommits.addAll(shallowUpdate.shallow());
     List<Node> wants = new ArrayList<>(requestedCommits);
@@ -239,7 +187,7 @@ final class FetchResponder {
     if (request.hasOption("include-tag")) {
       selection.addFollowingTags(state.refs());
     }
-    return selection.getWriter();
+    return selection.createContent();
   }
 
   private Set<Node> findClientParents(List<Node> commits, Set<ObjectId> shallowCommits)

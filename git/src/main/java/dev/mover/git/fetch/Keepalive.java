@@ -3,7 +3,7 @@ package dev.mover.git.fetch;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 
-/** Sends an empty data packet every few seconds while the objects of a fetch are enumerated. */
+/** Sends an empty data packet every few seconds while a fetch is enumerated or waits for memory. */
 final class Keepalive {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -19,9 +19,16 @@ final class Keepalive {
   /** Throws if the client has disconnected, which ends the enumeration. */
   void sendIfDue() throws IOException {
     if (sideband && System.nanoTime() - lastSentNanos > INTERVAL_NANOS) {
-      output.writeBandMessage(PacketOutput.DATA_BAND, "");
-      output.drainBuffer().flush();
-      lastSentNanos = System.nanoTime();
+      announceWait();
     }
+  }
+
+  /** Starts the response, so that the gateway no longer counts the request as unanswered. */
+  void announceWait() throws IOException {
+    if (sideband) {
+      output.writeBandMessage(PacketOutput.DATA_BAND, "");
+    }
+    output.drainBuffer().flush();
+    lastSentNanos = System.nanoTime();
   }
 }

@@ -10,7 +10,7 @@ import dev.mover.git.pack.ObjectIdTable;
 import dev.mover.git.pack.ObjectLocation;
 import dev.mover.git.pack.ObjectParser;
 import dev.mover.git.pack.ObjectReader;
-import dev.mover.git.pack.PackWriter;
+import dev.mover.git.pack.PackSelection;
 import dev.mover.git.pack.TreeWalker;
 import dev.mover.git.refs.RefRange;
 import dev.mover.git.refs.RefTable;
@@ -43,24 +43,27 @@ final class ObjectSelection {
   private final ObjectFilter filter;
   private final ObjectIdTable<Mark> clientObjects = new ObjectIdTable<>();
   private final ObjectIdTable<Mark> filteredTrees = new ObjectIdTable<>();
-  private final PackWriter writer;
+  private final PackSelection selection;
+  private final boolean isThin;
   private final TreeWalker clientWalker;
   private final TreeWalker selectionWalker;
+  private int markCount;
 
   ObjectSelection(FetchRequest request, ObjectReader reader) {
     this.reader = reader;
     this.filter = request.filter;
     // A partial clone may lack the objects of commits that it has.
-    boolean thin = request.hasOption("thin-pack") && filter.equals(ObjectFilter.NONE);
-    this.writer =
-        new PackWriter(
-            reader, request.hasOption("ofs-delta"), id -> thin && clientObjects.contains(id));
+    this.isThin = request.hasOption("thin-pack") && filter.equals(ObjectFilter.NONE);
+    this.selection = new PackSelection(reader);
     this.clientWalker = new TreeWalker(reader, (id, type, _) -> visitClientEntry(id, type));
     this.selectionWalker = new TreeWalker(reader, this::visitEntry);
   }
 
-  PackWriter getWriter() {
-    return writer;
+  PackResponse.Content createContent() throws IOException {
+    return isThin
+        ? new PackResponse.Content(
+            selection.createPlan(), clientObjects::contains, (long) markCount * BYTES_PER_MARK)
+        : new PackResponse.Content(selection.createPlan(), _ -> false, 0);
   }
 
   /** Adds an object that the client names, with any tags that lead to it, unless it is a commit. */
@@ -84,7 +87,7 @@ final class ObjectSelection {
 
   void addCommit(Node commit, boolean requested) throws IOException {
     if (requested || filter.includesType(OBJ_COMMIT)) {
-      writer.addObject(commit);
+      selection.addObject(commit);
     }
     selectionWalker.walkTree(commit.tree, 0);
   }
@@ -98,8 +101,8 @@ final class ObjectSelection {
       for (int index = 0; index < range.getRefCount(); index++) {
         ObjectId target = range.findTagTarget(index, reader::peelTags);
         if (target != null
-            && writer.containsObject(target)
-            && !writer.containsObject(range.getRef(index).getId())) {
+            && selection.containsObject(target)
+            && !selection.containsObject(range.getRef(index).getId())) {
           addTagChain(range.getRef(index).getId());
         }
       }
@@ -117,8 +120,8 @@ final class ObjectSelection {
   }
 
   private void addIfAbsent(AnyObjectId id) throws IOException {
-    if (!writer.containsObject(id)) {
-      writer.addObject(id);
+    if (!selection.containsObject(id)) {
+      selection.addObject(id);
     }
   }
 
@@ -135,10 +138,10 @@ final class ObjectSelection {
       return visitTree(id, depth);
     }
     if (filter.includesType(OBJ_BLOB)
-        && !writer.containsObject(id)
+        && !selection.containsObject(id)
         && (filter.blobLimitBytes() == ObjectFilter.UNLIMITED
             || reader.readSizeBytes(reader.locateObject(id)) < filter.blobLimitBytes())) {
-      writer.addObject(id);
+      selection.addObject(id);
     }
     return null;
   }
@@ -146,7 +149,7 @@ final class ObjectSelection {
   private @Nullable ObjectLocation visitTree(AnyObjectId id, int depth) throws IOException {
     boolean depthLimited = filter.depthLimit() != ObjectFilter.UNLIMITED;
     if (!depthLimited && filter.includesType(OBJ_TREE)) {
-      return writer.containsObject(id) ? null : writer.addObject(id);
+      return selection.containsObject(id) ? null : selection.addObject(id);
     }
     // Under a depth limit, a tree is traversed again when it is found closer to the root.
     if (!addMark(filteredTrees, id, depthLimited ? depth : 0)) {
@@ -164,6 +167,7 @@ final class ObjectSelection {
     if (mark == null) {
       reader.getMemory().reserveBytes(BYTES_PER_MARK);
       marks.add(new Mark(id, depth));
+      markCount++;
       return true;
     }
     boolean closer = depth < mark.depth;

@@ -2,14 +2,14 @@ package dev.mover.git.fetch;
 
 import com.google.protobuf.ByteString;
 import dev.mover.git.pack.ObjectReader;
+import dev.mover.git.pack.PackPlan;
+import dev.mover.git.pack.PackSelection;
 import dev.mover.git.pack.PackWriter;
 import dev.mover.git.proto.ReadHeader;
 import dev.mover.storage.spi.CorruptCopyException;
-import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.ReadFallback;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
 import org.eclipse.jgit.lib.Constants;
@@ -48,16 +48,20 @@ final class PeerContinuation {
 
   /** Answers the request of a peer's {@link #createEntryFallback}. */
   void serveEntries(
-      boolean offsetDeltas, InputStream rawIds, ObjectReader reader, OutputStream response)
+      boolean offsetDeltas, RequestLines request, ObjectReader reader, OutputStream response)
       throws IOException {
-    PackWriter writer = new PackWriter(reader, offsetDeltas, _ -> false);
-    byte[] rawId = new byte[Constants.OBJECT_ID_LENGTH];
-    for (int length; (length = rawIds.readNBytes(rawId, 0, rawId.length)) > 0; ) {
-      if (length < Constants.OBJECT_ID_LENGTH) {
-        throw new InvalidRequestException("request ends inside an object id");
-      }
-      writer.addObject(ObjectId.fromRaw(rawId));
-    }
+    byte[] rawIds = request.readRawIds();
+    PackPlan plan =
+        reader.runRestartable(
+            () -> {
+              PackSelection selection = new PackSelection(reader);
+              for (int offset = 0; offset < rawIds.length; offset += Constants.OBJECT_ID_LENGTH) {
+                selection.addObject(ObjectId.fromRaw(rawIds, offset));
+              }
+              return selection.createPlan();
+            });
+    reader.beginResponse();
+    PackWriter writer = new PackWriter(reader, plan, offsetDeltas, _ -> false);
     OutputStream output = new BufferedOutputStream(response, BUFFER_BYTES);
     writer.writeEntries(output, createEntryFallback(offsetDeltas));
     output.flush();

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
 import dev.mover.git.pack.ObjectReader;
+import dev.mover.git.pack.WorkingMemory;
 import dev.mover.git.proto.ReadHeader;
 import dev.mover.git.refs.RefState;
 import dev.mover.git.refs.TagPeeler;
 import dev.mover.git.wire.GitRequests;
+import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.ReadFallback;
@@ -31,15 +33,26 @@ public final class ReadService {
   private final ObjectReader reader;
   private final PeerContinuation peers;
 
+  /** A request cannot be read twice, so the gateway replays one for which this cannot grow. */
+  private final WorkingMemory requestMemory;
+
   public ReadService(RefState state, ObjectReader reader, ReadFallback fallback) {
     this.state = state;
     this.reader = reader;
     this.peers = new PeerContinuation(fallback);
+    requestMemory =
+        new WorkingMemory(reader.getMemory().getAccount().withPool(MemoryPool.FETCH_REQUESTS));
     reader.enableEntryVerification();
   }
 
   /** Answers a request that {@link dev.mover.git.wire.GitRequests} encoded. */
   public void serveRead(InputStream request, OutputStream response) throws IOException {
+    try (requestMemory) {
+      dispatchRead(request, response);
+    }
+  }
+
+  private void dispatchRead(InputStream request, OutputStream response) throws IOException {
     InputStream input = new BufferedInputStream(request, 1024);
     ReadHeader header = GitRequests.parseHeader(input, ReadHeader.parser());
     boolean version2 = header.getProtocolVersion() == 2;
@@ -50,11 +63,11 @@ public final class ReadService {
       case UPLOAD_PACK -> serveUploadPack(version2, input, advertiser, output);
       case GET_HEAD -> response.write(state.headTarget().getBytes(ISO_8859_1));
       case SEND_PACK ->
-          createResponder(
-                  FetchRequest.parseArguments(new RequestLines(input, reader.getMemory())), output)
-              .respondWithPackOnly();
+          createRound(FetchRequest.parseArguments(new RequestLines(input, requestMemory)), output)
+              .sendResponse(FetchResponder::computeShallowUpdate);
       case SEND_PACK_ENTRIES ->
-          peers.serveEntries(header.getOffsetDeltas(), input, reader, response);
+          peers.serveEntries(
+              header.getOffsetDeltas(), new RequestLines(input, requestMemory), reader, response);
       case OPERATION_UNSPECIFIED, UNRECOGNIZED ->
           throw new InvalidRequestException("unknown read operation " + header.getOperationValue());
     }
@@ -63,7 +76,7 @@ public final class ReadService {
 
   /** Answers {@code request} if it asks for a small advertisement that needs no object. */
   public static Optional<ByteString> tryAdvertiseFromMemory(RefState state, ByteString request) {
-    if (state.refs().getRefCount() > MAX_NONBLOCKING_REF_COUNT) {
+    if (state.refs().getRefCount() > MAX_NONBLOCKING_REF_COUNT || state.refs().hasPages()) {
       return Optional.empty();
     }
     try {
@@ -97,10 +110,11 @@ public final class ReadService {
   private void serveUploadPack(
       boolean version2, InputStream input, RefAdvertiser advertiser, PacketOutput output)
       throws IOException {
-    RequestLines lines = new RequestLines(input, reader.getMemory());
+    RequestLines lines = new RequestLines(input, requestMemory);
     try {
       if (!version2) {
-        createResponder(FetchRequest.parseVersion0(lines), output).respondVersion0();
+        createRound(FetchRequest.parseVersion0(lines), output)
+            .sendResponse(FetchResponder::negotiateVersion0);
         return;
       }
       String command = lines.readCommand();
@@ -108,7 +122,8 @@ public final class ReadService {
         case "" -> {}
         case "ls-refs" -> advertiser.listRefs(lines);
         case "fetch" ->
-            createResponder(FetchRequest.parseVersion2(lines), output).respondVersion2();
+            createRound(FetchRequest.parseVersion2(lines), output)
+                .sendResponse(FetchResponder::negotiateVersion2);
         default -> throw RequestLines.createUnexpectedLineError("command=" + command);
       }
     } catch (FetchRefusedException e) {
@@ -118,8 +133,7 @@ public final class ReadService {
     }
   }
 
-  private FetchResponder createResponder(FetchRequest request, PacketOutput output)
-      throws IOException {
-    return new FetchResponder(request, state, reader, output, peers);
+  private FetchRound createRound(FetchRequest request, PacketOutput output) {
+    return new FetchRound(request, state, reader, output, peers);
   }
 }

@@ -2,12 +2,14 @@ package dev.mover.git.fetch;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
-import dev.mover.git.pack.MemoryReservation;
+import dev.mover.git.pack.WorkingMemory;
 import dev.mover.git.wire.PacketLines;
 import dev.mover.storage.spi.InvalidRequestException;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.regex.Pattern;
+import org.eclipse.jgit.lib.Constants;
 import org.jspecify.annotations.Nullable;
 
 /** The pkt-lines of an upload-pack request, counted against the memory budget. */
@@ -18,12 +20,12 @@ final class RequestLines {
       Pattern.compile("(agent|object-format|server-option)(=|$)");
 
   private final InputStream input;
-  private final MemoryReservation memory;
+  private final WorkingMemory memory;
   private int lineCount;
   private boolean argumentsAbsent;
 
   /** {@code input} must support marks. */
-  RequestLines(InputStream input, MemoryReservation memory) {
+  RequestLines(InputStream input, WorkingMemory memory) {
     this.input = input;
     this.memory = memory;
   }
@@ -43,6 +45,20 @@ final class RequestLines {
     String line = argumentsAbsent ? null : PacketLines.readLine(input);
     memory.reserveBytes(line == null ? 0 : line.length() + LINE_OVERHEAD_BYTES);
     return line;
+  }
+
+  /** Reads the rest of the request as raw object ids. */
+  byte[] readRawIds() throws IOException {
+    ByteArrayOutputStream ids = new ByteArrayOutputStream();
+    byte[] part = new byte[64 << 10];
+    for (int length; (length = input.read(part)) > 0; ) {
+      memory.reserveBytes(2L * length);
+      ids.write(part, 0, length);
+    }
+    if (ids.size() % Constants.OBJECT_ID_LENGTH != 0) {
+      throw new InvalidRequestException("request ends inside an object id");
+    }
+    return ids.toByteArray();
   }
 
   boolean isAtEnd() throws IOException {

@@ -1,5 +1,7 @@
 package dev.mover.git.pack;
 
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
@@ -11,7 +13,7 @@ final class BlockCache {
   static final int BLOCK_BYTES = 8 << 10;
 
   private static final long CAPACITY_BYTES =
-      Math.min(Runtime.getRuntime().maxMemory() / 16, 256 << 20);
+      Math.min(MemoryBudget.PROCESS.getMaxBytes(MemoryPool.BLOCK_CACHE), 256 << 20);
   private static final AtomicReferenceArray<Block> SLOTS =
       new AtomicReferenceArray<>((int) (CAPACITY_BYTES / BLOCK_BYTES));
 
@@ -30,7 +32,9 @@ final class BlockCache {
     }
     byte[] bytes = new byte[(int) Math.min(BLOCK_BYTES, source.getSizeBytes() - start)];
     source.readFully(start, bytes, bytes.length);
-    SLOTS.set(slot, new Block(source.getId(), start, bytes));
+    if (SLOTS.getAndSet(slot, new Block(source.getId(), start, bytes)) == null) {
+      MemoryBudget.PROCESS.addUsage(MemoryPool.BLOCK_CACHE, BLOCK_BYTES);
+    }
     return bytes;
   }
 }

@@ -1,5 +1,6 @@
 package dev.mover.git.pack;
 
+import dev.mover.storage.spi.ProgressListener;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.zip.CRC32;
@@ -29,6 +30,12 @@ public final class ByteCursor {
   private int index;
   private int sequentialFillCount;
   private long bytesSinceYield;
+  private ProgressListener progressListener = ProgressListener.NONE;
+
+  /** {@code listener} is called for each MiB that is decoded. */
+  void setProgressListener(ProgressListener listener) {
+    progressListener = listener;
+  }
 
   public void seek(ByteSource newSource, long position) {
     if (newSource == source && position >= windowStart && position <= windowStart + limit) {
@@ -136,11 +143,14 @@ public final class ByteCursor {
 
   /** Virtual threads are not preempted, so long decoding must release its carrier by itself. */
   @SuppressWarnings("ThreadPriorityCheck")
-  void yieldPeriodically(long processedBytes) {
+  void yieldPeriodically(long processedBytes) throws IOException {
     bytesSinceYield += processedBytes;
-    if (bytesSinceYield > YIELD_INTERVAL_BYTES && Thread.currentThread().isVirtual()) {
+    if (bytesSinceYield > YIELD_INTERVAL_BYTES) {
       bytesSinceYield = 0;
-      Thread.yield();
+      progressListener.reportProgress();
+      if (Thread.currentThread().isVirtual()) {
+        Thread.yield();
+      }
     }
   }
 

@@ -3,9 +3,7 @@ package dev.mover.git.pack;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import dev.mover.runtime.ParallelTasks;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
@@ -42,17 +40,14 @@ public final class ConnectivityCheck {
   /** Throws {@link CorruptCopyException} if an object is missing or cannot be parsed. */
   public void checkRoots(Iterable<ObjectId> roots) throws IOException {
     try {
-      ParallelTasks.runAll(
-          Lists.partition(ImmutableList.copyOf(roots), ITEMS_PER_TASK),
-          CONCURRENCY,
-          this::checkPresence);
+      checkPresence(roots);
       ParallelTasks.runAll(createTasks(), CONCURRENCY, this::checkRanges);
     } catch (CorruptObjectException e) {
       throw new CorruptCopyException("a stored object is malformed: " + e.getMessage(), e);
     }
   }
 
-  private void checkPresence(List<ObjectId> ids) throws IOException {
+  private void checkPresence(Iterable<ObjectId> ids) throws IOException {
     try (ObjectReader reader = new ObjectReader(packs, List.of())) {
       for (ObjectId id : ids) {
         reader.locateObject(id);
@@ -92,7 +87,7 @@ public final class ConnectivityCheck {
   /** Skips the entries that a tree shares with its base, or else with the previous base. */
   private static void checkLinks(EntryRange range, ObjectReader reader) throws IOException {
     Pack pack = range.pack();
-    Pack.ReverseIndex entries = pack.getReverseIndex();
+    Pack.ReverseIndex entries = reader.getReverseIndex(pack);
     ByteCursor dataCursor = new ByteCursor();
     ByteCursor indexCursor = new ByteCursor();
     BitSet blobRanks = new BitSet();

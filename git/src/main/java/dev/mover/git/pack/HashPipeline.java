@@ -39,14 +39,14 @@ final class HashPipeline {
 
   private record Task(CompletableFuture<ObjectId> id, int sizeBytes, Callback callback) {}
 
-  private final MemoryReservation memory;
+  private final WorkingMemory memory;
   private final SHA1 hasher = SHA1.newInstance();
   private final Deque<Task> tasks = new ArrayDeque<>();
   private long submittedBytes;
   private long queuedBytes;
   private long reservedBytes;
 
-  HashPipeline(MemoryReservation memory) {
+  HashPipeline(WorkingMemory memory) {
     this.memory = memory;
   }
 

@@ -39,7 +39,7 @@ final class LargeDeltaExpander implements Closeable {
   private final ByteSource data;
   private final ObjectReader repository;
   private final Supplier<Path> temporaryPaths;
-  private final ByteCursor cursor = new ByteCursor();
+  private final ByteCursor cursor;
   private final ByteCursor baseCursor = new ByteCursor();
   private final Set<Long> largeOffsets = new HashSet<>();
   private final Map<Long, OutputEntry> expandedByOffset = new HashMap<>();
@@ -50,6 +50,7 @@ final class LargeDeltaExpander implements Closeable {
   LargeDeltaExpander(ByteSource data, ObjectReader repository, Supplier<Path> temporaryPaths) {
     this.data = data;
     this.repository = repository;
+    this.cursor = repository.createCursor();
     this.temporaryPaths = temporaryPaths;
   }
 

@@ -8,15 +8,16 @@ import org.jspecify.annotations.Nullable;
  * always keeps the newest object.
  */
 final class ObjectCache<K> {
+  private static final long INITIAL_CAPACITY_BYTES = 1 << 20;
   private static final long MAX_CAPACITY_BYTES = 32 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 128;
 
   private final LinkedHashMap<K, GitObject> objects = new LinkedHashMap<>(16, 0.75f, true);
-  private final MemoryReservation memory;
-  private long capacityBytes = 1 << 20;
+  private final WorkingMemory memory;
+  private long capacityBytes = INITIAL_CAPACITY_BYTES;
   private long sizeBytes;
 
-  ObjectCache(MemoryReservation memory) {
+  ObjectCache(WorkingMemory memory) {
     this.memory = memory;
   }
 
@@ -36,6 +37,13 @@ final class ObjectCache<K> {
       }
     }
     return previous;
+  }
+
+  /** The caller releases the memory that the cache has reserved. */
+  void clear() {
+    objects.clear();
+    sizeBytes = 0;
+    capacityBytes = INITIAL_CAPACITY_BYTES;
   }
 
   private static long getWeight(GitObject object) {

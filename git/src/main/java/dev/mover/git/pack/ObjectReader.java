@@ -4,9 +4,14 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.mover.runtime.memory.MemoryAccount;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.ProgressListener;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.zip.Inflater;
@@ -22,31 +27,93 @@ public final class ObjectReader implements AutoCloseable {
   /** Caching every result of a long chain would evict the chains of all other paths. */
   private static final int CACHED_DELTA_INTERVAL = 8;
 
+  /** A base, a delta and a result. */
+  private static final int LIVE_OBJECT_COUNT = 3;
+
   private final List<Pack> packs;
   private final List<MemoryPacks.View> memoryPacks;
-  private final MemoryReservation memory = new MemoryReservation();
-  private final ObjectCache<EntryKey> cache = new ObjectCache<>(memory);
+  private final WorkingMemory memory;
+  private final ObjectCache<EntryKey> cache;
+
+  /** Keeps each reverse index that this reader has used, even if the process's cache evicts it. */
+  private final IdentityHashMap<Pack, Pack.ReverseIndex> reverseIndexes = new IdentityHashMap<>(4);
+
   private final ByteCursor indexCursor = new ByteCursor();
   private final ByteCursor dataCursor = new ByteCursor();
   private final byte[] excessByte = new byte[1];
   private @Nullable Inflater inflater;
   private long largestObjectBytes;
   private long decodedBytes;
+  private boolean isRestartable;
+  private ProgressListener progressListener = ProgressListener.NONE;
   private boolean verifiesEntries;
   private boolean indexesVerified;
 
   private record EntryKey(long sourceId, long offset) {}
 
-  /** Retains {@code packs} until {@link #close}. Earlier packs take precedence in lookups. */
+  /** A computation that can be repeated from its start. */
+  @FunctionalInterface
+  public interface Operation<T> {
+    T run() throws IOException;
+  }
+
+  /** Creates a reader for background work. */
   public ObjectReader(List<Pack> packs, List<MemoryPacks.View> memoryPacks) {
+    this(packs, memoryPacks, MemoryBudget.PROCESS.getAccount(MemoryPool.WORK, "background"));
+  }
+
+  /** Retains {@code packs} until {@link #close}. Earlier packs take precedence in lookups. */
+  public ObjectReader(List<Pack> packs, List<MemoryPacks.View> memoryPacks, MemoryAccount account) {
     this.packs = packs;
     this.memoryPacks = memoryPacks;
+    memory = new WorkingMemory(account);
+    cache = new ObjectCache<>(memory);
     packs.forEach(Pack::retain);
   }
 
   /** Returns the reservation of the operation that uses this reader. */
-  public MemoryReservation getMemory() {
+  public WorkingMemory getMemory() {
     return memory;
+  }
+
+  /** {@code listener} is called while this reader decodes much or waits for memory. */
+  public void setProgressListener(ProgressListener listener) {
+    progressListener = listener;
+    dataCursor.setProgressListener(listener);
+  }
+
+  /**
+   * Runs {@code operation}, which may reserve from {@link #getMemory}. If that memory cannot grow,
+   * releases all of it, waits for a larger amount and runs {@code operation} again.
+   */
+  @CanIgnoreReturnValue
+  public <T> T runRestartable(Operation<T> operation) throws IOException {
+    while (true) {
+      isRestartable = true;
+      try {
+        return operation.run();
+      } catch (WorkingMemory.ShortageException e) {
+        releaseMemory();
+        decodedBytes = 0;
+        memory.awaitBytes(e.getRetryBytes(), progressListener);
+      } finally {
+        isRestartable = false;
+      }
+    }
+  }
+
+  /** The caller has dropped everything that it reserved memory for. */
+  public void releaseMemory() {
+    cache.clear();
+    largestObjectBytes = 0;
+    memory.close();
+  }
+
+  /** Releases the working memory. What is decoded later may be held for a slow client. */
+  public void beginResponse() {
+    releaseMemory();
+    setProgressListener(ProgressListener.NONE);
+    memory.switchAccount(memory.getAccount().withPool(MemoryPool.RESPONSE_OBJECTS));
   }
 
   /**
@@ -65,6 +132,11 @@ public final class ObjectReader implements AutoCloseable {
       }
       indexesVerified = true;
     }
+  }
+
+  /** Returns the number of objects in the packs that are files, duplicates included. */
+  public long countStoredObjects() {
+    return packs.stream().mapToLong(Pack::getObjectCount).sum();
   }
 
   public @Nullable ObjectLocation findObject(AnyObjectId id) throws IOException {
@@ -144,6 +216,21 @@ public final class ObjectReader implements AutoCloseable {
     packs.forEach(Pack::release);
   }
 
+  ByteCursor createCursor() {
+    ByteCursor cursor = new ByteCursor();
+    cursor.setProgressListener(progressListener);
+    return cursor;
+  }
+
+  Pack.ReverseIndex getReverseIndex(Pack pack) throws IOException {
+    Pack.ReverseIndex order = reverseIndexes.get(pack);
+    if (order == null) {
+      order = pack.getReverseIndex();
+      reverseIndexes.put(pack, order);
+    }
+    return order;
+  }
+
   long getOffset(ObjectLocation location) throws IOException {
     return location.pack().getOffset(location.position(), indexCursor);
   }
@@ -220,8 +307,8 @@ public final class ObjectReader implements AutoCloseable {
 
   /** Reads the header of an entry, and leaves {@code cursor} at its compressed data. */
   EntryHeader readHeader(PackData pack, long offset, ByteCursor cursor) throws IOException {
-    if (verifiesEntries && pack instanceof Pack indexed) {
-      indexed.verifyEntry(offset, cursor, indexCursor);
+    if (verifiesEntries && pack instanceof Pack indexed && indexed.hasGitIndex()) {
+      indexed.verifyEntry(offset, getReverseIndex(indexed), cursor, indexCursor);
     }
     return EntryHeader.read(cursor, pack.getData(), offset);
   }
@@ -232,9 +319,28 @@ public final class ObjectReader implements AutoCloseable {
     }
     decodedBytes += sizeBytes;
     if (sizeBytes > largestObjectBytes) {
-      // A base, a delta and a result are live at once.
-      memory.reserveBytes(3 * (sizeBytes - largestObjectBytes));
+      if (isRestartable) {
+        memory.reserveBytes(LIVE_OBJECT_COUNT * (sizeBytes - largestObjectBytes));
+      } else {
+        reserveOrAwaitObject(sizeBytes);
+      }
       largestObjectBytes = sizeBytes;
+    }
+  }
+
+  /** Outside a restartable operation, the reader's own buffers are all that it holds. */
+  private void reserveOrAwaitObject(long sizeBytes) throws IOException {
+    long totalBytes = LIVE_OBJECT_COUNT * sizeBytes;
+    if (totalBytes > memory.getAccount().getMaxReservationBytes()) {
+      releaseMemory();
+      memory.switchAccount(memory.getAccount().withPool(MemoryPool.WORK));
+    }
+    try {
+      memory.reserveBytes(totalBytes - LIVE_OBJECT_COUNT * largestObjectBytes);
+    } catch (WorkingMemory.ShortageException e) {
+      releaseMemory();
+      memory.awaitBytes(totalBytes, progressListener);
+      memory.reserveBytes(totalBytes);
     }
   }
 }

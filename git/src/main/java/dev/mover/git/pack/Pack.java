@@ -2,7 +2,6 @@ package dev.mover.git.pack;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.lang.ref.SoftReference;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.Arrays;
@@ -18,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * its index in id order; its <em>rank</em> is its index in offset order. Thread-safe.
  */
 public final class Pack implements PackData {
+  private static final int OVERHEAD_BYTES = 1024;
   private static final int POSITION_BITS = 24;
   private static final int ID_BYTES = Constants.OBJECT_ID_LENGTH;
   private static final int IDX_HEADER_BYTES = 8 + 256 * Integer.BYTES;
@@ -28,17 +28,15 @@ public final class Pack implements PackData {
 
   private static final int MIN_MISSES_FOR_FILTER = 256;
 
-  private static final SoftReference<ReverseIndex> NO_REVERSE_INDEX = new SoftReference<>(null);
-
   private final ByteSource data;
   private final ByteSource index;
   private final int objectCount;
   private final long idTableStart;
   private final long offsetTableStart;
-  private volatile SoftReference<ReverseIndex> reverseIndex = NO_REVERSE_INDEX;
+  private volatile @Nullable CachedValue<ReverseIndex> reverseIndex;
 
   private final AtomicInteger missCount = new AtomicInteger();
-  private volatile @Nullable ObjectIdFilter filter;
+  private volatile @Nullable CachedValue<ObjectIdFilter> filter;
 
   private Pack(
       ByteSource data, ByteSource index, int objectCount, long idTableStart, int bytesPerId) {
@@ -78,6 +76,13 @@ public final class Pack implements PackData {
     return data.getSizeBytes() + index.getSizeBytes();
   }
 
+  /** Returns a bound on the heap that a pack in files takes, apart from what the cache holds. */
+  public long getHeapBytes() {
+    return OVERHEAD_BYTES
+        + Math.min(
+            (long) objectCount * (Long.BYTES + Short.BYTES), 2L * CachedValue.MIN_EVICTABLE_BYTES);
+  }
+
   public void retain() {
     data.retain();
     index.retain();
@@ -99,14 +104,15 @@ public final class Pack implements PackData {
    * that is often searched in vain builds a filter.
    */
   int findPosition(AnyObjectId id, ByteCursor cursor) throws IOException {
-    ObjectIdFilter currentFilter = filter;
+    ObjectIdFilter currentFilter = findValue(filter);
     if (currentFilter != null) {
       return currentFilter.mightContain(id) ? searchIndex(id, cursor) : -1;
     }
     int position = searchIndex(id, cursor);
     if (position < 0
         && missCount.incrementAndGet() == MIN_MISSES_FOR_FILTER + objectCount / OBJECTS_PER_MISS) {
-      filter = new ObjectIdFilter(this);
+      filter = CachedValue.create(new ObjectIdFilter(this), (long) objectCount * Short.BYTES);
+      missCount.set(0);
     }
     return position;
   }
@@ -162,11 +168,8 @@ public final class Pack implements PackData {
   }
 
   /** Checks the entry at {@code offset} against the CRC-32 that the index records for it. */
-  void verifyEntry(long offset, ByteCursor dataCursor, ByteCursor indexCursor) throws IOException {
-    if (!hasGitIndex()) {
-      return;
-    }
-    ReverseIndex order = getReverseIndex();
+  void verifyEntry(long offset, ReverseIndex order, ByteCursor dataCursor, ByteCursor indexCursor)
+      throws IOException {
     int rank = order.findRank(offset);
     long checksumTableStart = idTableStart + (long) objectCount * ID_BYTES;
     indexCursor.seek(index, checksumTableStart + (long) order.getPosition(rank) * Integer.BYTES);
@@ -193,17 +196,17 @@ public final class Pack implements PackData {
   }
 
   /** A compact index, which exists only in memory, has no checksums. */
-  private boolean hasGitIndex() {
+  boolean hasGitIndex() {
     return idTableStart != 0;
   }
 
   ReverseIndex getReverseIndex() throws IOException {
-    ReverseIndex cached = reverseIndex.get();
+    ReverseIndex cached = findValue(reverseIndex);
     return cached != null ? cached : buildReverseIndex();
   }
 
   private synchronized ReverseIndex buildReverseIndex() throws IOException {
-    ReverseIndex result = reverseIndex.get();
+    ReverseIndex result = findValue(reverseIndex);
     if (result == null) {
       ByteCursor cursor = new ByteCursor();
       long[] entries = new long[objectCount];
@@ -212,9 +215,13 @@ public final class Pack implements PackData {
       }
       Arrays.sort(entries);
       result = new ReverseIndex(entries);
-      reverseIndex = new SoftReference<>(result);
+      reverseIndex = CachedValue.create(result, (long) objectCount * Long.BYTES);
     }
     return result;
+  }
+
+  private static <T> @Nullable T findValue(@Nullable CachedValue<T> cached) {
+    return cached == null ? null : cached.getValue();
   }
 
   /** The pack's entries in offset order. */

@@ -39,7 +39,7 @@ final class PackIndexer implements PackData {
   private final ReceivedObjects objects;
   private final LargeDeltaExpander expander;
   private final long maxExpandedBytes;
-  private final ByteCursor cursor = new ByteCursor();
+  private final ByteCursor cursor;
   private final HashPipeline hashes;
   private final CheckedOutputStream entryChecksum =
       new CheckedOutputStream(OutputStream.nullOutputStream(), new CRC32());
@@ -58,6 +58,7 @@ final class PackIndexer implements PackData {
     this.repository = repository;
     this.objects = objects;
     this.expander = expander;
+    this.cursor = repository.createCursor();
     this.hashes = new HashPipeline(repository.getMemory());
     this.maxExpandedBytes = PackLimits.getMaxExpandedBytes(data.getSizeBytes());
   }

@@ -17,28 +17,28 @@ public final class PackMerger {
   private static final int MAX_JOINED_DEPTH = 50;
   private static final int NO_BASE = -1;
 
-  private final PackWriter writer;
+  private final PackSelection selection;
   private final ByteCursor dataCursor = new ByteCursor();
   private final ByteCursor indexCursor = new ByteCursor();
 
-  private PackMerger(PackWriter writer) {
-    this.writer = writer;
+  private PackMerger(PackSelection selection) {
+    this.selection = selection;
   }
 
   /**
-   * Merges {@code packs}, oldest first, and returns the number of distinct objects. It takes no
-   * {@link MemoryReservation}, which can time out: a flush that fails halts the node.
+   * Merges {@code packs}, oldest first, and returns the number of distinct objects. It reserves no
+   * memory, so that a flush never waits for any.
    */
   public static int mergePacks(List<Pack> packs, OutputStream data, OutputStream gitIndex)
       throws IOException {
     try (ObjectReader reader = new ObjectReader(packs, List.of())) {
-      PackWriter writer = new PackWriter(reader, true, _ -> false);
-      PackMerger merger = new PackMerger(writer);
+      PackSelection selection = new PackSelection(reader);
+      PackMerger merger = new PackMerger(selection);
       for (Pack pack : packs) {
         merger.addPack(pack);
       }
-      writer.writeIndex(writer.writePack(data), gitIndex);
-      return writer.getObjectCount();
+      PackWriter.writeWithIndex(reader, selection, data, gitIndex);
+      return selection.getEntries().size();
     }
   }
 
@@ -46,18 +46,19 @@ public final class PackMerger {
     Pack.ReverseIndex order = pack.getReverseIndex();
     int[] baseRanks = readBaseRanks(pack, order);
     int[] chainHeights = new int[baseRanks.length];
-    PackWriter.Entry[] entries = new PackWriter.Entry[baseRanks.length];
+    PackSelection.Entry[] entries = new PackSelection.Entry[baseRanks.length];
     for (long depthAndRank : sortByDepth(baseRanks, chainHeights)) {
       int rank = (int) depthAndRank;
       boolean whole = baseRanks[rank] == NO_BASE;
       ObjectId id = pack.getId(order.getPosition(rank), indexCursor);
-      PackWriter.Entry entry = writer.findEntry(id);
+      PackSelection.Entry entry = selection.findEntry(id);
       if (entry == null) {
-        entry = new PackWriter.Entry(id, pack, order.getOffset(rank));
+        entry = new PackSelection.Entry(id, pack, order.getPosition(rank), order.getOffset(rank));
         entry.deltaDepth = whole ? 0 : entries[baseRanks[rank]].deltaDepth + 1;
-        writer.addEntry(entry);
+        selection.addEntry(entry);
       } else if (whole && entry.deltaDepth + chainHeights[rank] > MAX_JOINED_DEPTH) {
         entry.pack = pack;
+        entry.position = order.getPosition(rank);
         entry.sourceOffset = order.getOffset(rank);
         entry.deltaDepth = 0;
       }

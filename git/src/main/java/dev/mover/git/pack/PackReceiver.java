@@ -26,6 +26,9 @@ import org.eclipse.jgit.util.NB;
 public final class PackReceiver implements Closeable {
   private static final int MAX_INLINE_OBJECT_COUNT = 20_000;
 
+  /** A header and an empty zlib stream. */
+  private static final int MIN_ENTRY_BYTES = 9;
+
   /** Git treats the empty tree as present in every repository, so a client may omit it. */
   private static final ObjectId EMPTY_TREE_ID =
       ObjectId.fromString("4b825dc642cb6eb9a060e54bf8d69288fbee4904");
@@ -33,7 +36,7 @@ public final class PackReceiver implements Closeable {
   private final ObjectReader repository;
   private final Supplier<Path> temporaryPaths;
   private final List<Path> temporaryFiles = new ArrayList<>();
-  private final ReceivedObjects objects;
+  private ReceivedObjects objects;
 
   public PackReceiver(ObjectReader repository, Supplier<Path> temporaryPaths) {
     this.repository = repository;
@@ -44,12 +47,13 @@ public final class PackReceiver implements Closeable {
   /**
    * Reads {@code input}, which is empty or one pack, to its end.
    *
+   * @param callerBytes the working memory to reserve for the caller, together with the pack's
    * @throws InvalidRequestException if the pack is malformed, incomplete or past a limit
    */
-  public ReceivedPack receivePack(InputStream input) throws IOException {
+  public ReceivedPack receivePack(InputStream input, long callerBytes) throws IOException {
     byte[] header = input.readNBytes(PackData.HEADER_BYTES);
     if (header.length == 0) {
-      return new ReceivedPack.NoObjects();
+      return acceptNoObjects(callerBytes);
     }
     int objectCount = parseObjectCount(header);
     try (PackSpool spool =
@@ -58,9 +62,9 @@ public final class PackReceiver implements Closeable {
       spool.appendStream(input);
       byte[] checksum = removeTrailer(spool);
       if (objectCount == 0 && spool.getSizeBytes() == header.length) {
-        return new ReceivedPack.NoObjects();
+        return acceptNoObjects(callerBytes);
       }
-      return completePack(spool, objectCount, checksum);
+      return completePack(spool, objectCount, checksum, callerBytes);
     }
   }
 
@@ -116,12 +120,14 @@ public final class PackReceiver implements Closeable {
   }
 
   /** Indexes the pack, and makes it self-contained and free of large deltas. */
-  private ReceivedPack completePack(PackSpool received, int objectCount, byte[] receivedChecksum)
+  private ReceivedPack completePack(
+      PackSpool received, int objectCount, byte[] receivedChecksum, long callerBytes)
       throws IOException {
     ByteSource data = received.getContent();
     try (LargeDeltaExpander expander =
         new LargeDeltaExpander(data, repository, this::allocateTemporaryPath)) {
-      indexObjects(data, objectCount, expander);
+      objects =
+          repository.runRestartable(() -> indexObjects(data, objectCount, expander, callerBytes));
       PackSpool spool =
           expander.hasLargeDeltas() ? expander.finishOutput(objects.getPackedObjects()) : received;
       List<ReceivedObjects.Entry> bases = objects.getMissingBases();
@@ -136,18 +142,36 @@ public final class PackReceiver implements Closeable {
     }
   }
 
-  private void indexObjects(ByteSource data, int objectCount, LargeDeltaExpander expander)
+  private ReceivedPack acceptNoObjects(long callerBytes) throws IOException {
+    return repository.runRestartable(
+        () -> {
+          repository.getMemory().reserveBytes(callerBytes);
+          return new ReceivedPack.NoObjects();
+        });
+  }
+
+  private ReceivedObjects indexObjects(
+      ByteSource data, int objectCount, LargeDeltaExpander expander, long callerBytes)
       throws IOException {
+    long objectBytes =
+        Math.min(objectCount, data.getSizeBytes() / MIN_ENTRY_BYTES)
+            * ReceivedObjects.BYTES_PER_OBJECT;
+    repository.getMemory().checkFits(callerBytes + objectBytes);
+    repository.getMemory().expectBytes(callerBytes + objectBytes);
+    repository.getMemory().reserveBytes(callerBytes);
+    expander.reset();
+    ReceivedObjects indexed = new ReceivedObjects(repository);
     data.retain();
     try {
-      new PackIndexer(data, repository, objects, expander).indexObjects(objectCount);
+      new PackIndexer(data, repository, indexed, expander).indexObjects(objectCount);
     } finally {
       data.release();
     }
-    if (objects.findEntry(EMPTY_TREE_ID) != null && repository.findObject(EMPTY_TREE_ID) == null) {
-      objects.addThinBase(EMPTY_TREE_ID, OBJ_TREE);
+    if (indexed.findEntry(EMPTY_TREE_ID) != null && repository.findObject(EMPTY_TREE_ID) == null) {
+      indexed.addThinBase(EMPTY_TREE_ID, OBJ_TREE);
     }
-    objects.checkExternalLinks();
+    indexed.checkExternalLinks();
+    return indexed;
   }
 
   private void appendBases(List<ReceivedObjects.Entry> bases, PackSpool spool) throws IOException {

@@ -10,41 +10,23 @@ import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
-import org.eclipse.jgit.lib.AnyObjectId;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.transport.PackedObjectInfo;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds a pack by copying stored entries without recompressing them. A delta is reused if its base
+ * Writes a pack by copying stored entries without recompressing them. A delta is reused if its base
  * is in the new pack or the receiver has it; otherwise the object is written whole.
  */
 public final class PackWriter {
-  /** The heap that each added object takes. */
-  public static final int BYTES_PER_OBJECT = 96;
+  /** The heap that offset deltas need for each object of the pack. */
+  public static final int OFFSET_BYTES_PER_OBJECT = Long.BYTES;
 
-  private static final Comparator<Entry> SOURCE_ORDER =
-      Comparator.<Entry>comparingLong(entry -> entry.pack.getData().getId())
-          .thenComparingLong(entry -> entry.sourceOffset);
-
-  /** An object to write. Its inherited offset is 0 until it has been written. */
-  @SuppressWarnings("serial")
-  static final class Entry extends PackedObjectInfo {
-    Pack pack;
-    long sourceOffset;
-    int deltaDepth;
-
-    Entry(AnyObjectId id, Pack pack, long sourceOffset) {
-      super(id);
-      this.pack = pack;
-      this.sourceOffset = sourceOffset;
-    }
-  }
+  private static final int NO_ENTRY = -1;
 
   /** Supplies the rest of a pack after a stored entry has turned out to be damaged. */
   @FunctionalInterface
@@ -61,57 +43,51 @@ public final class PackWriter {
   }
 
   private final ObjectReader reader;
-  private final boolean offsetDeltas;
+  private final PackPlan plan;
   private final Predicate<ObjectId> receiverHas;
-  private final ObjectIdTable<Entry> entriesById = new ObjectIdTable<>();
-  private final List<Entry> entries = new ArrayList<>();
+  private final BitSet writtenEntries;
   private final ByteCursor dataCursor = new ByteCursor();
   private final ByteCursor indexCursor = new ByteCursor();
+
+  /** The offset of each written entry, or null if deltas name their bases by id. */
+  private final long @Nullable [] offsets;
+
+  /** Set by a merge, which may choose any occurrence of an object and needs an index afterwards. */
+  private @Nullable PackSelection indexedSelection;
 
   /** The output ends with part of an entry, so nothing can continue it. */
   private boolean insideEntry;
 
   /**
-   * Creates a writer for an empty pack.
+   * Creates a writer that is used once.
    *
-   * @param offsetDeltas whether the receiver supports offset deltas
+   * @param offsetDeltas whether to write offset deltas, which the receiver must support
    * @param receiverHas selects the bases that a thin pack may omit
    */
-  public PackWriter(ObjectReader reader, boolean offsetDeltas, Predicate<ObjectId> receiverHas) {
+  public PackWriter(
+      ObjectReader reader, PackPlan plan, boolean offsetDeltas, Predicate<ObjectId> receiverHas) {
     this.reader = reader;
-    this.offsetDeltas = offsetDeltas;
+    this.plan = plan;
     this.receiverHas = receiverHas;
+    writtenEntries = new BitSet(plan.getObjectCount());
+    offsets = offsetDeltas ? new long[plan.getObjectCount()] : null;
   }
 
-  public boolean containsObject(AnyObjectId id) {
-    return entriesById.contains(id);
-  }
-
-  public int getObjectCount() {
-    return entries.size();
-  }
-
-  /**
-   * Adds an object that the pack does not contain yet, and returns its location. The reader finds
-   * each object in the first pack that has it, so the reused deltas cannot form a cycle.
-   */
-  public ObjectLocation addObject(AnyObjectId id) throws IOException {
-    ObjectLocation location = reader.locateObject(id);
-    reader.getMemory().reserveBytes(BYTES_PER_OBJECT);
-    addEntry(new Entry(id, location.pack(), reader.getOffset(location)));
-    return location;
+  /** Writes a self-contained pack and git's index for it. */
+  static void writeWithIndex(
+      ObjectReader reader, PackSelection selection, OutputStream data, OutputStream gitIndex)
+      throws IOException {
+    PackWriter writer = new PackWriter(reader, selection.createPlan(), true, _ -> false);
+    writer.indexedSelection = selection;
+    byte[] trailer = writer.writePack(data, EntryFallback.NONE);
+    PackEncoder.writeGitIndex(selection.getEntries(), trailer, gitIndex);
   }
 
   /** Writes the pack and returns its SHA-1 trailer. */
-  public byte[] writePack(OutputStream output) throws IOException {
-    return writePack(output, EntryFallback.NONE);
-  }
-
-  /** Like {@link #writePack(OutputStream)}, with a source for what follows a damaged entry. */
   public byte[] writePack(OutputStream output, EntryFallback fallback) throws IOException {
     MessageDigest checksum = Constants.newMessageDigest();
     OutputStream content = new DigestOutputStream(output, checksum);
-    content.write(PackEncoder.encodePackHeader(entries.size()));
+    content.write(PackEncoder.encodePackHeader(plan.getObjectCount()));
     writeEntries(content, fallback);
     byte[] trailer = checksum.digest();
     output.write(trailer);
@@ -120,43 +96,37 @@ public final class PackWriter {
 
   /** Writes only the entries. Delta offsets are relative, so they are valid anywhere in a pack. */
   public void writeEntries(OutputStream output, EntryFallback fallback) throws IOException {
-    entries.sort(SOURCE_ORDER);
     try (PackEncoder encoder = new PackEncoder(output, PackData.HEADER_BYTES)) {
-      Deque<Entry> chain = new ArrayDeque<>();
-      for (Entry entry : entries) {
-        if (entry.getOffset() == 0) {
-          chain.push(entry);
-          writeChain(chain, encoder);
+      for (int index = 0; index < plan.getObjectCount(); index++) {
+        int unwrittenBase = writtenEntries.get(index) ? NO_ENTRY : tryWriteEntry(index, encoder);
+        if (unwrittenBase != NO_ENTRY) {
+          writeChain(new ArrayDeque<>(List.of(unwrittenBase, index)), encoder);
         }
       }
     } catch (CorruptCopyException e) {
       if (insideEntry) {
         throw e;
       }
-      fallback.writeEntries(
-          e, entries.stream().filter(entry -> entry.getOffset() == 0).toList(), output);
+      fallback.writeEntries(e, listUnwrittenIds(), output);
     }
   }
 
-  void writeIndex(byte[] packChecksum, OutputStream output) throws IOException {
-    PackEncoder.writeGitIndex(entries, packChecksum, output);
+  private List<ObjectId> listUnwrittenIds() throws IOException {
+    List<ObjectId> ids = new ArrayList<>();
+    for (int index = 0; index < plan.getObjectCount(); index++) {
+      if (!writtenEntries.get(index)) {
+        ids.add(readId(plan.getPack(index), plan.getRank(index)));
+      }
+    }
+    return ids;
   }
 
-  @Nullable Entry findEntry(AnyObjectId id) {
-    return entriesById.get(id);
-  }
-
-  void addEntry(Entry entry) {
-    entriesById.add(entry);
-    entries.add(entry);
-  }
-
-  private void writeChain(Deque<Entry> chain, PackEncoder encoder) throws IOException {
+  private void writeChain(Deque<Integer> chain, PackEncoder encoder) throws IOException {
     while (!chain.isEmpty()) {
-      Entry unwrittenBase = tryWriteEntry(chain.element(), encoder);
-      if (unwrittenBase == null) {
+      int unwrittenBase = tryWriteEntry(chain.element(), encoder);
+      if (unwrittenBase == NO_ENTRY) {
         chain.pop();
-      } else if (chain.size() == entries.size()) {
+      } else if (chain.size() >= plan.getObjectCount()) {
         throw dataCursor.createFormatError("delta chain is cyclic");
       } else {
         chain.push(unwrittenBase);
@@ -164,39 +134,72 @@ public final class PackWriter {
     }
   }
 
-  /** Writes {@code entry} and returns null, or returns the base that has to be written first. */
-  private @Nullable Entry tryWriteEntry(Entry entry, PackEncoder encoder) throws IOException {
-    Pack.ReverseIndex order = entry.pack.getReverseIndex();
-    EntryHeader header = reader.readHeader(entry.pack, entry.sourceOffset, dataCursor);
+  /** Writes an entry and returns {@link #NO_ENTRY}, or returns the base to write first. */
+  private int tryWriteEntry(int index, PackEncoder encoder) throws IOException {
+    Pack pack = plan.getPack(index);
+    int rank = plan.getRank(index);
+    Pack.ReverseIndex order = reader.getReverseIndex(pack);
+    EntryHeader header = reader.readHeader(pack, order.getOffset(rank), dataCursor);
     ObjectId baseId = header.baseId();
+    int base = NO_ENTRY;
     if (header.baseOffset() >= 0) {
-      int basePosition = order.getPosition(order.findRank(header.baseOffset()));
-      baseId = entry.pack.getId(basePosition, indexCursor);
+      int baseRank = order.findRank(header.baseOffset());
+      base = plan.findIndex(pack, baseRank);
+      baseId = base == NO_ENTRY || offsets == null ? readId(pack, baseRank) : null;
     }
-    Entry base = baseId == null ? null : findEntry(baseId);
-    if (base != null && base.getOffset() == 0) {
+    if (base == NO_ENTRY && baseId != null) {
+      base = findEntry(baseId);
+    }
+    if (base != NO_ENTRY && !writtenEntries.get(base)) {
       return base;
     }
-    boolean baseUnavailable = baseId != null && base == null && !receiverHas.test(baseId);
-    GitObject whole = baseUnavailable ? reader.readEntry(entry.pack, entry.sourceOffset) : null;
-    entry.setOffset(encoder.getPosition());
+    boolean baseUnavailable = baseId != null && base == NO_ENTRY && !receiverHas.test(baseId);
+    GitObject whole = baseUnavailable ? reader.readEntry(pack, header.offset()) : null;
+    long offset = encoder.getPosition();
     insideEntry = true;
     if (whole != null) {
       encoder.writeWholeObject(whole);
     } else {
-      if (baseId == null) {
-        encoder.beginEntry(header.type(), header.sizeBytes());
-      } else if (base != null && offsetDeltas) {
+      if (base != NO_ENTRY && offsets != null) {
         encoder.beginEntry(OBJ_OFS_DELTA, header.sizeBytes());
-        encoder.writeBaseDistance(entry.getOffset() - base.getOffset());
-      } else {
+        encoder.writeBaseDistance(offset - offsets[base]);
+      } else if (baseId != null) {
         encoder.beginEntry(OBJ_REF_DELTA, header.sizeBytes());
         baseId.copyRawTo(encoder);
+      } else {
+        encoder.beginEntry(header.type(), header.sizeBytes());
       }
-      dataCursor.copyTo(encoder, order.getOffset(order.findRank(entry.sourceOffset) + 1));
+      dataCursor.copyTo(encoder, order.getOffset(rank + 1));
     }
     insideEntry = false;
-    entry.setCRC(encoder.getEntryChecksum());
-    return null;
+    recordEntry(index, offset, encoder.getEntryChecksum());
+    return NO_ENTRY;
+  }
+
+  private void recordEntry(int index, long offset, int checksum) {
+    writtenEntries.set(index);
+    if (offsets != null) {
+      offsets[index] = offset;
+    }
+    if (indexedSelection != null) {
+      PackSelection.Entry entry = indexedSelection.getEntries().get(index);
+      entry.setOffset(offset);
+      entry.setCRC(checksum);
+    }
+  }
+
+  private int findEntry(ObjectId id) throws IOException {
+    PackSelection.Entry chosen = indexedSelection == null ? null : indexedSelection.findEntry(id);
+    ObjectLocation location =
+        chosen != null ? new ObjectLocation(chosen.pack, chosen.position) : reader.findObject(id);
+    if (location == null) {
+      return NO_ENTRY;
+    }
+    int rank = reader.getReverseIndex(location.pack()).findRank(reader.getOffset(location));
+    return plan.findIndex(location.pack(), rank);
+  }
+
+  private ObjectId readId(Pack pack, int rank) throws IOException {
+    return pack.getId(reader.getReverseIndex(pack).getPosition(rank), indexCursor);
   }
 }

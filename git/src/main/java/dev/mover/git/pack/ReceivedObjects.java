@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * its whole history is present, and no check has to start from the existing refs.
  */
 final class ReceivedObjects {
-  private static final int BYTES_PER_OBJECT = 80;
+  static final int BYTES_PER_OBJECT = 80;
 
   /** An object in the pack, or a link to one that has not been seen, whose offset is 0. */
   @SuppressWarnings("serial")

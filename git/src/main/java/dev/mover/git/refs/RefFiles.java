@@ -115,6 +115,10 @@ public final class RefFiles {
     }
   }
 
+  public RefPager openPager() throws IOException {
+    return PackedRefsPager.open(directory);
+  }
+
   public @Nullable String readHeadTarget() throws IOException {
     String content = LooseRefs.readContent(headFile);
     return content != null && content.startsWith(SYMBOLIC_PREFIX)

@@ -9,18 +9,26 @@ import org.eclipse.jgit.lib.ObjectId;
 /** Subtrees in name order. A subtree is removed when it becomes empty, and is never merged. */
 final class RefInnerNode implements RefNode {
   private final List<RefNode> children;
-  private final RefLeaf firstLeaf;
+  private final RefBlock firstBlock;
   private final int refCount;
+  private final long contentBytes;
+  private final long heapBytes;
 
   /** Takes ownership of {@code children}. */
   RefInnerNode(List<RefNode> children) {
     this.children = children;
-    this.firstLeaf = children.getFirst().getFirstLeaf();
+    this.firstBlock = children.getFirst().getFirstBlock();
     int totalCount = 0;
+    long totalContentBytes = 0;
+    long totalHeapBytes = 0;
     for (RefNode child : children) {
       totalCount += child.getRefCount();
+      totalContentBytes += child.getContentBytes();
+      totalHeapBytes += child.getHeapBytes();
     }
     this.refCount = totalCount;
+    this.contentBytes = totalContentBytes;
+    this.heapBytes = totalHeapBytes;
   }
 
   @Override
@@ -29,8 +37,18 @@ final class RefInnerNode implements RefNode {
   }
 
   @Override
-  public RefLeaf getFirstLeaf() {
-    return firstLeaf;
+  public long getContentBytes() {
+    return contentBytes;
+  }
+
+  @Override
+  public long getHeapBytes() {
+    return heapBytes;
+  }
+
+  @Override
+  public RefBlock getFirstBlock() {
+    return firstBlock;
   }
 
   @Override
@@ -53,10 +71,10 @@ final class RefInnerNode implements RefNode {
   }
 
   @Override
-  public void collectRanges(String startName, String endName, List<RefRange> ranges) {
+  public void collectBlocks(String startName, String endName, List<RefBlock> blocks) {
     int lastIndex = findChildIndex(endName);
     for (int index = findChildIndex(startName); index <= lastIndex; index++) {
-      children.get(index).collectRanges(startName, endName, ranges);
+      children.get(index).collectBlocks(startName, endName, blocks);
     }
   }
 
@@ -71,7 +89,7 @@ final class RefInnerNode implements RefNode {
     int high = children.size();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (children.get(middle).getFirstLeaf().compareName(0, name) <= 0) {
+      if (children.get(middle).getFirstBlock().compareFirstName(name) <= 0) {
         low = middle + 1;
       } else {
         high = middle;

@@ -7,6 +7,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.mover.git.wire.PacketLines;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -16,8 +17,11 @@ import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** Consecutive refs, stored as the pkt-lines "ID NAME" that advertise them. */
-final class RefLeaf implements RefNode {
+final class RefLeaf implements RefBlock {
   static final RefLeaf EMPTY = new RefLeaf(0, 0);
+
+  /** A length prefix, an offset and a tag target, and a share of the leaf's headers. */
+  static final int OVERHEAD_BYTES_PER_REF = 16;
 
   private static final int ID_OFFSET = 4;
   private static final int NAME_OFFSET = ID_OFFSET + Constants.OBJECT_ID_STRING_LENGTH + 1;
@@ -61,14 +65,68 @@ final class RefLeaf implements RefNode {
     return leaf;
   }
 
+  /** Decodes the lines of packed-refs for {@code refCount} refs, and skips peeled values. */
+  static RefLeaf decodeTextLines(byte[] text, int refCount, boolean knownWithoutTags) {
+    int[] starts = new int[refCount];
+    int[] lengths = new int[refCount];
+    int byteCount = 0;
+    for (int index = 0, start = 0, end = 0; index < refCount; start = end) {
+      while (text[end] != '\n') {
+        end++;
+      }
+      end++;
+      if (text[start] != '^') {
+        starts[index] = start;
+        lengths[index++] = end - start;
+        byteCount += ID_OFFSET + end - start;
+      }
+    }
+    RefLeaf leaf = new RefLeaf(refCount, byteCount);
+    for (int index = 0; index < refCount; index++) {
+      int offset = leaf.offsets[index];
+      PacketLines.encodeLength(ID_OFFSET + lengths[index], leaf.lines, offset);
+      System.arraycopy(text, starts[index], leaf.lines, offset + ID_OFFSET, lengths[index]);
+      leaf.offsets[index + 1] = offset + ID_OFFSET + lengths[index];
+      boolean isPeeled = knownWithoutTags || RefNames.isBranch(leaf.getName(index));
+      leaf.tagTargets.setPlain(index, isPeeled ? ObjectId.zeroId() : null);
+    }
+    leaf.knownWithoutTags = knownWithoutTags;
+    return leaf;
+  }
+
   @Override
   public int getRefCount() {
     return offsets.length - 1;
   }
 
   @Override
-  public RefLeaf getFirstLeaf() {
+  public long getContentBytes() {
+    return lines.length + (long) getRefCount() * (OVERHEAD_BYTES_PER_REF - ID_OFFSET);
+  }
+
+  @Override
+  public long getHeapBytes() {
+    return getContentBytes();
+  }
+
+  @Override
+  public RefLeaf getLeaf() {
     return this;
+  }
+
+  @Override
+  public RefLeaf getLeafForScan() {
+    return this;
+  }
+
+  @Override
+  public boolean isResident() {
+    return true;
+  }
+
+  @Override
+  public int compareFirstName(String name) {
+    return compareName(0, name);
   }
 
   @Override
@@ -92,27 +150,22 @@ final class RefLeaf implements RefNode {
   }
 
   @Override
-  public void collectRanges(String startName, String endName, List<RefRange> ranges) {
-    int lastIndex = getRefCount() - 1;
-    if (lastIndex < 0) {
-      return;
-    }
-    // Most leaves of a long listing match entirely, and need no search.
-    int startIndex = compareName(0, startName) >= 0 ? 0 : findLowerBound(startName);
-    int endIndex = compareName(lastIndex, endName) < 0 ? lastIndex + 1 : findLowerBound(endName);
-    if (startIndex < endIndex) {
-      ranges.add(new RefRange(this, startIndex, endIndex));
-    }
-  }
-
-  @Override
   public Iterator<Ref> iterator() {
     return IntStream.range(0, getRefCount()).mapToObj(this::getRef).iterator();
   }
 
   Ref getRef(int index) {
-    String name = new String(lines, offsets[index] + NAME_OFFSET, getNameLength(index), ISO_8859_1);
-    return new Ref(name, getId(index));
+    return new Ref(getName(index), getId(index));
+  }
+
+  boolean isKnownWithoutTags() {
+    return knownWithoutTags;
+  }
+
+  /** Returns whether {@code text} has what {@link #writeTextLine} writes in the given range. */
+  boolean hasTextLine(int index, byte[] text, int startOffset, int endOffset) {
+    return Arrays.equals(
+        lines, offsets[index] + ID_OFFSET, offsets[index + 1], text, startOffset, endOffset);
   }
 
   ByteString getPacketLines(int startIndex, int endIndex) {
@@ -152,7 +205,7 @@ final class RefLeaf implements RefNode {
   }
 
   /** Compares the name of the ref at {@code index} with {@code name}, as strings compare. */
-  int compareName(int index, String name) {
+  private int compareName(int index, String name) {
     int nameOffset = offsets[index] + NAME_OFFSET;
     int commonLength = Math.min(getNameLength(index), name.length());
     for (int position = 0; position < commonLength; position++) {
@@ -162,6 +215,10 @@ final class RefLeaf implements RefNode {
       }
     }
     return getNameLength(index) - name.length();
+  }
+
+  private String getName(int index) {
+    return new String(lines, offsets[index] + NAME_OFFSET, getNameLength(index), ISO_8859_1);
   }
 
   private int getNameLength(int index) {
@@ -177,7 +234,7 @@ final class RefLeaf implements RefNode {
   }
 
   /** Returns the number of refs before {@code name}. */
-  private int findLowerBound(String name) {
+  int findLowerBound(String name) {
     int low = 0;
     int high = getRefCount();
     while (low < high) {

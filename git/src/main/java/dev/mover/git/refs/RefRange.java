@@ -8,12 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A view of consecutive refs of a {@link RefTable}. */
 public final class RefRange {
-  private final RefLeaf leaf;
+  private final RefBlock block;
   private final int startIndex;
   private final int endIndex;
 
-  RefRange(RefLeaf leaf, int startIndex, int endIndex) {
-    this.leaf = leaf;
+  RefRange(RefBlock block, int startIndex, int endIndex) {
+    this.block = block;
     this.startIndex = startIndex;
     this.endIndex = endIndex;
   }
@@ -23,16 +23,17 @@ public final class RefRange {
   }
 
   public Ref getRef(int index) {
-    return leaf.getRef(startIndex + index);
+    return block.getLeaf().getRef(startIndex + index);
   }
 
   /** Returns one pkt-line "ID NAME" for each ref from {@code index} on. */
   public ByteString getPacketLines(int index) {
-    return leaf.getPacketLines(startIndex + index, endIndex);
+    return block.getLeaf().getPacketLines(startIndex + index, endIndex);
   }
 
   /** Writes the line "ID NAME" for each ref, as packed-refs has it. */
   void writeTextLines(OutputStream output) throws IOException {
+    RefLeaf leaf = block.getLeafForScan();
     for (int index = startIndex; index < endIndex; index++) {
       leaf.writeTextLine(index, output);
     }
@@ -40,10 +41,10 @@ public final class RefRange {
 
   /** Returns the object behind an annotated tag, or null if the value is not one. Memoized. */
   public @Nullable ObjectId findTagTarget(int index, TagPeeler peeler) throws IOException {
-    return leaf.findTagTarget(startIndex + index, peeler);
+    return block.getLeaf().findTagTarget(startIndex + index, peeler);
   }
 
   public boolean hasAnnotatedTags(TagPeeler peeler) throws IOException {
-    return leaf.hasAnnotatedTags(startIndex, endIndex, peeler);
+    return block.getLeaf().hasAnnotatedTags(startIndex, endIndex, peeler);
   }
 }

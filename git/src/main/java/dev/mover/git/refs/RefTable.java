@@ -2,11 +2,12 @@ package dev.mover.git.refs;
 
 import com.google.common.collect.Lists;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
@@ -16,18 +17,29 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The leaves are the ref advertisement. A listing copies them, and the garbage collector sees no
  * object per ref.
+ *
+ * <p>The leaves of a large table are {@link RefPage}s of one file, which derived tables share. Any
+ * read of such a table may throw {@link java.io.UncheckedIOException}, and needs the file to be
+ * retained. Its builder's caller holds the first reference.
  */
 public final class RefTable implements Iterable<Ref> {
-  public static final RefTable EMPTY = new RefTable(RefLeaf.EMPTY);
-
-  /** Copying the path of one update costs about as much as rebuilding this many refs. */
-  private static final int REBUILT_REFS_PER_UPDATE = 4;
+  public static final RefTable EMPTY = new RefTable(RefLeaf.EMPTY, null);
 
   /** Builds a table, in linear time from the refs that arrive in name order. */
   public static final class Builder {
     private final List<RefNode> leaves = new ArrayList<>();
     private final List<Ref> lastLeafRefs = new ArrayList<>();
     private final List<Ref> unorderedRefs = new ArrayList<>();
+    private final @Nullable RefPager pager;
+
+    /** Builds a table on the heap. */
+    public Builder() {
+      pager = null;
+    }
+
+    public Builder(RefPager pager) {
+      this.pager = pager;
+    }
 
     /** Has the effect of {@link RefTable#withValue}. */
     public void addRef(Ref ref) {
@@ -39,7 +51,8 @@ public final class RefTable implements Iterable<Ref> {
         return;
       }
       if (lastLeafRefs.size() == RefNode.MAX_ENTRY_COUNT) {
-        leaves.add(RefLeaf.encodeRefs(lastLeafRefs));
+        RefLeaf leaf = RefLeaf.encodeRefs(lastLeafRefs);
+        leaves.add(pager == null ? leaf : pager.pageLeaf(leaf));
         lastLeafRefs.clear();
       }
       lastLeafRefs.add(ref);
@@ -48,7 +61,7 @@ public final class RefTable implements Iterable<Ref> {
     public RefTable build() {
       List<RefNode> nodes = new ArrayList<>(leaves);
       nodes.add(RefLeaf.encodeRefs(lastLeafRefs));
-      RefTable table = fromNodes(nodes);
+      RefTable table = fromNodes(nodes, pager == null ? null : pager.getFile());
       for (Ref ref : unorderedRefs) {
         table = table.withValue(ref.getName(), ref.getId());
       }
@@ -58,8 +71,56 @@ public final class RefTable implements Iterable<Ref> {
 
   private final RefNode root;
 
-  private RefTable(RefNode root) {
+  private final @Nullable RefPageFile pageFile;
+
+  private RefTable(RefNode root, @Nullable RefPageFile pageFile) {
     this.root = root;
+    this.pageFile = pageFile;
+  }
+
+  /** Returns the heap that the refs would take if none were in a page. */
+  public long getContentBytes() {
+    return root.getContentBytes();
+  }
+
+  /** Returns the heap that the table takes, without what the cache holds for its pages. */
+  public long getHeapBytes() {
+    return root.getHeapBytes();
+  }
+
+  /** Returns the size of the existing leaves that {@code updateCount} updates may copy. */
+  public long estimateCopiedBytes(int updateCount) {
+    long leafBytes = getContentBytes() / Math.max(1, getRefCount()) * RefNode.MAX_ENTRY_COUNT;
+    return Math.min(getContentBytes(), updateCount * leafBytes);
+  }
+
+  public boolean hasPages() {
+    return pageFile != null;
+  }
+
+  /** Keeps the pages readable until {@link #releasePages}. Returns false if they no longer are. */
+  public boolean tryRetainPages() {
+    return pageFile == null || pageFile.tryRetain();
+  }
+
+  public void releasePages() {
+    if (pageFile != null) {
+      pageFile.release();
+    }
+  }
+
+  /** Returns the same refs in the pages of {@code pager}. What is on the heap enters the cache. */
+  public RefTable withPages(RefPager pager) {
+    List<RefNode> blocks = new ArrayList<>();
+    for (RefBlock block : selectBlocks("")) {
+      RefLeaf leaf = block.getLeafForScan();
+      RefBlock replacement = pager.pageLeaf(leaf);
+      if (replacement instanceof RefPage page && block.isResident()) {
+        page.cacheLeaf(leaf);
+      }
+      blocks.add(replacement);
+    }
+    return fromNodes(blocks, pager.getFile());
   }
 
   public int getRefCount() {
@@ -78,25 +139,37 @@ public final class RefTable implements Iterable<Ref> {
 
   /** Returns a table in which {@code name} has the value {@code id}; the zero id removes it. */
   public RefTable withValue(String name, ObjectId id) {
-    return fromNodes(root.withValue(name, id));
+    return fromNodes(root.withValue(name, id), pageFile);
   }
 
-  /** Returns the table after {@code updates}. If they are many, it is rebuilt. */
+  /** Returns the table after {@code updates}. If they are many, each leaf is copied once. */
   public RefTable withUpdates(List<RefUpdate> updates) {
-    if (updates.size() < RefNode.MAX_ENTRY_COUNT + getRefCount() / REBUILT_REFS_PER_UPDATE) {
+    if (updates.size() < RefNode.MAX_ENTRY_COUNT + getRefCount() / RefNode.MAX_ENTRY_COUNT) {
       RefTable table = this;
       for (RefUpdate update : updates) {
         table = table.withValue(update.name(), update.newId());
       }
       return table;
     }
-    SortedMap<String, ObjectId> values = new TreeMap<>();
-    forEach(ref -> values.put(ref.getName(), ref.getId()));
-    updates.forEach(update -> values.put(update.name(), update.newId()));
-    values.values().removeIf(ObjectId.zeroId()::equals);
-    Builder builder = new Builder();
-    values.forEach((name, id) -> builder.addRef(new Ref(name, id)));
-    return builder.build();
+    List<RefUpdate> sorted = new ArrayList<>(updates);
+    sorted.sort(Comparator.comparing(RefUpdate::name));
+    List<RefBlock> blocks = getRefCount() == 0 ? List.of(RefLeaf.EMPTY) : selectBlocks("");
+    List<RefNode> result = new ArrayList<>();
+    int endIndex = 0;
+    for (int blockIndex = 0; blockIndex < blocks.size(); blockIndex++) {
+      int startIndex = endIndex;
+      while (endIndex < sorted.size()
+          && (blockIndex + 1 == blocks.size()
+              || blocks.get(blockIndex + 1).compareFirstName(sorted.get(endIndex).name()) > 0)) {
+        endIndex++;
+      }
+      if (startIndex == endIndex) {
+        result.add(blocks.get(blockIndex));
+      } else {
+        mergeUpdates(blocks.get(blockIndex), sorted.subList(startIndex, endIndex), result);
+      }
+    }
+    return fromNodes(result, pageFile);
   }
 
   /** Returns whether {@code name} is a directory of an existing ref, or the reverse. */
@@ -111,16 +184,30 @@ public final class RefTable implements Iterable<Ref> {
 
   /** Returns the refs that start with {@code prefix}, in name order. No range is empty. */
   public List<RefRange> selectPrefix(String prefix) {
-    List<RefRange> ranges = new ArrayList<>();
-    root.collectRanges(prefix, prefix + Character.MAX_VALUE, ranges);
+    List<RefBlock> blocks = selectBlocks(prefix);
+    List<RefRange> ranges = new ArrayList<>(blocks.size());
+    for (int index = 0; index < blocks.size(); index++) {
+      // The blocks between the first and the last match entirely, and need not be read.
+      RefBlock block = blocks.get(index);
+      int startIndex = index == 0 ? block.getLeaf().findLowerBound(prefix) : 0;
+      int endIndex =
+          index == blocks.size() - 1
+              ? block.getLeaf().findLowerBound(prefix + Character.MAX_VALUE)
+              : block.getRefCount();
+      if (startIndex < endIndex) {
+        ranges.add(new RefRange(block, startIndex, endIndex));
+      }
+    }
     return ranges;
   }
 
   /** Memoizes the target of every ref, so that no listing or fetch has to read their objects. */
   public void peelAllRefs(TagPeeler peeler) throws IOException {
     for (RefRange range : selectPrefix("")) {
-      for (int index = 0; index < range.getRefCount(); index++) {
-        var _ = range.findTagTarget(index, peeler);
+      if (range.hasAnnotatedTags(peeler)) {
+        for (int index = 0; index < range.getRefCount(); index++) {
+          var _ = range.findTagTarget(index, peeler);
+        }
       }
     }
   }
@@ -130,13 +217,45 @@ public final class RefTable implements Iterable<Ref> {
     return root.iterator();
   }
 
-  private static RefTable fromNodes(List<RefNode> nodes) {
+  @Nullable RefPageFile getPageFile() {
+    return pageFile;
+  }
+
+  private List<RefBlock> selectBlocks(String prefix) {
+    List<RefBlock> blocks = new ArrayList<>();
+    root.collectBlocks(prefix, prefix + Character.MAX_VALUE, blocks);
+    return blocks;
+  }
+
+  /** {@code updates} are in name order, and the last one of a name wins. */
+  private static void mergeUpdates(RefBlock block, List<RefUpdate> updates, List<RefNode> leaves) {
+    Deque<Ref> existing = new ArrayDeque<>();
+    block.forEach(existing::add);
+    List<Ref> refs = new ArrayList<>();
+    for (RefUpdate update : updates) {
+      while (!existing.isEmpty() && existing.element().getName().compareTo(update.name()) <= 0) {
+        refs.add(existing.remove());
+      }
+      if (!refs.isEmpty() && refs.getLast().getName().equals(update.name())) {
+        refs.removeLast();
+      }
+      if (!update.isDeletion()) {
+        refs.add(new Ref(update.name(), update.newId()));
+      }
+    }
+    refs.addAll(existing);
+    Lists.partition(refs, RefNode.MAX_ENTRY_COUNT)
+        .forEach(part -> leaves.add(RefLeaf.encodeRefs(part)));
+  }
+
+  private static RefTable fromNodes(List<RefNode> nodes, @Nullable RefPageFile pageFile) {
     if (nodes.size() <= 1) {
-      return nodes.isEmpty() ? EMPTY : new RefTable(nodes.getFirst());
+      return new RefTable(nodes.isEmpty() ? RefLeaf.EMPTY : nodes.getFirst(), pageFile);
     }
     return fromNodes(
         Lists.partition(nodes, RefNode.MAX_ENTRY_COUNT).stream()
             .<RefNode>map(children -> new RefInnerNode(new ArrayList<>(children)))
-            .toList());
+            .toList(),
+        pageFile);
   }
 }

@@ -13,8 +13,10 @@ import dev.mover.git.refs.RefTable;
 import dev.mover.git.refs.RefUpdate;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.Digest;
-import dev.mover.storage.spi.PayloadFiles;
+import dev.mover.runtime.memory.MemoryAccount;
+import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.VersionedDigest;
+import dev.mover.storage.spi.WriteDecision;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,11 +28,12 @@ import org.jspecify.annotations.Nullable;
  * method waits for an fsync or does work that depends on the size of the repository.
  */
 final class AppliedState {
-  /** A state and a reader that keeps its packs readable until it is closed. */
+  /** A state whose packs and ref pages stay readable until it is closed. */
   record View(RepositoryState state, ObjectReader reader) implements AutoCloseable {
     @Override
     public void close() {
       reader.close();
+      state.refState().refs().releasePages();
     }
   }
 
@@ -42,13 +45,21 @@ final class AppliedState {
   /** Held from linking a payload's pack until the state lists it. Precedes the monitor. */
   private final Object linkLock = new Object();
 
+  private final MemoryAccount account;
+
+  /** Held while the current refs are used without a view, or replaced. Precedes the other locks. */
+  private final Object refsLock = new Object();
+
   private volatile RepositoryState state;
+  private volatile boolean isClosed;
   private List<RefUpdate> unflushedUpdates = new ArrayList<>();
 
   /** Receives small packs; null if the state's last view, if any, belongs to a flush. */
   private @Nullable MemoryPacks activeMemoryPacks;
 
-  AppliedState(RepositoryState state, PackDirectory packDirectory) {
+  /** Takes ownership of the pages of {@code state}. */
+  AppliedState(RepositoryState state, PackDirectory packDirectory, MemoryAccount account) {
+    this.account = account;
     this.state = state;
     this.packDirectory = packDirectory;
   }
@@ -61,24 +72,75 @@ final class AppliedState {
    * Takes no lock that the apply thread needs. A pack is deleted only after it has left the state,
    * so the reader is valid if its packs are still listed once it has retained them.
    */
-  View openView() {
-    while (true) {
+  View openView() throws IOException {
+    while (!isClosed) {
       RepositoryState current = state;
-      ObjectReader reader = current.openReader();
-      if (state.packs().equals(current.packs())) {
-        return new View(current, reader);
+      if (current.refState().refs().tryRetainPages()) {
+        View view = new View(current, current.openReader(account));
+        if (state.packs().equals(current.packs()) && !isClosed) {
+          return view;
+        }
+        view.close();
       }
-      reader.close();
+    }
+    throw new IOException("the store is closed");
+  }
+
+  /** Decides each write against the refs that the previous one leaves. */
+  List<WriteDecision> decideWrites(List<PreparedWrite> writes) throws IOException {
+    List<WriteDecision> decisions = new ArrayList<>(writes.size());
+    synchronized (refsLock) {
+      RefState refState = state.refState();
+      for (PreparedWrite write : writes) {
+        RepositoryWrite.Result result = ((RepositoryWrite) write).decide(refState);
+        decisions.add(result.decision());
+        refState = result.refState();
+      }
+    }
+    return decisions;
+  }
+
+  /**
+   * Replaces the current refs with equal ones that derive from {@code flushedRefs}, and takes
+   * ownership of its pages. No flush may be running.
+   */
+  void rebaseRefs(RefTable flushedRefs) {
+    synchronized (refsLock) {
+      RefTable previous = state.refState().refs();
+      RefTable rebased = flushedRefs.withUpdates(unflushedUpdates);
+      synchronized (this) {
+        state = state.withRefs(rebased);
+      }
+      previous.releasePages();
     }
   }
 
-  /** Calls are serialized, and nothing else changes refs, so they are updated without the lock. */
-  void applyChange(Change change, PayloadFiles payloads) throws IOException {
+  synchronized int getUnflushedUpdateCount() {
+    return unflushedUpdates.size();
+  }
+
+  /** Open views stay readable. */
+  void close() {
+    synchronized (refsLock) {
+      if (!isClosed) {
+        isClosed = true;
+        state.refState().refs().releasePages();
+      }
+    }
+  }
+
+  void applyChange(Change change, DecodedChange decoded) throws IOException {
+    synchronized (refsLock) {
+      updateState(change, decoded);
+    }
+  }
+
+  private void updateState(Change change, DecodedChange decoded) throws IOException {
     long version = change.getReceipt().getVersion();
     long currentVersion = state.versionedDigest().version();
     Preconditions.checkArgument(
         version == currentVersion + 1, "change %s follows version %s", version, currentVersion);
-    DecodedChange decoded = new DecodedChange(change, payloads);
+
     List<RefUpdate> updates = decoded.readRefUpdates();
     RefState previous = state.refState();
     RefTable refs = previous.refs().withUpdates(updates);

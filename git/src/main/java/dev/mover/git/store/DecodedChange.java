@@ -41,20 +41,42 @@ final class DecodedChange {
     }
   }
 
+  /** Returns {@link RefUpdateSize#ZERO} unless the updates are large. Holds none in memory. */
+  RefUpdateSize measureLargeRefUpdates() throws IOException {
+    boolean isInline = body.getRefUpdatesPayload().isEmpty();
+    if (isInline && !new RefUpdateSize(0, body.getRefUpdates().size()).isLarge()) {
+      return RefUpdateSize.ZERO;
+    }
+    RefUpdateSize size = RefUpdateSize.ZERO;
+    try (InputStream input = openRefUpdates()) {
+      for (RefUpdate update; (update = RefUpdate.readFrom(input)) != null; ) {
+        size = size.plus(new RefUpdateSize(1, update.getEncodedBytes()));
+      }
+    }
+    return size;
+  }
+
   List<RefUpdate> readRefUpdates() throws IOException {
-    if (body.getRefUpdatesPayload().isEmpty()) {
-      return RefUpdate.readAll(body.getRefUpdates().newInput());
-    }
-    Payload payload = getPayload(body.getRefUpdatesPayload());
-    Path file = payloads.getPath(payload);
-    // The digest is derived from these updates, so no later verification would detect damage.
-    if (MoreFiles.asByteSource(file).hash(Hashing.crc32c()).asInt() != payload.getCrc32C()) {
-      throw new CorruptCopyException("payload " + payload.getId() + " does not match its checksum");
-    }
-    try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
+    try (InputStream input = openRefUpdates()) {
       BitSet skipped = BitSet.valueOf(body.getSkippedUpdates().asReadOnlyByteBuffer());
       return PreparedPush.removeSkipped(RefUpdate.readAll(input), skipped);
     }
+  }
+
+  private InputStream openRefUpdates() throws IOException {
+    if (body.getRefUpdatesPayload().isEmpty()) {
+      return body.getRefUpdates().newInput();
+    }
+    return openPayload(payloads, getPayload(body.getRefUpdatesPayload()));
+  }
+
+  /** The digest is derived from ref updates, so no later verification would detect their damage. */
+  static InputStream openPayload(PayloadFiles files, Payload payload) throws IOException {
+    Path file = files.getPath(payload);
+    if (MoreFiles.asByteSource(file).hash(Hashing.crc32c()).asInt() != payload.getCrc32C()) {
+      throw new CorruptCopyException("payload " + payload.getId() + " does not match its checksum");
+    }
+    return new BufferedInputStream(Files.newInputStream(file));
   }
 
   RefState applyHead(RefState state) {

@@ -1,14 +1,22 @@
 package dev.mover.git.store;
 
 import com.google.common.collect.Lists;
-import dev.mover.git.pack.MemoryReservation;
-import dev.mover.git.pack.PackWriter;
+import dev.mover.git.pack.PackSelection;
+import dev.mover.git.refs.PackedRefsPager;
+import dev.mover.git.refs.RefPager;
+import dev.mover.git.refs.RefTable;
 import dev.mover.git.refs.RefUpdate;
+import dev.mover.runtime.Deadline;
 import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.memory.MemoryAccount;
+import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.storage.spi.SnapshotSource;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Moves applied changes into the files, merges packs and verifies the result. Thread-safe.
@@ -17,6 +25,13 @@ import java.util.concurrent.locks.ReentrantLock;
  * replace packs; its holders work for a long time, so a flush never waits for it.
  */
 final class Flusher {
+  private static final Logger LOG = LoggerFactory.getLogger(Flusher.class);
+  private static final int MERGE_BYTES_PER_OBJECT = PackSelection.BYTES_PER_OBJECT + 32;
+
+  /** Applying more again would hold up the next change. Their own flush pages the refs. */
+  private static final int MAX_REBASED_UPDATE_COUNT = 10_000;
+
+  private final MemoryAccount account;
   private final RepositoryFiles files;
   private final PackDirectory packs;
   private final AppliedState applied;
@@ -28,7 +43,8 @@ final class Flusher {
   /** A commit failed, so the state file may list packs that {@link #flushed} does not. */
   private boolean commitOutcomeUnknown;
 
-  Flusher(RepositoryFiles files, AppliedState applied) {
+  Flusher(RepositoryFiles files, AppliedState applied, MemoryAccount account) {
+    this.account = account;
     this.files = files;
     this.packs = files.getPacks();
     this.applied = applied;
@@ -53,6 +69,7 @@ final class Flusher {
         }
       }
       files.completePendingWrites(flushed.refState().refs().getRefCount());
+      pageRefs();
     }
   }
 
@@ -62,14 +79,16 @@ final class Flusher {
       List<StoredPack> inputs = MergePolicy.selectForMaintenance(flushed.packs(), pinned);
       while (!inputs.isEmpty()) {
         long objectCount = inputs.stream().mapToLong(pack -> pack.record().getObjectCount()).sum();
-        try (MemoryReservation memory = new MemoryReservation()) {
-          memory.reserveBytes(objectCount * PackWriter.BYTES_PER_OBJECT);
+        long sizeBytes =
+            Math.min(objectCount * MERGE_BYTES_PER_OBJECT, account.getMaxReservationBytes());
+        try (MemoryReservation _ = account.reserve(sizeBytes, Deadline.NONE)) {
           mergePacks(inputs);
         }
         inputs = MergePolicy.selectForMaintenance(flushed.packs(), pinned);
       }
       synchronized (fileLock) {
         files.packLooseRefs(flushed.refState().refs().getRefCount());
+        pageRefs();
         if (unlistedPacksPossible && !commitOutcomeUnknown) {
           applied.deleteUnlistedPacks();
           // A crash can lose a .keep file, and version 0.1.0 wrote none.
@@ -116,6 +135,26 @@ final class Flusher {
         packs.verifyChecksums(flushed.packs(), PackDirectory.CHUNK_CONCURRENCY);
       } finally {
         mergeLock.unlock();
+      }
+    }
+  }
+
+  /** Moves the leaves of a large ref table to the current packed-refs file, if that is new. */
+  void pageRefs() throws IOException {
+    synchronized (fileLock) {
+      RefTable refs = flushed.refState().refs();
+      if (!PackedRefsPager.isOutdated(refs, files.getDirectory())
+          || applied.getUnflushedUpdateCount() > MAX_REBASED_UPDATE_COUNT) {
+        return;
+      }
+      RefPager pager = PackedRefsPager.open(files.getDirectory());
+      try {
+        RefTable paged = refs.withPages(pager);
+        applied.rebaseRefs(paged);
+        flushed = flushed.withRefs(paged);
+      } catch (UncheckedIOException e) {
+        pager.abort();
+        LOG.warn("Verification will report unreadable refs: {}", e.getMessage());
       }
     }
   }

@@ -4,9 +4,12 @@ import com.google.protobuf.ByteString;
 import dev.mover.git.fetch.ReadService;
 import dev.mover.git.proto.Manifest;
 import dev.mover.git.proto.WriteHeader;
-import dev.mover.git.refs.RefState;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.protocol.Change;
+import dev.mover.runtime.memory.MemoryAccount;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.storage.spi.BufferingCopyStore;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CopyStore;
@@ -14,6 +17,7 @@ import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.PreparedWrite;
+import dev.mover.storage.spi.ProgressListener;
 import dev.mover.storage.spi.ReadFallback;
 import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.storage.spi.VersionedDigest;
@@ -22,9 +26,9 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +39,10 @@ import org.slf4j.LoggerFactory;
 final class GitCopyStore implements BufferingCopyStore {
   private static final Logger LOG = LoggerFactory.getLogger(GitCopyStore.class);
   private static final int TRANSFER_BYTES_PER_REF = 72;
+  private static final int OVERHEAD_BYTES = 4 << 10;
   private static final int MAX_SNAPSHOT_MEMORY_BYTES = 1 << 20;
 
+  private final MemoryAccount account;
   private final AppliedState applied;
   private final Flusher flusher;
 
@@ -46,11 +52,16 @@ final class GitCopyStore implements BufferingCopyStore {
    */
   private final @Nullable String mismatch;
 
-  private volatile boolean closed;
-
-  GitCopyStore(RepositoryFiles files, RepositoryState state, @Nullable String mismatch) {
-    this.applied = new AppliedState(state, files.getPacks());
-    this.flusher = new Flusher(files, applied);
+  /** Takes ownership of the ref pages of {@code state}. */
+  GitCopyStore(
+      RepositoryFiles files,
+      RepositoryState state,
+      @Nullable String mismatch,
+      MemoryBudget budget) {
+    this.account =
+        budget.getAccount(MemoryPool.WORK, String.valueOf(files.getDirectory().getFileName()));
+    this.applied = new AppliedState(state, files.getPacks(), account);
+    this.flusher = new Flusher(files, applied, account);
     this.mismatch = mismatch;
   }
 
@@ -68,8 +79,26 @@ final class GitCopyStore implements BufferingCopyStore {
   }
 
   @Override
+  public long getHeapBytes() {
+    RepositoryState state = applied.getState();
+    return OVERHEAD_BYTES
+        + state.refState().refs().getHeapBytes()
+        + state.packs().stream().mapToLong(pack -> pack.pack().getHeapBytes()).sum();
+  }
+
+  /** Many ref updates are flushed at once, which lets them leave the heap. */
+  @Override
   public void apply(Change change, PayloadFiles payloads) throws IOException {
-    applied.applyChange(change, payloads);
+    DecodedChange decoded = new DecodedChange(change, payloads);
+    RefUpdateSize size = decoded.measureLargeRefUpdates();
+    try (MemoryReservation _ = reserveIfLarge(size, () -> {})) {
+      applied.applyChange(change, decoded);
+      if (size.isLarge()) {
+        flush();
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
   }
 
   @Override
@@ -78,38 +107,44 @@ final class GitCopyStore implements BufferingCopyStore {
       flusher.flushChanges();
     } catch (NoSuchFileException e) {
       throw new CorruptCopyException("the directory of " + e.getFile() + " is missing", e);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 
   @Override
   public PreparedWrite prepareWrite(InputStream body, PayloadFiles payloads) throws IOException {
+    return prepareWrite(body, payloads, ProgressListener.NONE);
+  }
+
+  @Override
+  public PreparedWrite prepareWrite(
+      InputStream body, PayloadFiles payloads, ProgressListener listener) throws IOException {
     InputStream input = new BufferedInputStream(body, 512);
     WriteHeader header = GitRequests.parseHeader(input, WriteHeader.parser());
-    return switch (header.getOperationCase()) {
-      case PUSH -> {
-        try (AppliedState.View view = openView()) {
-          yield PreparedPush.receive(input, view, payloads);
-        }
-      }
-      case HEAD_TARGET -> {
-        checkIntact();
-        yield PreparedHeadUpdate.parse(header, applied.getState().refState().refs());
-      }
-      case OPERATION_NOT_SET -> throw new InvalidRequestException("unknown write operation");
-    };
+    try (AppliedState.View view = openView()) {
+      return switch (header.getOperationCase()) {
+        case PUSH -> PreparedPush.receive(input, view, payloads, listener);
+        case HEAD_TARGET -> PreparedHeadUpdate.parse(header, view.state().refState().refs());
+        case OPERATION_NOT_SET -> throw new InvalidRequestException("unknown write operation");
+      };
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
   }
 
   @Override
   public List<WriteDecision> decideWrites(List<PreparedWrite> writes) throws IOException {
     checkIntact();
-    List<WriteDecision> decisions = new ArrayList<>(writes.size());
-    RefState refState = applied.getState().refState();
+    RefUpdateSize size = RefUpdateSize.ZERO;
     for (PreparedWrite write : writes) {
-      RepositoryWrite.Result result = ((RepositoryWrite) write).decide(refState);
-      decisions.add(result.decision());
-      refState = result.refState();
+      size = size.plus(((RepositoryWrite) write).getUpdateSize());
     }
-    return decisions;
+    try (MemoryReservation _ = reserveIfLarge(size, () -> reportProgress(writes))) {
+      return applied.decideWrites(writes);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
   }
 
   @Override
@@ -123,6 +158,8 @@ final class GitCopyStore implements BufferingCopyStore {
     try (AppliedState.View view = openView()) {
       new ReadService(view.state().refState(), view.reader(), fallback)
           .serveRead(request, response);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 
@@ -149,7 +186,11 @@ final class GitCopyStore implements BufferingCopyStore {
 
   @Override
   public void verify(boolean checkContent) throws IOException {
-    flusher.verifyFiles(checkContent, mismatch == null);
+    try {
+      flusher.verifyFiles(checkContent, mismatch == null);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
   }
 
   @Override
@@ -169,7 +210,8 @@ final class GitCopyStore implements BufferingCopyStore {
         new GitCopyStore(
             files,
             RepositoryState.fromManifest(manifest, flushed.refState().refs(), files.getPacks()),
-            mismatch);
+            mismatch,
+            account.budget());
     store.applied.copyUnflushedChanges(applied);
     return store;
   }
@@ -179,12 +221,10 @@ final class GitCopyStore implements BufferingCopyStore {
     return true;
   }
 
-  /**
-   * Releases nothing, since only readers hold file descriptors, but opens all that they may need.
-   */
+  /** Opens the files that current readers may still need. */
   @Override
   public void close() {
-    closed = true;
+    applied.close();
     for (ChunkedFile file : PackDirectory.listFiles(applied.getState().packs())) {
       try {
         file.content().openIfRetained();
@@ -194,14 +234,31 @@ final class GitCopyStore implements BufferingCopyStore {
     }
   }
 
+  /** See {@link Flusher#pageRefs}. */
+  void pageRefs() throws IOException {
+    flusher.pageRefs();
+  }
+
+  private @Nullable MemoryReservation reserveIfLarge(
+      RefUpdateSize size, MemoryAccount.WaitListener listener) throws IOException {
+    return size.isLarge()
+        ? size.reserveMemory(account, applied.getState().refState().refs(), listener)
+        : null;
+  }
+
+  private static void reportProgress(List<PreparedWrite> writes) {
+    for (PreparedWrite write : writes) {
+      try {
+        ((RepositoryWrite) write).reportProgress();
+      } catch (IOException _) {
+        // One client's failure must not fail the batch. Its deadline is checked before the commit.
+      }
+    }
+  }
+
   private AppliedState.View openView() throws IOException {
     checkIntact();
-    AppliedState.View view = applied.openView();
-    if (closed) {
-      view.close();
-      throw new IOException("the store is closed");
-    }
-    return view;
+    return applied.openView();
   }
 
   private void checkIntact() throws CorruptCopyException {

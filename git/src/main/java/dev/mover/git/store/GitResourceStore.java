@@ -6,11 +6,13 @@ import dev.mover.git.refs.RefTable;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.DivergedReplica;
 import dev.mover.storage.spi.ResourceStore;
 import dev.mover.storage.spi.SnapshotSource;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Optional;
 
@@ -18,6 +20,17 @@ import java.util.Optional;
 public final class GitResourceStore implements ResourceStore {
   /** A restore peels this many refs or more, so that the first reads after a cutover do not. */
   private static final int MIN_REF_COUNT_FOR_PEELING = 256;
+
+  private final MemoryBudget budget;
+
+  public GitResourceStore() {
+    this(MemoryBudget.PROCESS);
+  }
+
+  /** {@code budget} limits the working memory. Caches always belong to the process's budget. */
+  public GitResourceStore(MemoryBudget budget) {
+    this.budget = budget;
+  }
 
   @Override
   public ResourceKind getKind() {
@@ -27,7 +40,7 @@ public final class GitResourceStore implements ResourceStore {
   @Override
   public CopyStore create(Path directory, ResourceSpec spec) throws IOException {
     DurableFiles.deleteRecursively(directory);
-    return new GitCopyStore(new RepositoryFiles(directory), RepositoryState.EMPTY, null);
+    return new GitCopyStore(new RepositoryFiles(directory), RepositoryState.EMPTY, null, budget);
   }
 
   @Override
@@ -39,7 +52,7 @@ public final class GitResourceStore implements ResourceStore {
     }
     RefVerifier.LoadedRefs loaded = files.createRefVerifier().loadRefs();
     RepositoryState state = RepositoryState.fromManifest(manifest, loaded.refs(), files.getPacks());
-    return Optional.of(new GitCopyStore(files, state, loaded.mismatch()));
+    return Optional.of(new GitCopyStore(files, state, loaded.mismatch(), budget));
   }
 
   @Override
@@ -48,13 +61,15 @@ public final class GitResourceStore implements ResourceStore {
       throws IOException {
     RepositoryFiles files = new RepositoryFiles(directory);
     RepositoryState state = new RepositoryRestore(files, source).restoreReplica(recheckExisting);
-    RefTable refs = state.refState().refs();
-    if (refs.getRefCount() >= MIN_REF_COUNT_FOR_PEELING) {
-      try (ObjectReader reader = state.openReader()) {
-        refs.peelAllRefs(reader::peelTags);
-      }
+    GitCopyStore store = new GitCopyStore(files, state, null, budget);
+    try {
+      peelRefs(state);
+      store.pageRefs();
+      return store;
+    } catch (IOException | RuntimeException e) {
+      store.close();
+      throw e;
     }
-    return new GitCopyStore(files, state, null);
   }
 
   @Override
@@ -67,5 +82,16 @@ public final class GitResourceStore implements ResourceStore {
   @Override
   public DivergedReplica openDiverged(Path directory, ResourceSpec spec) {
     return new DivergedRepository(directory);
+  }
+
+  private static void peelRefs(RepositoryState state) throws IOException {
+    RefTable refs = state.refState().refs();
+    if (refs.getRefCount() >= MIN_REF_COUNT_FOR_PEELING) {
+      try (ObjectReader reader = state.openReader()) {
+        refs.peelAllRefs(reader::peelTags);
+      } catch (UncheckedIOException e) {
+        throw e.getCause();
+      }
+    }
   }
 }

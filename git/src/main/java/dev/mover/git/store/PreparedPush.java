@@ -13,12 +13,10 @@ import dev.mover.protocol.Payload;
 import dev.mover.runtime.RandomIds;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.PayloadFiles;
+import dev.mover.storage.spi.ProgressListener;
 import dev.mover.storage.spi.WriteDecision;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -30,43 +28,78 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
 
 /** A push whose pack is valid and complete. Only the checks against the current refs remain. */
 final class PreparedPush implements RepositoryWrite {
-  private static final int MAX_INLINE_UPDATE_BYTES = 1 << 20;
+  /** A string in the set that detects duplicates, without its characters. */
+  private static final int BYTES_PER_NAME = 96;
 
-  private final List<RefUpdate> updates;
+  private final RefUpdateSize updateSize;
   private final boolean atomic;
-  private final Map<Integer, String> rejections = new HashMap<>();
+  private final ProgressListener progressListener;
+
+  /** Empty if the updates are large, and wait in {@link #updatePayload} instead. */
+  private final List<RefUpdate> listedUpdates;
+
+  private final PayloadFiles files;
+  private @Nullable Payload updatePayload;
+  private final Map<String, BitSet> rejections = new HashMap<>();
   private final List<Payload> payloads = new ArrayList<>();
   private final RepositoryChange.Builder template =
       RepositoryChange.newBuilder().setFormatVersion(RepositoryState.FORMAT_VERSION);
 
-  private PreparedPush(PushRequest request, RefTable refs) {
-    this.atomic = request.isAtomic();
-    this.updates = new ArrayList<>(request.commands().size());
-    for (PushRequest.Command command : request.commands()) {
-      // As in git, a deletion without an old value applies to whatever value the ref has.
-      boolean unconditional =
-          command.oldId().equals(ObjectId.zeroId()) && command.newId().equals(ObjectId.zeroId());
-      ObjectId oldId = unconditional ? refs.getValue(command.refName()) : command.oldId();
-      updates.add(new RefUpdate(command.refName(), oldId, command.newId()));
+  private PreparedPush(
+      RefUpdateSpool updates,
+      boolean atomic,
+      PayloadFiles files,
+      ProgressListener progressListener) {
+    this.files = files;
+    this.updateSize = updates.getSize();
+    this.listedUpdates = updates.getListedUpdates();
+    this.atomic = atomic;
+    this.progressListener = progressListener;
+  }
+
+  /** Reads a receive-pack request to its end. The result holds no working memory. */
+  static PreparedPush receive(
+      InputStream input,
+      AppliedState.View view,
+      PayloadFiles files,
+      ProgressListener progressListener)
+      throws IOException {
+    view.reader().setProgressListener(progressListener);
+    try (PackReceiver receiver = new PackReceiver(view.reader(), files::allocateTemporaryPath)) {
+      RefUpdateSpool updates = new RefUpdateSpool(receiver::allocateTemporaryPath);
+      PushRequest request;
+      try (updates) {
+        RefTable refs = view.state().refState().refs();
+        request =
+            PushRequest.parse(
+                () -> input, (_, command) -> updates.addUpdate(convertCommand(command, refs)));
+      }
+      RefUpdateSize size = updates.getSize();
+      view.reader().getMemory().checkFits(size.estimateHeapBytes());
+      ReceivedPack pack =
+          receiver.receivePack(
+              input, (long) size.updateCount() * BYTES_PER_NAME + size.encodedBytes());
+      PreparedPush push = new PreparedPush(updates, request.isAtomic(), files, progressListener);
+      push.validateUpdates(updates, receiver);
+      push.addPack(pack);
+      if (updates.getFile() != null) {
+        push.template.setRefUpdatesPayload(push.addPayload(updates.getFile()));
+        push.updatePayload = push.payloads.getLast();
+      }
+      return push;
     }
   }
 
-  /** Reads a receive-pack request to its end. */
-  static PreparedPush receive(InputStream input, AppliedState.View view, PayloadFiles files)
-      throws IOException {
-    PreparedPush push = new PreparedPush(PushRequest.parse(input), view.state().refState().refs());
-    try (PackReceiver receiver = new PackReceiver(view.reader(), files::allocateTemporaryPath)) {
-      ReceivedPack pack = receiver.receivePack(input);
-      push.validateUpdates(receiver);
-      push.addPack(pack, files);
-      if (RefUpdate.sumEncodedBytes(push.updates) > MAX_INLINE_UPDATE_BYTES) {
-        push.addUpdatePayload(receiver.allocateTemporaryPath(), files);
-      }
-    }
-    return push;
+  /** As in git, a deletion without an old value applies to whatever value the ref has. */
+  private static RefUpdate convertCommand(PushRequest.Command command, RefTable refs) {
+    boolean unconditional =
+        command.oldId().equals(ObjectId.zeroId()) && command.newId().equals(ObjectId.zeroId());
+    ObjectId oldId = unconditional ? refs.getValue(command.refName()) : command.oldId();
+    return new RefUpdate(command.refName(), oldId, command.newId());
   }
 
   static List<RefUpdate> removeSkipped(List<RefUpdate> updates, BitSet skipped) {
@@ -81,9 +114,9 @@ final class PreparedPush implements RepositoryWrite {
   @Override
   public int getMaxBodyBytes() {
     int updateBytes =
-        template.getRefUpdatesPayload().isEmpty()
-            ? RefUpdate.sumEncodedBytes(updates)
-            : updates.size() / Byte.SIZE;
+        updatePayload == null
+            ? (int) updateSize.encodedBytes()
+            : updateSize.updateCount() / Byte.SIZE;
     return template.build().getSerializedSize() + updateBytes + MAX_OVERHEAD_BYTES;
   }
 
@@ -93,7 +126,18 @@ final class PreparedPush implements RepositoryWrite {
   }
 
   @Override
-  public Result decide(RefState current) {
+  public RefUpdateSize getUpdateSize() {
+    return updateSize;
+  }
+
+  @Override
+  public void reportProgress() throws IOException {
+    progressListener.reportProgress();
+  }
+
+  @Override
+  public Result decide(RefState current) throws IOException {
+    List<RefUpdate> updates = readUpdates();
     RefTransaction transaction = new RefTransaction(current, updates, rejections);
     RefState next = transaction.execute(atomic);
     BitSet skipped = transaction.getSkippedUpdates();
@@ -113,28 +157,37 @@ final class PreparedPush implements RepositoryWrite {
         new WriteDecision(change.build().toByteString(), transaction.encodeOutcome()), next);
   }
 
-  private void validateUpdates(PackReceiver receiver) throws IOException {
-    Set<String> names = new HashSet<>();
-    for (int index = 0; index < updates.size(); index++) {
-      RefUpdate update = updates.get(index);
-      if (!names.add(update.name())) {
-        throw new InvalidRequestException("push has several updates for one ref");
-      }
-      String problem = RefNames.findProblem(update.name());
-      if (problem == null && !update.isDeletion()) {
-        OptionalInt type = receiver.findType(update.newId());
-        problem =
-            type.isEmpty()
-                ? "missing necessary objects"
-                : RefNames.findTargetProblem(update.name(), type.getAsInt());
-      }
-      if (problem != null) {
-        rejections.put(index, problem);
-      }
+  private List<RefUpdate> readUpdates() throws IOException {
+    if (updatePayload == null) {
+      return listedUpdates;
+    }
+    try (InputStream input = DecodedChange.openPayload(files, updatePayload)) {
+      return RefUpdate.readAll(input);
     }
   }
 
-  private void addPack(ReceivedPack pack, PayloadFiles files) throws IOException {
+  private void validateUpdates(RefUpdateSpool updates, PackReceiver receiver) throws IOException {
+    Set<String> names = new HashSet<>();
+    updates.visitUpdates(
+        (index, update) -> {
+          if (!names.add(update.name())) {
+            throw new InvalidRequestException("push has several updates for one ref");
+          }
+          String problem = RefNames.findProblem(update.name());
+          if (problem == null && !update.isDeletion()) {
+            OptionalInt type = receiver.findType(update.newId());
+            problem =
+                type.isEmpty()
+                    ? "missing necessary objects"
+                    : RefNames.findTargetProblem(update.name(), type.getAsInt());
+          }
+          if (problem != null) {
+            rejections.computeIfAbsent(problem, _ -> new BitSet()).set(index);
+          }
+        });
+  }
+
+  private void addPack(ReceivedPack pack) throws IOException {
     switch (pack) {
       case ReceivedPack.NoObjects _ -> {}
       case ReceivedPack.InMemory(ByteString data, ByteString compactIndex) ->
@@ -146,22 +199,13 @@ final class PreparedPush implements RepositoryWrite {
                 objectCount,
                 ChunkChecksums.computeForFile(data),
                 ChunkChecksums.computeForFile(gitIndex)));
-        template.setPackPayload(addPayload(data, files));
-        template.setIndexPayload(addPayload(gitIndex, files));
+        template.setPackPayload(addPayload(data));
+        template.setIndexPayload(addPayload(gitIndex));
       }
     }
   }
 
-  private void addUpdatePayload(Path file, PayloadFiles files) throws IOException {
-    try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(file))) {
-      for (RefUpdate update : updates) {
-        update.writeTo(output);
-      }
-    }
-    template.setRefUpdatesPayload(addPayload(file, files));
-  }
-
-  private String addPayload(Path file, PayloadFiles files) throws IOException {
+  private String addPayload(Path file) throws IOException {
     Payload payload = files.addPayload(file);
     payloads.add(payload);
     return payload.getId();

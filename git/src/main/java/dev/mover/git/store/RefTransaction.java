@@ -34,13 +34,14 @@ final class RefTransaction {
   private final BitSet applied = new BitSet();
   private RefTable refs;
 
-  /** {@code rejections} maps the indexes of updates that are already rejected to the reasons. */
-  RefTransaction(RefState initial, List<RefUpdate> updates, Map<Integer, String> rejections) {
+  /** {@code rejections} has the indexes of the updates that are already rejected, by reason. */
+  RefTransaction(RefState initial, List<RefUpdate> updates, Map<String, BitSet> rejections) {
     this.initial = initial;
     this.updates = updates;
     this.refs = initial.refs();
     this.reasons = new String[updates.size()];
-    rejections.forEach((index, reason) -> reasons[index] = reason);
+    rejections.forEach(
+        (reason, indexes) -> indexes.stream().forEach(index -> reasons[index] = reason));
   }
 
   /** Deletions go first, so one push can replace a ref with a directory of refs or the reverse. */

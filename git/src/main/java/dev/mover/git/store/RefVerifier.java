@@ -7,6 +7,7 @@ import dev.mover.git.proto.Manifest;
 import dev.mover.git.refs.Ref;
 import dev.mover.git.refs.RefDigests;
 import dev.mover.git.refs.RefFiles;
+import dev.mover.git.refs.RefPager;
 import dev.mover.git.refs.RefTable;
 import dev.mover.git.wire.PacketLines;
 import dev.mover.protocol.Digest;
@@ -54,10 +55,14 @@ final class RefVerifier {
     files.scanRootRefs(this::addDifference);
     if (!digest.equals(expectedDigest)) {
       readStoredRefs();
-      if (expectedRefs != null) {
-        compareRefs(expectedRefs);
+      try {
+        if (expectedRefs != null) {
+          compareRefs(expectedRefs);
+        }
+        explainDigest(digest);
+      } finally {
+        storedRefs.releasePages();
       }
-      explainDigest(digest);
     }
     if (!differences.isEmpty()) {
       throw new CorruptCopyException(describeDifferences());
@@ -65,10 +70,16 @@ final class RefVerifier {
   }
 
   private Digest readStoredRefs() throws IOException {
-    RefTable.Builder refs = new RefTable.Builder();
-    Digest digest = files.scanRefs(refs::addRef, this::addDifference);
-    storedRefs = refs.build();
-    return digest;
+    RefPager pager = files.openPager();
+    try {
+      RefTable.Builder refs = new RefTable.Builder(pager);
+      Digest digest = files.scanRefs(refs::addRef, this::addDifference);
+      storedRefs = refs.build();
+      return digest;
+    } catch (IOException | RuntimeException e) {
+      pager.abort();
+      throw e;
+    }
   }
 
   private void compareRefs(RefTable expectedRefs) {

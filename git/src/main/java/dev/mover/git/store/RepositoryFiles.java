@@ -66,6 +66,10 @@ final class RepositoryFiles {
     this.stateFile = new StateFile(this.directory);
   }
 
+  Path getDirectory() {
+    return directory;
+  }
+
   PackDirectory getPacks() {
     return packs;
   }

@@ -13,6 +13,7 @@ import dev.mover.git.refs.RefTable;
 import dev.mover.protocol.Digest;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +32,7 @@ final class RepositoryRebase {
 
   private final RepositoryFiles damaged;
   private final RepositoryFiles base;
+  private final List<RefTable> loadedTables = new ArrayList<>();
 
   RepositoryRebase(RepositoryFiles damaged, RepositoryFiles base) {
     this.damaged = damaged;
@@ -38,6 +40,21 @@ final class RepositoryRebase {
   }
 
   void addLaterWrites() throws IOException {
+    try {
+      rebaseFiles();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    } finally {
+      loadedTables.forEach(RefTable::releasePages);
+    }
+  }
+
+  private RefTable loadRefs(RepositoryFiles files) throws IOException {
+    loadedTables.add(files.createRefVerifier().loadRefs().refs());
+    return loadedTables.getLast();
+  }
+
+  private void rebaseFiles() throws IOException {
     Manifest manifest = recoverManifest(damaged);
     List<PackRecord> basePacks = recoverManifest(base).getPacksList();
     Manifest.Builder rebased = manifest.toBuilder().clearPacks().addAllPacks(basePacks);
@@ -77,7 +94,7 @@ final class RepositoryRebase {
    * older values to take: that of one ref, or those of all refs that are absent.
    */
   private RefTable recoverRefs(Manifest manifest) throws IOException {
-    RefTable refs = damaged.createRefVerifier().loadRefs().refs();
+    RefTable refs = loadRefs(damaged);
     Digest difference =
         Digest.fromBytes(manifest.getDigest())
             .minus(RefDigests.hashHead(manifest.getHead().getTarget().toString(ISO_8859_1)));
@@ -87,7 +104,7 @@ final class RepositoryRebase {
     if (difference.equals(Digest.EMPTY)) {
       return refs;
     }
-    RefTable baseRefs = base.createRefVerifier().loadRefs().refs();
+    RefTable baseRefs = loadRefs(base);
     List<Ref> absentRefs = new ArrayList<>();
     for (Ref ref : Iterables.concat(refs, baseRefs)) {
       String name = ref.getName();

@@ -14,6 +14,7 @@ import dev.mover.git.proto.SnapshotRequest;
 import dev.mover.git.refs.Ref;
 import dev.mover.git.refs.RefTable;
 import dev.mover.git.refs.RefUpdate;
+import dev.mover.git.refs.SpoolingRefPager;
 import dev.mover.git.store.ChunkedFile.Chunk;
 import dev.mover.runtime.Failpoints;
 import dev.mover.runtime.ParallelTasks;
@@ -25,6 +26,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -46,6 +48,7 @@ final class RepositoryRestore {
   private final RepositoryFiles files;
   private final PackDirectory packs;
   private final SnapshotSource source;
+  private final SpoolingRefPager refPager;
   private final Set<String> completePackIds = new HashSet<>();
 
   /** The packs of the first response, which need not be read back for the connectivity check. */
@@ -55,9 +58,23 @@ final class RepositoryRestore {
     this.files = files;
     this.packs = files.getPacks();
     this.source = source;
+    this.refPager = new SpoolingRefPager(files.getDirectory());
   }
 
+  /** The caller takes ownership of the result's ref pages. */
   RepositoryState restoreReplica(boolean recheckExisting) throws IOException {
+    try {
+      return copySnapshot(recheckExisting);
+    } catch (UncheckedIOException e) {
+      refPager.abort();
+      throw e.getCause();
+    } catch (IOException e) {
+      refPager.abort();
+      throw e;
+    }
+  }
+
+  private RepositoryState copySnapshot(boolean recheckExisting) throws IOException {
     boolean directoryExisted = files.hasDirectory();
     Set<String> heldPackIds = packs.listPackIds();
     Set<String> verifiedPackIds = recheckExisting ? Set.of() : readVerifiedPackIds();
@@ -131,8 +148,8 @@ final class RepositoryRestore {
     return ByteSource.wrapArray(content);
   }
 
-  private static RefTable readRefs(InputStream input, int refCount) throws IOException {
-    RefTable.Builder refs = new RefTable.Builder();
+  private RefTable readRefs(InputStream input, int refCount) throws IOException {
+    RefTable.Builder refs = new RefTable.Builder(refPager);
     for (int index = 0; index < refCount; index++) {
       RefUpdate ref = RefUpdate.readFrom(input);
       if (ref == null) {

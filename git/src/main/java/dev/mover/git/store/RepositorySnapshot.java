@@ -5,7 +5,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.mover.git.pack.ByteSource;
-import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.Pack;
 import dev.mover.git.proto.PackRecord;
 import dev.mover.git.proto.SnapshotHeader;
@@ -19,6 +18,7 @@ import dev.mover.storage.spi.InvalidRequestException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -69,12 +69,14 @@ final class RepositorySnapshot implements CopySnapshot {
   @Override
   public void serve(ByteString encodedRequest, OutputStream response) throws IOException {
     SnapshotRequest request = SnapshotRequest.parseFrom(encodedRequest);
-    try (ObjectReader _ = retainPacks()) {
+    try (AppliedState.View _ = retainState()) {
       switch (request.getRequestCase()) {
         case OVERVIEW -> serveOverview(request.getOverview(), response);
         case CHUNK -> serveChunk(request.getChunk(), response);
         case REQUEST_NOT_SET -> throw new InvalidRequestException("unknown snapshot request");
       }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 
@@ -128,11 +130,11 @@ final class RepositorySnapshot implements CopySnapshot {
   }
 
   /** Lets a response finish even if the snapshot is closed meanwhile. */
-  private synchronized ObjectReader retainPacks() throws IOException {
-    if (closed) {
+  private synchronized AppliedState.View retainState() throws IOException {
+    if (closed || !state.refState().refs().tryRetainPages()) {
       throw new IOException("snapshot is closed");
     }
-    return state.openReader();
+    return new AppliedState.View(state, state.openReader());
   }
 
   private void serveOverview(SnapshotRequest.Overview request, OutputStream response)

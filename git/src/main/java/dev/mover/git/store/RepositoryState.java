@@ -14,6 +14,7 @@ import dev.mover.git.refs.RefDigests;
 import dev.mover.git.refs.RefState;
 import dev.mover.git.refs.RefTable;
 import dev.mover.protocol.Digest;
+import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.storage.spi.VersionedDigest;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -94,9 +95,22 @@ record RepositoryState(
         List.copyOf(memoryPacks.subList(merge.replacedViewCount(), memoryPacks.size())));
   }
 
+  RepositoryState withRefs(RefTable refs) {
+    return new RepositoryState(versionedDigest, refState.withRefs(refs), packs, memoryPacks);
+  }
+
+  /** Opens a reader for background work. */
   ObjectReader openReader() {
+    return new ObjectReader(listReadablePacks(), memoryPacks);
+  }
+
+  ObjectReader openReader(MemoryAccount account) {
+    return new ObjectReader(listReadablePacks(), memoryPacks, account);
+  }
+
+  private List<Pack> listReadablePacks() {
     List<Pack> readablePacks = new ArrayList<>(packs.size());
     packs.forEach(stored -> readablePacks.add(stored.pack()));
-    return new ObjectReader(readablePacks, memoryPacks);
+    return readablePacks;
   }
 }

@@ -3,6 +3,7 @@ package dev.mover.git.store;
 import dev.mover.git.refs.RefState;
 import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.WriteDecision;
+import java.io.IOException;
 
 /** A validated write to a repository. */
 sealed interface RepositoryWrite extends PreparedWrite permits PreparedPush, PreparedHeadUpdate {
@@ -12,7 +13,14 @@ sealed interface RepositoryWrite extends PreparedWrite permits PreparedPush, Pre
   /** A decision, and the refs once it is applied. */
   record Result(WriteDecision decision, RefState refState) {}
 
-  Result decide(RefState current);
+  Result decide(RefState current) throws IOException;
+
+  default RefUpdateSize getUpdateSize() {
+    return RefUpdateSize.ZERO;
+  }
+
+  /** Tells the write's client that its decision is waiting for memory. */
+  default void reportProgress() throws IOException {}
 
   /** A write owns no files: payloads belong to the storage node once they are added. */
   @Override

@@ -2,6 +2,7 @@ package dev.mover.git.store;
 
 import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.CodedOutputStream;
 import dev.mover.git.proto.Manifest;
 import dev.mover.git.proto.StateRecord;
 import dev.mover.runtime.DurableFiles;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StateFile {
   private static final int FRAME_OVERHEAD_BYTES = 2 * Integer.BYTES;
+  private static final int MAX_WRITE_BYTES = 256 << 10;
   private static final int MIN_COMPACTION_BYTES = 16 << 10;
   private static final int MAX_SIZE_TO_RECORD_RATIO = 16;
 
@@ -77,30 +79,33 @@ final class StateFile {
   }
 
   void appendRecord(StateRecord record) throws IOException {
-    appendFrame(record.toByteArray(), true);
+    appendFrame(record, true);
   }
 
   /** Marks the last record complete. No fsync is needed: without the mark, its writes repeat. */
   void markCompleted(Manifest manifest) throws IOException {
     long maxBytes = (long) MAX_SIZE_TO_RECORD_RATIO * manifest.getSerializedSize();
     if (validBytes < Math.max(MIN_COMPACTION_BYTES, maxBytes)) {
-      appendFrame(new byte[0], false);
+      appendFrame(StateRecord.getDefaultInstance(), false);
       return;
     }
-    byte[] frame = encodeFrame(0, wrapManifest(manifest).toByteArray());
+    byte[] frame = encodeFrame(0, wrapManifest(manifest));
     Path temporaryFile = Files.write(path.resolveSibling("mover-state.tmp"), frame);
     DurableFiles.syncAndRename(temporaryFile, path);
     setLastFrame(0, frame);
   }
 
-  private void appendFrame(byte[] body, boolean durable) throws IOException {
+  private void appendFrame(StateRecord body, boolean durable) throws IOException {
     ByteBuffer frame = ByteBuffer.wrap(encodeFrame(lastChecksum, body));
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
       if (channel.truncate(validBytes).size() < validBytes) {
         throw new CorruptCopyException(path + " is truncated");
       }
       while (frame.hasRemaining()) {
-        channel.write(frame, validBytes + frame.position());
+        // The channel copies what it writes to a native buffer, which the thread then keeps.
+        ByteBuffer part =
+            frame.slice(frame.position(), Math.min(frame.remaining(), MAX_WRITE_BYTES));
+        frame.position(frame.position() + channel.write(part, validBytes + frame.position()));
       }
       if (durable) {
         DurableFiles.sync(List.of(path));
@@ -131,12 +136,12 @@ final class StateFile {
     return body;
   }
 
-  private static byte[] encodeFrame(int previousChecksum, byte[] body) {
-    return ByteBuffer.allocate(FRAME_OVERHEAD_BYTES + body.length)
-        .putInt(body.length)
-        .put(body)
-        .putInt(computeChecksum(previousChecksum, ByteBuffer.wrap(body)))
-        .array();
+  private static byte[] encodeFrame(int previousChecksum, StateRecord body) throws IOException {
+    int length = body.getSerializedSize();
+    ByteBuffer frame = ByteBuffer.allocate(FRAME_OVERHEAD_BYTES + length).putInt(length);
+    body.writeTo(CodedOutputStream.newInstance(frame.array(), Integer.BYTES, length));
+    int checksum = computeChecksum(previousChecksum, frame.slice(Integer.BYTES, length));
+    return frame.putInt(Integer.BYTES + length, checksum).array();
   }
 
   private static int computeChecksum(int previousChecksum, ByteBuffer body) {

@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.ImmutableRangeMap;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
 import com.google.protobuf.ByteString;
 import dev.mover.git.proto.PushOutcome;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.Arrays;
 import org.eclipse.jgit.transport.SideBandOutputStream;
 
 /** Renders the response to a receive-pack request, in the format that the client asked for. */
@@ -22,12 +25,12 @@ public final class PushReport {
   /** Writes the complete response for the {@code outcome} of a committed push. */
   public static void writeOutcome(PushRequest request, ByteString outcome, OutputStream output)
       throws IOException {
-    String[] reasons = new String[request.commands().size()];
+    RangeMap<Integer, String> reasons = TreeRangeMap.create();
     for (PushOutcome.Rejection rejection : PushOutcome.parseFrom(outcome).getRejectionsList()) {
       for (int index = 0; index < rejection.getCommandRangesCount(); index += 2) {
         int start = rejection.getCommandRanges(index);
         int end = start + rejection.getCommandRanges(index + 1);
-        Arrays.fill(reasons, start, end, encodeReason(rejection.getReason()));
+        reasons.put(Range.closedOpen(start, end), encodeReason(rejection.getReason()));
       }
     }
     writeReport(request, UNPACK_OK, reasons, output);
@@ -36,13 +39,13 @@ public final class PushReport {
   /** Writes a complete response that rejects every command; git displays {@code message}. */
   public static void writeRefusal(PushRequest request, String message, OutputStream output)
       throws IOException {
-    writeReport(request, UNPACK_OK, repeatReason(request, message), output);
+    writeReport(request, UNPACK_OK, repeatReason(message), output);
   }
 
   /** Like {@link #writeRefusal}, for a push whose pack was not accepted. */
   public static void writeUnpackError(PushRequest request, String message, OutputStream output)
       throws IOException {
-    writeReport(request, encodeReason(message), repeatReason(request, message), output);
+    writeReport(request, encodeReason(message), repeatReason(message), output);
   }
 
   /** Writes and flushes a packet that git ignores, if the request allows one before the report. */
@@ -54,7 +57,10 @@ public final class PushReport {
   }
 
   private static void writeReport(
-      PushRequest request, String unpackStatus, String[] reasons, OutputStream output)
+      PushRequest request,
+      String unpackStatus,
+      RangeMap<Integer, String> reasons,
+      OutputStream output)
       throws IOException {
     if (!request.usesSideband()) {
       writeStatusLines(request, unpackStatus, reasons, output);
@@ -80,24 +86,28 @@ public final class PushReport {
   }
 
   private static void writeStatusLines(
-      PushRequest request, String unpackStatus, String[] reasons, OutputStream output)
+      PushRequest request,
+      String unpackStatus,
+      RangeMap<Integer, String> reasons,
+      OutputStream output)
       throws IOException {
     if (!request.expectsReport()) {
       return;
     }
     PacketLines.writeLine(output, "unpack " + unpackStatus);
-    for (int index = 0; index < reasons.length; index++) {
-      String name = request.commands().get(index).refName();
-      String line = reasons[index] == null ? "ok " + name : "ng " + name + " " + reasons[index];
-      PacketLines.writeLine(output, Ascii.truncate(line, PacketLines.MAX_PACKET_BYTES - 5, ""));
-    }
+    PushRequest.parse(
+        request.source(),
+        (index, command) -> {
+          String reason = reasons.get(index);
+          String line =
+              reason == null ? "ok " + command.refName() : "ng " + command.refName() + " " + reason;
+          PacketLines.writeLine(output, Ascii.truncate(line, PacketLines.MAX_PACKET_BYTES - 5, ""));
+        });
     PacketLines.writeFlush(output);
   }
 
-  private static String[] repeatReason(PushRequest request, String message) {
-    String[] reasons = new String[request.commands().size()];
-    Arrays.fill(reasons, encodeReason(message));
-    return reasons;
+  private static RangeMap<Integer, String> repeatReason(String message) {
+    return ImmutableRangeMap.of(Range.all(), encodeReason(message));
   }
 
   private static String encodeReason(String message) {

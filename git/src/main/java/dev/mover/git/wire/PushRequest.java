@@ -3,21 +3,20 @@ package dev.mover.git.wire;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.base.Splitter;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.storage.spi.InvalidRequestException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
 import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
 
 /**
  * The part of a receive-pack request that precedes the pack. The probe request that git sends
- * before a large push has no commands; its response is empty.
+ * before a large push has no commands; its response is empty. The commands are not kept in memory,
+ * but parsed from {@code source} again.
  */
-public record PushRequest(List<Command> commands, Set<String> capabilities) {
+public record PushRequest(int commandCount, Set<String> capabilities, Source source) {
   public static final int MAX_COMMAND_COUNT = 1_000_000;
 
   private static final int MAX_SECTION_BYTES = 160 << 20;
@@ -27,14 +26,31 @@ public record PushRequest(List<Command> commands, Set<String> capabilities) {
   /** One ref update. {@code refName} is a binary string; the zero id means an absent ref. */
   public record Command(ObjectId oldId, ObjectId newId, String refName) {}
 
+  /** Opens a buffered stream of the decompressed request body. */
+  @FunctionalInterface
+  public interface Source {
+    InputStream openBody() throws IOException;
+  }
+
+  /** Receives the commands in order. */
+  @FunctionalInterface
+  public interface Visitor {
+    void visitCommand(int index, Command command) throws IOException;
+  }
+
+  public static PushRequest parse(Source source) throws IOException {
+    return parse(source, (_, _) -> {});
+  }
+
   /**
-   * Reads the commands and push options, and leaves {@code input} at the start of the pack.
+   * Reads the commands and push options, and leaves the stream at the start of the pack.
    *
-   * @param input a buffered stream of the decompressed request body
    * @throws InvalidRequestException if the request is malformed or past a limit
    */
-  public static PushRequest parse(InputStream input) throws IOException {
-    List<Command> commands = new ArrayList<>();
+  @CanIgnoreReturnValue
+  public static PushRequest parse(Source source, Visitor visitor) throws IOException {
+    InputStream input = source.openBody();
+    int commandCount = 0;
     Set<String> capabilities = Set.of();
     long sectionBytes = 0;
     for (String line; (line = PacketLines.readLine(input)) != null; ) {
@@ -46,17 +62,18 @@ public record PushRequest(List<Command> commands, Set<String> capabilities) {
       if (separator >= 0) {
         capabilities = Set.copyOf(Splitter.on(' ').splitToList(line.substring(separator + 1)));
       }
-      if (commands.size() == MAX_COMMAND_COUNT) {
+      if (commandCount == MAX_COMMAND_COUNT) {
         throw new InvalidRequestException("push updates more than " + MAX_COMMAND_COUNT + " refs");
       }
-      commands.add(parseCommand(separator < 0 ? line : line.substring(0, separator)));
+      visitor.visitCommand(
+          commandCount++, parseCommand(separator < 0 ? line : line.substring(0, separator)));
     }
     if (capabilities.contains("push-options")) {
       for (String option; (option = PacketLines.readLine(input)) != null; ) {
         sectionBytes = addLineLength(sectionBytes, option);
       }
     }
-    return new PushRequest(Collections.unmodifiableList(commands), capabilities);
+    return new PushRequest(commandCount, capabilities, source);
   }
 
   /** Writes the commands of an atomic push with a status report, and their flush packet. */

@@ -17,12 +17,14 @@ class PushRequestTest {
   @Test
   void mutatedCommandsAreRefusedOrCanBeReported() throws IOException {
     byte[] valid = encodeCommands();
-    assertThat(PushRequest.parse(new ByteArrayInputStream(valid)).commands()).hasSize(2);
+    assertThat(PushRequest.parse(() -> new ByteArrayInputStream(valid)).commandCount())
+        .isEqualTo(2);
     Random random = new Random(1);
     for (int round = 0; round < Integer.getInteger("mover.fuzzCount", 10_000); round++) {
       PushRequest request;
       try {
-        request = PushRequest.parse(new ByteArrayInputStream(mutateBytes(valid, random)));
+        byte[] mutated = mutateBytes(valid, random);
+        request = PushRequest.parse(() -> new ByteArrayInputStream(mutated));
       } catch (InvalidRequestException e) {
         assertThat(e.getMessage()).isNotBlank();
         continue;

@@ -94,6 +94,17 @@ public record MemoryAccount(MemoryBudget budget, MemoryPool pool, ImmutableList<
     }
   }
 
+  /** Returns whether optional data of {@code sizeBytes} would leave the pool half empty. */
+  public boolean hasSpareMemory(long sizeBytes) {
+    return budget.getWaiterCount(pool) == 0
+        && budget.getUsedBytes(pool) + sizeBytes <= budget.getMaxBytes(pool) / 2;
+  }
+
+  /** Returns the same owners' account in {@code otherPool}. */
+  public MemoryAccount withPool(MemoryPool otherPool) {
+    return new MemoryAccount(budget, otherPool, ownerPath);
+  }
+
   public long getMaxReservationBytes() {
     return budget.getMaxReservationBytes(pool);
   }

@@ -14,9 +14,11 @@ public enum MemoryPool {
   NBD_PAYLOADS(1, 28, "payloads of NBD requests and replies"),
   RPC_QUEUES(1, 8, "calls that wait for a handler thread"),
   TRANSFER_BUFFERS(2, 12, "buffers of copies between nodes"),
-  RESPONSES(2, 16, "fetch responses that clients are reading"),
+  FETCH_REQUESTS(0, 24, "the wants and haves of large fetches"),
+  RESPONSES(2, 20, "fetch responses that clients are reading"),
+  RESPONSE_OBJECTS(0, 10, "objects that are decoded for fetch responses"),
   VOLUME_READS(1, 16, "volume data that is being read and sent to gateways"),
-  PREPARED_WRITES(2, 12, "validated writes that wait for their commit"),
+  PREPARED_WRITES(2, 16, "validated writes that wait for their commit"),
   /** Its holders wait for no client and no other node, so its queue always advances. */
   WORK(4, 54, "validation of pushes, enumeration of fetches, large ref updates and pack merges"),
   LOG(4, 20, "log entries"),

@@ -8,11 +8,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A write request between its arrival at the leader and its response. */
 final class PendingWrite {
+  private final WriteDeadline deadline;
   private volatile WriteRequest request;
   private volatile @Nullable PreparedWrite content;
 
-  PendingWrite(WriteRequest request) {
+  PendingWrite(WriteRequest request, WriteDeadline deadline) {
     this.request = request;
+    this.deadline = deadline;
+  }
+
+  WriteDeadline getDeadline() {
+    return deadline;
   }
 
   WriteRequest getRequest() {

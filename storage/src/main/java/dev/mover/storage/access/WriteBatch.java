@@ -50,7 +50,7 @@ final class WriteBatch {
    */
   void commit(NamespaceGroup group, ReceiptLog receipts) throws IOException {
     admitWrites(receipts);
-    if (baseRecord.getState() != CopyState.ACTIVE || !decideContent()) {
+    if (baseRecord.getState() != CopyState.ACTIVE || !decideContent() || hasExpiredWrite()) {
       completeWithRetry();
       return;
     }
@@ -137,6 +137,16 @@ final class WriteBatch {
       changes.get(index).addAllPayloads(contents.get(index).getPayloads());
     }
     return decisions.size() == contents.size();
+  }
+
+  /** The decisions depend on each other, so the other writes are decided again without it. */
+  private boolean hasExpiredWrite() {
+    for (AcceptedWrite accepted : acceptedWrites) {
+      if (accepted.submission().write().getDeadline().isExpired()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void completeWithRetry() {

@@ -10,7 +10,11 @@ import dev.mover.protocol.namespace.Admission;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcExchange;
+import dev.mover.rpc.RpcServer;
 import dev.mover.runtime.Failpoints;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.storage.WriteCredentials;
 import dev.mover.storage.payload.PayloadReplicator;
 import dev.mover.storage.payload.PayloadStore;
@@ -23,15 +27,14 @@ import dev.mover.storage.replica.ReplicaUnavailableException;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.PreparedWrite;
+import dev.mover.storage.spi.RetryableException;
 import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
-import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Admits, validates and commits clients' writes on the leader, and parks them during a pause. */
@@ -51,8 +54,6 @@ public final class WriteService {
   private final DiskSpace diskSpace;
   private final Map<CopyId, WriteQueue> queues = new ConcurrentHashMap<>();
   private final BatchSizeLimit batchSizeLimit = new BatchSizeLimit();
-  private final AtomicLong preparedBytes = new AtomicLong();
-  private final long maxPreparedBytes = Runtime.getRuntime().maxMemory() / 8;
 
   public WriteService(
       NamespaceGroup group,
@@ -75,6 +76,19 @@ public final class WriteService {
 
   public void handleWrite(WriteRequest request, RpcExchange<AccessResponse> exchange)
       throws IOException, InterruptedException {
+    handleWrite(request, exchange, System.nanoTime());
+  }
+
+  /** Returns the handler of a call that has just arrived, and may wait for a thread. */
+  public RpcServer.StreamingHandler<WriteRequest, AccessResponse> createQueuedHandler() {
+    long arrivalNanos = System.nanoTime();
+    return (request, exchange) -> handleWrite(request, exchange, arrivalNanos);
+  }
+
+  private void handleWrite(
+      WriteRequest request, RpcExchange<AccessResponse> exchange, long arrivalNanos)
+      throws IOException, InterruptedException {
+    WriteDeadline deadline = new WriteDeadline(request, exchange, arrivalNanos, System::nanoTime);
     Failpoints.reach("storage.admitWrite", request.getCredential().getCopy().getResourceId());
     if (!credentials.isAuthentic(request.getCredential())
         || request.getRequestId().size() != REQUEST_ID_BYTES) {
@@ -86,18 +100,16 @@ public final class WriteService {
     CopyRecord record = CopyLookup.awaitWriteBase(state, replicas, request);
     try {
       Optional<AccessResponse> earlyResponse = checkBeforeBody(request, record);
-      exchange.respond(
+      deadline.respond(
           earlyResponse.isPresent()
               ? earlyResponse.get()
               : executeWrite(
-                  replicas.getReplica(record.getId()),
-                  new PendingWrite(request),
-                  exchange.getRequestBody()));
+                  replicas.getReplica(record.getId()), new PendingWrite(request, deadline)));
     } catch (InvalidRequestException e) {
-      exchange.respond(
+      deadline.respond(
           AccessResponses.create(AccessResponse.Status.INVALID, record, e.getMessage()));
-    } catch (ReplicaUnavailableException | CorruptCopyException e) {
-      exchange.respond(createRetry(record, e.getMessage()));
+    } catch (ReplicaUnavailableException | CorruptCopyException | RetryableException e) {
+      deadline.respond(createRetry(record, e.getMessage()));
     }
   }
 
@@ -129,12 +141,10 @@ public final class WriteService {
     if (request.getOperation() == WriteRequest.Operation.CONTENT && !diskSpace.acceptsContent()) {
       return Optional.of(createRetry(record, NO_SPACE_MESSAGE));
     }
-    return preparedBytes.get() > maxPreparedBytes
-        ? Optional.of(createRetry(record, "the storage node is overloaded"))
-        : Optional.empty();
+    return Optional.empty();
   }
 
-  private AccessResponse executeWrite(Replica replica, PendingWrite write, InputStream body)
+  private AccessResponse executeWrite(Replica replica, PendingWrite write)
       throws IOException, InterruptedException {
     WriteQueue queue =
         queues.compute(
@@ -154,7 +164,7 @@ public final class WriteService {
             "the resource has more than " + MAX_WRITES_PER_COPY + " writes in progress");
       }
       return write.getRequest().getOperation() == WriteRequest.Operation.CONTENT
-          ? writeContent(replica, queue, write, body)
+          ? writeContent(replica, queue, write)
           : commitWrite(replica, queue, write);
     } catch (IOException e) {
       throw replica.reportReadFailure(e);
@@ -168,15 +178,15 @@ public final class WriteService {
     }
   }
 
-  private AccessResponse writeContent(
-      Replica replica, WriteQueue queue, PendingWrite write, InputStream body)
+  private AccessResponse writeContent(Replica replica, WriteQueue queue, PendingWrite write)
       throws IOException, InterruptedException {
     try (ReplicaHandle handle = replica.acquireHandle();
-        PreparedWrite content = prepareContent(handle, body)) {
-      preparedBytes.addAndGet(content.getMaxBodyBytes());
+        PreparedWrite content = prepareContent(handle, write.getDeadline());
+        MemoryReservation _ = reserveMemory(replica, content)) {
       List<Payload> files = content.getPayloads();
       payloads.holdPayloads(files);
       try {
+        write.getDeadline().finishValidation();
         diskSpace.expectBytes(content.getMaxBodyBytes());
         if (!diskSpace.acceptsContent()) {
           return createRetry(replica.getRecord(), NO_SPACE_MESSAGE);
@@ -193,16 +203,16 @@ public final class WriteService {
         return commitWrite(replica, queue, write);
       } finally {
         payloads.releasePayloads(files);
-        preparedBytes.addAndGet(-content.getMaxBodyBytes());
       }
     }
   }
 
   /** A body that a deposed leader finds invalid may be valid against the current state. */
-  private PreparedWrite prepareContent(ReplicaHandle handle, InputStream body) throws IOException {
+  private PreparedWrite prepareContent(ReplicaHandle handle, WriteDeadline deadline)
+      throws IOException {
     long term = group.getStatus().term();
     try {
-      return handle.getStore().prepareWrite(body, payloads);
+      return handle.getStore().prepareWrite(deadline.openBody(), payloads, deadline);
     } catch (InvalidRequestException e) {
       group.getLog().awaitReadIndex();
       if (group.getStatus().term() != term) {
@@ -211,6 +221,19 @@ public final class WriteService {
       }
       throw e;
     }
+  }
+
+  /** Does not wait, because the write already occupies the memory. Its gateway holds it instead. */
+  private static MemoryReservation reserveMemory(Replica replica, PreparedWrite content)
+      throws RetryableException {
+    MemoryReservation reservation =
+        MemoryBudget.PROCESS
+            .getAccount(MemoryPool.PREPARED_WRITES, replica.getId().getResourceId())
+            .tryReserve(content.getMaxBodyBytes());
+    if (reservation == null) {
+      throw new RetryableException("the storage node is overloaded");
+    }
+    return reservation;
   }
 
   private static AccessResponse commitWrite(Replica replica, WriteQueue queue, PendingWrite write)
@@ -222,6 +245,9 @@ public final class WriteService {
       CopyRecord record = replica.getWriteBaseRecord();
       if (!Copies.isCurrent(record)) {
         return AccessResponses.create(Admission.checkOwnership(record), record, "");
+      }
+      if (write.getDeadline().isExpired()) {
+        return createRetry(record, WriteDeadline.EXPIRY_MESSAGE);
       }
       if (record.getState() == CopyState.PAUSED || remaining.isNegative()) {
         return createRetry(record, "writes are paused for a move");

@@ -25,6 +25,11 @@ public interface CopyStore extends Closeable {
   /** Returns the approximate number of bytes that a restore to an empty directory transfers. */
   long getSizeBytes();
 
+  /** Estimates the heap that closing the store would free, apart from unflushed changes. */
+  default long getHeapBytes() {
+    return 0;
+  }
+
   /**
    * Applies the change whose version is one above the current one; its body may be empty. The
    * result is deterministic and visible to later reads, and need not be durable before {@link
@@ -44,6 +49,12 @@ public interface CopyStore extends Closeable {
    * @throws InvalidRequestException if {@code body} is malformed or past a limit
    */
   PreparedWrite prepareWrite(InputStream body, PayloadFiles payloads) throws IOException;
+
+  /** Overridden if validating or deciding a write can take long, which {@code listener} learns. */
+  default PreparedWrite prepareWrite(
+      InputStream body, PayloadFiles payloads, ProgressListener listener) throws IOException {
+    return prepareWrite(body, payloads);
+  }
 
   /**
    * Decides each write against the current state and the writes before it in the list, and returns

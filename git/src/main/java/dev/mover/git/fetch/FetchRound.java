@@ -1,0 +1,134 @@
+package dev.mover.git.fetch;
+
+import com.google.protobuf.ByteString;
+import dev.mover.git.pack.ObjectReader;
+import dev.mover.git.pack.WorkingMemory;
+import dev.mover.git.refs.RefState;
+import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.InvalidRequestException;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Optional;
+import org.eclipse.jgit.transport.SideBandOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the response to one round of a fetch. A {@link FetchResponder} computes it, and is replaced
+ * by a new one after each wait for memory.
+ */
+final class FetchRound {
+  private static final int PACKET_BYTES_PER_OBJECT = 2048;
+
+  /** Writes the sections that precede the pack, which are the same in every attempt. */
+  @FunctionalInterface
+  interface Preamble {
+    /** Returns null if no pack follows. */
+    @Nullable ShallowUpdate writeSections(FetchResponder responder) throws IOException;
+  }
+
+  private final FetchRequest request;
+  private final RefState state;
+  private final ObjectReader reader;
+  private final PacketOutput output;
+  private final PeerContinuation peers;
+  private final boolean sideband;
+  private final Keepalive keepalive;
+  private boolean isInPackSection;
+
+  FetchRound(
+      FetchRequest request,
+      RefState state,
+      ObjectReader reader,
+      PacketOutput output,
+      PeerContinuation peers) {
+    this.request = request;
+    this.state = state;
+    this.reader = reader;
+    this.output = output;
+    this.peers = peers;
+    sideband = request.hasOption("side-band-64k") || request.hasOption("side-band");
+    keepalive = new Keepalive(output, sideband);
+  }
+
+  void sendResponse(Preamble preamble) throws IOException {
+    try (PackResponse response = new PackResponse(reader)) {
+      PackResponse.Content content;
+      try {
+        content = response.selectContent(() -> attemptRound(preamble), keepalive);
+      } catch (CorruptCopyException e) {
+        if (!isInPackSection || !output.hasStarted()) {
+          throw e;
+        }
+        reader.releaseMemory();
+        peers.copyPack(e, request, output.drainBuffer());
+        return;
+      }
+      if (content == null) {
+        return;
+      }
+      sendPack(response, content);
+    } catch (InvalidRequestException e) {
+      if (!isInPackSection) {
+        throw e;
+      }
+      // The request can never fit in memory, and part of the response may have been sent.
+      if (!sideband) {
+        throw new IOException(e.getMessage(), e);
+      }
+      output.writeBandMessage(PacketOutput.ERROR_BAND, e.getMessage() + "\n");
+    }
+    if (sideband) {
+      output.writeFlushPacket();
+    }
+  }
+
+  private Optional<PackResponse.Content> attemptRound(Preamble preamble) throws IOException {
+    ByteString.Output sections = ByteString.newOutput(0);
+    PacketOutput sectionOutput = new PacketOutput(sections);
+    FetchResponder responder = new FetchResponder(request, state, reader, sectionOutput);
+    ShallowUpdate shallowUpdate = preamble.writeSections(responder);
+    if (!isInPackSection) {
+      sectionOutput.drainBuffer();
+      if (shallowUpdate == null) {
+        reader.releaseMemory();
+      }
+      output.writePackets(sections.toByteString());
+    }
+    if (shallowUpdate == null) {
+      return Optional.empty();
+    }
+    isInPackSection = true;
+    reader.setProgressListener(keepalive::sendIfDue);
+    try {
+      return Optional.of(responder.selectObjects(shallowUpdate, keepalive));
+    } catch (WorkingMemory.ShortageException e) {
+      keepalive.announceWait();
+      throw e;
+    }
+  }
+
+  private void sendPack(PackResponse response, PackResponse.Content content) throws IOException {
+    boolean offsetDeltas = request.hasOption("ofs-delta");
+    var writer = response.createWriter(content, offsetDeltas);
+    int objectCount = content.plan().getObjectCount();
+    if (sideband && !request.hasOption("no-progress")) {
+      String message = "Enumerating objects: " + objectCount + ", done.\n";
+      output.writeBandMessage(PacketOutput.PROGRESS_BAND, message);
+    }
+    // The stream allocates one whole packet, and most packs are a few KiB.
+    int packetBytes =
+        (int)
+            Math.min(
+                (objectCount + 1L) * PACKET_BYTES_PER_OBJECT,
+                request.hasOption("side-band-64k")
+                    ? SideBandOutputStream.MAX_BUF
+                    : SideBandOutputStream.SMALL_BUF);
+    OutputStream pack =
+        sideband
+            ? new SideBandOutputStream(PacketOutput.DATA_BAND, packetBytes, output.drainBuffer())
+            : new BufferedOutputStream(output.drainBuffer());
+    writer.writePack(pack, peers.createEntryFallback(offsetDeltas));
+    pack.flush();
+  }
+}

@@ -1,0 +1,104 @@
+package dev.mover.git.pack;
+
+import com.google.common.primitives.ImmutableIntArray;
+import com.google.common.primitives.ImmutableLongArray;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+
+/**
+ * The stored entries that a new pack consists of, numbered in source order. They are kept as runs
+ * of consecutive ranks, so a full clone needs a few bytes however long its client takes. Immutable.
+ */
+public final class PackPlan {
+  private static final int BYTES_PER_RUN = Long.BYTES + Integer.BYTES;
+
+  private final List<Pack> packs = new ArrayList<>();
+  private final IdentityHashMap<Pack, Integer> packIndexes = new IdentityHashMap<>(4);
+
+  /** The first key of each run. A key has an index into {@link #packs} and a rank in that pack. */
+  private final long[] runKeys;
+
+  /** The index of the first entry of each run, and then the number of entries. */
+  private final int[] runIndexes;
+
+  private final long storedBytes;
+
+  /** {@code entries} are sorted by pack and offset. */
+  PackPlan(List<PackSelection.Entry> entries, ObjectReader reader) throws IOException {
+    ImmutableLongArray.Builder keys = ImmutableLongArray.builder();
+    ImmutableIntArray.Builder indexes = ImmutableIntArray.builder();
+    long previousKey = -2;
+    long totalBytes = 0;
+    for (int index = 0; index < entries.size(); index++) {
+      PackSelection.Entry entry = entries.get(index);
+      if (packs.isEmpty() || packs.getLast() != entry.pack) {
+        packIndexes.put(entry.pack, packs.size());
+        packs.add(entry.pack);
+      }
+      Pack.ReverseIndex order = reader.getReverseIndex(entry.pack);
+      int rank = order.findRank(entry.sourceOffset);
+      if (order.getPosition(rank) != entry.position) {
+        throw entry.pack.getIndex().createFormatError("two objects have one offset");
+      }
+      totalBytes += order.getOffset(rank + 1) - entry.sourceOffset;
+      long key = encodeKey(packs.size() - 1, rank);
+      if (key != previousKey + 1) {
+        keys.add(key);
+        indexes.add(index);
+      }
+      previousKey = key;
+    }
+    runKeys = keys.build().toArray();
+    runIndexes = indexes.add(entries.size()).build().toArray();
+    storedBytes = totalBytes;
+  }
+
+  public int getObjectCount() {
+    return runIndexes[runKeys.length];
+  }
+
+  /** Returns the size of the entries as they are stored. */
+  public long getStoredBytes() {
+    return storedBytes;
+  }
+
+  /** Returns the heap that this plan and a {@link PackWriter} without offset deltas take. */
+  public long getHeapBytes() {
+    return (long) runKeys.length * BYTES_PER_RUN + getObjectCount() / Byte.SIZE;
+  }
+
+  Pack getPack(int index) {
+    return packs.get((int) (runKeys[findRun(index)] >>> Integer.SIZE));
+  }
+
+  int getRank(int index) {
+    int run = findRun(index);
+    return (int) runKeys[run] + index - runIndexes[run];
+  }
+
+  /** Returns the index of a stored entry, or -1 if it is not in the plan. */
+  int findIndex(Pack pack, int rank) {
+    Integer packIndex = packIndexes.get(pack);
+    if (packIndex == null) {
+      return -1;
+    }
+    long key = encodeKey(packIndex, rank);
+    int found = Arrays.binarySearch(runKeys, key);
+    int run = found >= 0 ? found : -found - 2;
+    return run >= 0 && key - runKeys[run] < runIndexes[run + 1] - runIndexes[run]
+        ? runIndexes[run] + (int) (key - runKeys[run])
+        : -1;
+  }
+
+  private int findRun(int index) {
+    int found = Arrays.binarySearch(runIndexes, index);
+    return found >= 0 ? found : -found - 2;
+  }
+
+  private static long encodeKey(int packIndex, int rank) {
+    return ((long) packIndex << Integer.SIZE) | rank;
+  }
+}

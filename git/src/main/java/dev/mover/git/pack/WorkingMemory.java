@@ -1,0 +1,141 @@
+package dev.mover.git.pack;
+
+import dev.mover.runtime.Deadline;
+import dev.mover.runtime.memory.MemoryAccount;
+import dev.mover.runtime.memory.MemoryReservation;
+import dev.mover.runtime.memory.MemoryUnavailableException;
+import dev.mover.storage.spi.InvalidRequestException;
+import dev.mover.storage.spi.ProgressListener;
+import dev.mover.storage.spi.RetryableException;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reservation of one operation, whose need becomes known only as it runs. Growth never waits:
+ * it throws {@link ShortageException}, and the operation drops its data, waits for the whole amount
+ * and starts again. An operation below 1 MiB does not use the budget. For one thread.
+ */
+public final class WorkingMemory implements AutoCloseable {
+  private static final long GRANULE_BYTES = 1 << 20;
+
+  /** A wrong estimate must not make an operation wait for the whole pool. */
+  private static final int MAX_ESTIMATE_DIVISOR = 4;
+
+  /** The reservation cannot grow now. */
+  public static final class ShortageException extends RetryableException {
+    private static final long serialVersionUID = 1;
+
+    private final long retryBytes;
+
+    private ShortageException(long retryBytes) {
+      super("the storage node's memory is in use by other requests");
+      this.retryBytes = retryBytes;
+    }
+
+    /** Returns the amount to wait for before the next attempt. */
+    long getRetryBytes() {
+      return retryBytes;
+    }
+  }
+
+  private MemoryAccount account;
+  private @Nullable MemoryReservation reservation;
+  private long requiredBytes;
+
+  /** The part of the reservation for {@link #requiredBytes}, which may exceed it by a granule. */
+  private long grantedBytes;
+
+  private long optionalBytes;
+
+  public WorkingMemory(MemoryAccount account) {
+    this.account = account;
+  }
+
+  public MemoryAccount getAccount() {
+    return account;
+  }
+
+  /**
+   * Adds to the operation's need.
+   *
+   * @throws InvalidRequestException if the total can never fit
+   */
+  public void reserveBytes(long byteCount) throws IOException {
+    requiredBytes += byteCount;
+    if (requiredBytes >= grantedBytes + GRANULE_BYTES) {
+      long newBytes = requiredBytes - requiredBytes % GRANULE_BYTES;
+      checkFits(newBytes);
+      grow(newBytes, Math.min(2 * requiredBytes, account.getMaxReservationBytes()));
+    }
+  }
+
+  /** Reserves ahead for an estimated further need, so that a wait comes before the work. */
+  public void expectBytes(long byteCount) throws IOException {
+    long newBytes =
+        Math.min(
+            requiredBytes + byteCount, account.getMaxReservationBytes() / MAX_ESTIMATE_DIVISOR);
+    if (newBytes >= grantedBytes + GRANULE_BYTES) {
+      grow(newBytes, newBytes);
+    }
+  }
+
+  /** Throws if an operation that needs {@code sizeBytes} can never run. */
+  public void checkFits(long sizeBytes) throws InvalidRequestException {
+    try {
+      account.checkFits(sizeBytes);
+    } catch (MemoryUnavailableException e) {
+      throw new InvalidRequestException(
+          e.getMessage() + "; transfer the history or the refs in smaller steps", e);
+    }
+  }
+
+  /** Reserves {@code byteCount} for a cache or a pipeline, if the pool has memory to spare. */
+  boolean tryReserveBytes(long byteCount) {
+    if (byteCount > 0
+        && !(account.hasSpareMemory(byteCount)
+            && tryResize(grantedBytes + optionalBytes + byteCount))) {
+      return false;
+    }
+    optionalBytes += byteCount;
+    return true;
+  }
+
+  /** Releases everything, and then waits until the next attempt has {@code sizeBytes}. */
+  void awaitBytes(long sizeBytes, ProgressListener listener) throws IOException {
+    close();
+    reservation = account.reserve(sizeBytes, Deadline.NONE, listener::reportProgress);
+    grantedBytes = sizeBytes;
+  }
+
+  /** Releases everything, and takes later reservations from {@code newAccount}. */
+  void switchAccount(MemoryAccount newAccount) {
+    close();
+    account = newAccount;
+  }
+
+  @Override
+  public void close() {
+    if (reservation != null) {
+      reservation.close();
+    }
+    reservation = null;
+    requiredBytes = 0;
+    grantedBytes = 0;
+    optionalBytes = 0;
+  }
+
+  private void grow(long newBytes, long retryBytes) throws ShortageException {
+    if (!tryResize(newBytes + optionalBytes)) {
+      throw new ShortageException(retryBytes);
+    }
+    grantedBytes = newBytes;
+  }
+
+  private boolean tryResize(long sizeBytes) {
+    if (reservation != null) {
+      return reservation.tryResize(sizeBytes);
+    }
+    reservation = account.tryReserve(sizeBytes);
+    return reservation != null;
+  }
+}

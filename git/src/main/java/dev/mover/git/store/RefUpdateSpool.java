@@ -1,0 +1,88 @@
+package dev.mover.git.store;
+
+import dev.mover.git.refs.RefUpdate;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The ref updates of a push as they arrive: in a list, or in a file once they are large. */
+final class RefUpdateSpool implements Closeable {
+  /** Receives the updates in order. */
+  @FunctionalInterface
+  interface Visitor {
+    void visitUpdate(int index, RefUpdate update) throws IOException;
+  }
+
+  private final Supplier<Path> temporaryPaths;
+  private final List<RefUpdate> updates = new ArrayList<>();
+  private @Nullable Path file;
+  private @Nullable OutputStream output;
+  private int updateCount;
+  private long encodedBytes;
+
+  RefUpdateSpool(Supplier<Path> temporaryPaths) {
+    this.temporaryPaths = temporaryPaths;
+  }
+
+  void addUpdate(RefUpdate update) throws IOException {
+    updates.add(update);
+    updateCount++;
+    encodedBytes += update.getEncodedBytes();
+    if (output == null && getSize().isLarge()) {
+      file = temporaryPaths.get();
+      output = new BufferedOutputStream(Files.newOutputStream(file));
+    }
+    if (output != null) {
+      for (RefUpdate pending : updates) {
+        pending.writeTo(output);
+      }
+      updates.clear();
+    }
+  }
+
+  RefUpdateSize getSize() {
+    return new RefUpdateSize(updateCount, encodedBytes);
+  }
+
+  /** Returns the updates, or none if they are in a file. */
+  List<RefUpdate> getListedUpdates() {
+    return updates;
+  }
+
+  /** Returns the file, which is complete after {@link #close}, or null. */
+  @Nullable Path getFile() {
+    return file;
+  }
+
+  /** Requires {@link #close}. */
+  void visitUpdates(Visitor visitor) throws IOException {
+    if (file == null) {
+      for (int index = 0; index < updates.size(); index++) {
+        visitor.visitUpdate(index, updates.get(index));
+      }
+      return;
+    }
+    try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
+      int index = 0;
+      for (RefUpdate update; (update = RefUpdate.readFrom(input)) != null; ) {
+        visitor.visitUpdate(index++, update);
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (output != null) {
+      output.close();
+    }
+  }
+}

@@ -49,6 +49,22 @@ groups:
           summary: "Node {{ $labels.node }} is down or catching up"
           runbook: docs/runbook.md#a-node-is-down
 
+      - alert: MoverNamespaceUnderReplicated
+        expr: max by (namespace) (mover_namespace_replicas) < max by (namespace) (mover_namespace_configured_replicas)
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Namespace {{ $labels.namespace }} has fewer members than configured and accepts no placement"
+          runbook: docs/runbook.md#a-group-lacks-members
+
+      - alert: MoverDirectoryUnderReplicated
+        expr: max(mover_directory_replicas) < max(mover_directory_configured_replicas)
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The directory has fewer members than configured"
+          runbook: docs/runbook.md#a-group-lacks-members
+
       - alert: MoverNoCoordinator
         expr: max(mover_coordinators) == 0
         for: 5m

@@ -76,11 +76,11 @@ final class DirectoryService {
     if (!batch.getCommandsList().stream().allMatch(DirectoryCommand::hasRegisterNamespace)) {
       incarnations.checkServing();
     }
-    return executeBatch(batch);
+    validateBatch(batch);
+    return new RedundancyCheck(store, heartbeats).executePermitted(batch, this::executeBatch);
   }
 
   private DirectoryResults executeBatch(DirectoryBatch batch) throws IOException {
-    validateBatch(batch);
     DirectoryBatch.Builder entry = batch.toBuilder();
     long timeMillis = clock.millis();
     entry.getCommandsBuilderList().forEach(command -> command.setTimeMillis(timeMillis));
@@ -208,6 +208,8 @@ final class DirectoryService {
         .addAllCoordinators(heartbeats.listNodes(NodeRole.COORDINATOR))
         .addAllGateways(heartbeats.listNodes(NodeRole.GATEWAY))
         .addAllDirectoryMembers(log.getStatus().members())
+        .setDirectoryVoterCount(log.getStatus().voterCount())
+        .setDirectoryConfiguredReplicaCount(log.getStatus().configuredReplicaCount())
         .setDirectoryLeaderId(nodeId)
         .setDirectoryLoss(incarnations.describeLoss().orElse(""))
         .addAllReadyDirectoryMemberIds(

@@ -15,6 +15,8 @@ import java.util.Set;
  * @param firstRetainedIndex entries below it will not be applied again here or sent to any member
  * @param incarnationId identifies the group since its formation from empty disks; empty before that
  * @param featureLevel the {@link dev.mover.protocol.FeatureLevel} that every member supports
+ * @param voterCount includes an erased disk until its successor votes, unlike {@code voterIds}
+ * @param configuredReplicaCount the number of voters that the group should have
  */
 public record LogStatus(
     boolean ready,
@@ -26,4 +28,4 @@ public record LogStatus(
     long appliedIndex,
     long firstRetainedIndex,
     String incarnationId,
-    int featureLevel) {}
+    int featureLevel, int voterCount, int configuredReplicaCount) {}

@@ -39,13 +39,15 @@ final class MembershipManager {
   private final RaftMember member;
   private final StatusTracker status;
   private final PeerTransport transport;
+  private final DataHandover handover;
 
   MembershipManager(
-      MemberContext context, RaftMember member, StatusTracker status, PeerTransport transport) {
+      MemberContext context, RaftMember member, StatusTracker status, PeerTransport transport, DataHandover handover) {
     this.context = context;
     this.member = member;
     this.status = status;
     this.transport = transport;
+    this.handover = handover;
   }
 
   /** Adds the new disk of a node that is already a member. */
@@ -64,7 +66,7 @@ final class MembershipManager {
         !previous.isEmpty(),
         "node "
             + joiner.getNodeId()
-            + " is not a member; an operator must add it with 'node replace'");
+            + " is not a member; an operator must add it with 'node add' or 'node replace'");
     checkRequest(
         previous.stream().allMatch(old -> fetchStatus(old).isEmpty()),
         "another running member has the node id " + joiner.getNodeId());
@@ -99,9 +101,15 @@ final class MembershipManager {
     addLearner(joiner, oldNodeId);
   }
 
+  /** A voter that does not respond has no data to offer, so it never waits for the others. */
   synchronized void removeNode(String nodeId) throws IOException {
     for (Member target : Memberships.findByNodeId(getLeaderMembership(), nodeId)) {
-      removeMember(target);
+      List<Member> voters = getLeaderMembership().getVotersList();
+      removeMember(
+          target,
+          voters.contains(target) && fetchStatus(target).isPresent()
+              ? voters.stream().filter(voter -> !voter.equals(target)).filter(this::listsMissingData).toList()
+              : List.of());
     }
   }
 
@@ -118,7 +126,13 @@ final class MembershipManager {
         continue;
       }
       if (replaced.isPresent() && (!learner || membership.getVotersCount() == MAX_VOTER_COUNT)) {
-        removeMember(replaced.get());
+        // The erased disk of the same node holds nothing that the new one could wait for.
+        boolean awaitsData =
+            !replaced.get().getNodeId().equals(candidate.getNodeId()) && listsMissingData(candidate);
+        if (awaitsData && !handover.isNearlyComplete(candidate)) {
+          continue;
+        }
+        removeMember(replaced.get(), awaitsData ? List.of(candidate) : List.of());
       }
       if (learner && getLeaderMembership().getVotersCount() < MAX_VOTER_COUNT) {
         commitChange(candidate, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
@@ -171,15 +185,18 @@ final class MembershipManager {
     for (Member learner : membership.getLearnersList()) {
       if (learner.getNodeId().equals(oldNodeId)
           || (!replacedDiskId.isEmpty() && learner.getReplacedDiskId().equals(replacedDiskId))) {
-        removeMember(learner);
+        removeMember(learner, List.of());
       }
     }
+    boolean isThirdMember =
+        oldNodeId.isEmpty() && Memberships.streamMembers(membership).count() + 1 == MAX_VOTER_COUNT;
     commitChange(
-        joiner.toBuilder().setReplacedDiskId(replacedDiskId).build(),
+        joiner.toBuilder().setReplacedDiskId(replacedDiskId).setConfiguredReplicaCount(isThirdMember ? MAX_VOTER_COUNT : status.getStatus().configuredReplicaCount()).build(),
         MembershipChangeMode.ADD_LEARNER);
   }
 
-  private void removeMember(Member target) throws IOException {
+  /** Removes {@code target} once each of {@code successors} holds all data. */
+  private void removeMember(Member target, List<Member> successors) throws IOException {
     Membership membership = getLeaderMembership();
     if (Memberships.isVoter(membership, target.getDiskId())) {
       checkRequest(
@@ -196,7 +213,12 @@ final class MembershipManager {
       resignLeadership();
       throw RpcException.notLeader(null);
     }
-    commitChange(target, MembershipChangeMode.REMOVE_MEMBER);
+    handover.commitRemoval(
+        successors,
+        () -> {
+          commitChange(target, MembershipChangeMode.REMOVE_MEMBER);
+          return target;
+        });
   }
 
   private void commitChange(Member subject, MembershipChangeMode mode) throws IOException {
@@ -261,6 +283,14 @@ final class MembershipManager {
     checkRequest(
         FeatureLevel.fromField(supportedLevel) >= context.getFeatureLevel(),
         "node %s runs an older version than its group; upgrade it first".formatted(nodeId));
+  }
+
+  /** Returns false for a member that is known to run a build without that call. */
+  private boolean listsMissingData(Member target) {
+    return context.getFeatureLevel() > FeatureLevel.BASELINE
+        || fetchStatus(target)
+            .map(reply -> reply.getSupportedFeatureLevel() > FeatureLevel.BASELINE)
+            .orElse(true);
   }
 
   private boolean isCaughtUp(Member candidate) {

@@ -1,5 +1,7 @@
 package dev.mover.replication;
 
+import dev.mover.protocol.MissingData;
+import java.util.Collection;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
@@ -48,6 +50,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
   private final Prober prober;
   private final RecoveryGate recoveryGate;
   private final StatusTracker status;
+  private final DataHandover handover;
   private final IdleBackoff idleBackoff = new IdleBackoff();
   private final CountDownLatch startupFinished = new CountDownLatch(1);
   private volatile @Nullable Running running;
@@ -60,6 +63,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
     prober = new Prober(context);
     recoveryGate = new RecoveryGate(context, prober);
     status = new StatusTracker(context, applier);
+    handover = new DataHandover(context);
   }
 
   /** Opens the log and returns without waiting for the other members. */
@@ -85,7 +89,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
     RaftLog<R> log =
         new RaftLog<>(new MemberContext(options, store, lifecycle, client), stateMachine);
     log.registerPeerMethods(server);
-    log.registerAdminMethods(server);
+    log.registerAdminMethods(server, stateMachine);
     lifecycle.startThread("raft-startup", log::runStartup);
     return log;
   }
@@ -98,6 +102,11 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
   @Override
   public R proposeDeferrable(ByteString command) throws IOException {
     return commitCommand(command, false);
+  }
+
+  @Override
+  public R proposeHeldBy(Collection<String> holderIds, ByteString command) throws IOException {
+    return handover.proposeHeldBy(holderIds, () -> proposeDeferrable(command));
   }
 
   private R commitCommand(ByteString command, boolean urgent) throws IOException {
@@ -229,7 +238,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
             context,
             new RaftMember.Parts(
                 applier, proposals, reads, transport, recoveryGate, retention, status));
-    MembershipManager membership = new MembershipManager(context, member, status, transport);
+    MembershipManager membership = new MembershipManager(context, member, status, transport, handover);
     GroupJoiner joiner = new GroupJoiner(context, status);
     PeriodicTask compaction =
         PeriodicTask.start(
@@ -282,7 +291,13 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
         });
   }
 
-  private void registerAdminMethods(RpcServer server) {
+  private void registerAdminMethods(RpcServer server, ReplicatedStateMachine<R> stateMachine) {
+    server.register(
+        GroupMethods.LIST_MISSING_DATA,
+        index -> {
+          awaitApplied(index.getValue(), REQUEST_TIMEOUT);
+          return MissingData.newBuilder().addAllItems(stateMachine.listMissingData()).build();
+        });
     server.register(GroupMethods.GET_STATUS, _ -> describeGroup());
     server.register(
         GroupMethods.REPLACE_MEMBER,

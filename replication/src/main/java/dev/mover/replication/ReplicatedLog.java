@@ -1,5 +1,6 @@
 package dev.mover.replication;
 
+import java.util.Collection;
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
@@ -27,6 +28,12 @@ public interface ReplicatedLog<R> extends Closeable {
    * few milliseconds later, in a batch with others.
    */
   R proposeDeferrable(ByteString command) throws IOException;
+
+  /**
+   * Like {@link #proposeDeferrable}, for a command whose data only the nodes {@code holderIds} have.
+   * It waits while a voter is being removed, and is refused if a holder is no longer a voter.
+   */
+  R proposeHeldBy(Collection<String> holderIds, ByteString command) throws IOException;
 
   /**
    * Confirms leadership with a majority (ReadIndex), and waits until every command committed before

@@ -1,5 +1,6 @@
 package dev.mover.replication;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.NodeAddress;
 import java.io.IOException;
@@ -54,4 +55,12 @@ public interface ReplicatedStateMachine<R> {
    * the state is still valid at its previous applied index, and the log tries again.
    */
   void transferState(NodeAddress peer, long minimumIndex) throws IOException;
+
+  /**
+   * Names data that applied commands refer to, that does not travel in the log, and that this
+   * member has yet to fetch. A voter is removed only once its successors lack nothing.
+   */
+  default List<String> listMissingData() throws IOException {
+    return List.of();
+  }
 }

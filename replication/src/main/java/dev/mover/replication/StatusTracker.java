@@ -1,5 +1,6 @@
 package dev.mover.replication;
 
+import java.util.Optional;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.GroupMember;
 import dev.mover.protocol.GroupStatus;
@@ -26,7 +27,7 @@ final class StatusTracker {
       Membership membership,
       List<NodeAddress> nodes,
       Set<String> voterIds,
-      boolean includesLocalMember) {}
+      boolean includesLocalMember, int configuredReplicaCount) {}
 
   private final MemberContext context;
   private final Applier<?> applier;
@@ -114,7 +115,9 @@ final class StatusTracker {
         appliedIndex,
         context.store().getFirstRetainedIndex(),
         getIncarnationId(),
-        context.getFeatureLevel());
+        context.getFeatureLevel(),
+        currentMembers.membership().getVotersCount(),
+        currentMembers.configuredReplicaCount());
   }
 
   GroupStatus describeGroup(RecoveryGate gate) {
@@ -181,10 +184,14 @@ final class StatusTracker {
     Set<String> voterIds = new HashSet<>();
     membership.getVotersList().forEach(member -> voterIds.add(member.getNodeId()));
     membership.getLearnersList().forEach(member -> voterIds.remove(member.getNodeId()));
+    Optional<Member> local = Memberships.findMember(membership, context.getDiskId());
+    int peerCount =
+        local.map(Member::getConfiguredReplicaCount).orElse(0) == 0 ? context.options().peers().size() : 0;
     return new MemberList(
         membership,
         List.copyOf(nodes.values()),
         Set.copyOf(voterIds),
-        Memberships.findMember(membership, context.getDiskId()).isPresent());
+        local.isPresent(),
+        Memberships.streamMembers(membership).mapToInt(Member::getConfiguredReplicaCount).reduce(peerCount, Math::max));
   }
 }

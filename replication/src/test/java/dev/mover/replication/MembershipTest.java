@@ -1,5 +1,9 @@
 package dev.mover.replication;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import com.google.protobuf.ByteString;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -138,6 +142,39 @@ class MembershipTest {
   }
 
   @Test
+  void oldMemberIsRemovedOnlyAfterTheNewOneHasFetchedItsData() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      TestNode leader = group.waitForLeader();
+      TestNode old = group.getOtherMembers(leader).getFirst();
+      AtomicInteger checkCount = new AtomicInteger();
+      AtomicBoolean isFetched = new AtomicBoolean();
+      // Another item is missing at each check, as if moves kept landing.
+      group.spare.start(
+          state ->
+              state.missingData =
+                  () -> isFetched.get() ? List.of() : List.of("item-" + checkCount.incrementAndGet()));
+      replaceMember(group, old.id);
+      group.waitUntil("the leader holds back commands and polls", () -> checkCount.get() > 5);
+      assertThat(leader.getLog().getStatus().voterIds()).contains(old.id);
+      CompletableFuture<Void> proposal =
+          CompletableFuture.runAsync(
+              () ->
+                  assertThatThrownBy(
+                          () ->
+                              leader.getLog().proposeHeldBy(List.of(leader.id, old.id), ByteString.copyFromUtf8("late")))
+                      .hasMessageContaining("the voters are now"));
+      int checksBeforeFetch = checkCount.get() + 2;
+      group.waitUntil("the leader polls again", () -> checkCount.get() > checksBeforeFetch);
+
+      isFetched.set(true);
+
+      proposal.join();
+      group.waitForVoters(Stream.concat(group.getOtherMembers(old).stream(), Stream.of(group.spare)).toList());
+      assertThat(group.spare.getLog().getStatus().configuredReplicaCount()).isEqualTo(3);
+    }
+  }
+
+  @Test
   void fourthMemberAndUnknownOldNodeAreRefused() throws IOException {
     try (TestGroup group = TestGroup.start(directory)) {
       group.spare.start();
@@ -160,6 +197,7 @@ class MembershipTest {
       leader.crash();
       expected.addAll(group.proposeNames("b", 5));
       group.waitForNames(expected);
+      assertThat(group.spare.getLog().getStatus().configuredReplicaCount()).isEqualTo(memberCount);
     }
   }
 

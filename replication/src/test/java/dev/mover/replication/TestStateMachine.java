@@ -1,5 +1,6 @@
 package dev.mover.replication;
 
+import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.runtime.DurableFiles;
@@ -30,6 +31,7 @@ final class TestStateMachine implements ReplicatedStateMachine<Integer> {
   volatile boolean transferFails;
   volatile boolean applyFails;
   volatile boolean checkpointGivesUp;
+  volatile Supplier<List<String>> missingData = List::of;
 
   /** The Raft thread blocks in {@link #ensurePayloads} while a test holds this lock. */
   final ReentrantLock payloadLock = new ReentrantLock();
@@ -104,6 +106,11 @@ final class TestStateMachine implements ReplicatedStateMachine<Integer> {
     }
     DurableFiles.replace(file, content.getBytes(StandardCharsets.UTF_8));
     loadCheckpoint();
+  }
+
+  @Override
+  public List<String> listMissingData() {
+    return missingData.get();
   }
 
   private synchronized void loadCheckpoint() throws IOException {

@@ -1,5 +1,7 @@
 package dev.mover.rpc;
 
+import com.google.protobuf.Int64Value;
+import dev.mover.protocol.MissingData;
 import com.google.protobuf.Empty;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.RemoveMemberRequest;
@@ -12,13 +14,20 @@ public final class GroupMethods {
       new RpcMethod<>("group.getStatus", Empty.parser(), GroupStatus.parser());
 
   /**
-   * Sent to the leader. Returns once the new node is a learner. When it has caught up, whichever
+   * Sent to the leader. Returns once the new node is a learner. When it has caught up and holds all data, whichever
    * member leads removes the old member and promotes the new one; poll {@link #GET_STATUS}.
    */
   public static final RpcMethod<ReplaceMemberRequest, GroupStatus> REPLACE_MEMBER =
       new RpcMethod<>("group.replaceMember", ReplaceMemberRequest.parser(), GroupStatus.parser());
 
-  /** Sent to the leader. Refused if the remaining voters have no responsive majority. */
+  /** Sent to any member at feature level 2, which first applies the log up to the given index. */
+  public static final RpcMethod<Int64Value, MissingData> LIST_MISSING_DATA =
+      new RpcMethod<>("group.listMissingData", Int64Value.parser(), MissingData.parser());
+
+  /**
+   * Sent to the leader. Refused if the remaining voters have no responsive majority, or lack data
+   * while the member still responds.
+   */
   public static final RpcMethod<RemoveMemberRequest, GroupStatus> REMOVE_MEMBER =
       new RpcMethod<>("group.removeMember", RemoveMemberRequest.parser(), GroupStatus.parser());
 

@@ -33,6 +33,8 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  */
 public final class LocalCluster {
+  private static final int MAX_GROUP_SIZE = 3;
+
   private final ClusterFiles files;
   private final Map<String, LocalNode> nodesById = new ConcurrentHashMap<>();
   private volatile ClusterFiles.Manifest manifest;
@@ -260,28 +262,55 @@ public final class LocalCluster {
             }));
   }
 
-  /** Creates, without starting it, an empty node that can join the group of node {@code id}. */
+  /** Creates, without starting it, an empty node that can replace node {@code id}. */
   public LocalNode createReplacement(String id) throws IOException {
     NodeConfig replaced = getNode(id).getConfig();
-    List<NodeConfig.Peer> peers =
-        getNodes(replaced.role()).stream()
-            .map(LocalNode::getConfig)
-            .filter(config -> config.namespace().equals(replaced.namespace()))
-            .map(config -> new NodeConfig.Peer(config.id(), config.advertisedAddress()))
-            .toList();
-    if (peers.size() > getReplicaCount()) {
-      NodeConfig.Peer pending = peers.getLast();
-      throw new IOException(
-          "an earlier replacement in the group of %s is unfinished; resume it with 'mover node replace ID --new-id %s --new-address %s'"
-              .formatted(id, pending.id(), pending.address()));
-    }
+    return createJoiningNode(replaced.role(), replaced.namespace(), MAX_GROUP_SIZE + 1);
+  }
+
+  /** Creates, without starting it, a further member of a namespace or, for "", the directory. */
+  public LocalNode createMember(String namespace) throws IOException {
+    return createJoiningNode(
+        namespace.isEmpty() ? NodeRole.DIRECTORY : NodeRole.STORAGE, namespace, MAX_GROUP_SIZE);
+  }
+
+  private LocalNode createJoiningNode(NodeRole role, String namespace, int maxNodeCount)
+      throws IOException {
     return addNodes(
-            () ->
-                List.of(
-                    new NodeFactory(files, replaced.settings(), usesTls())
-                        .createSingleNode(
-                            replaced.role(), replaced.namespace(), peers, getDirectoryAddresses())))
+            () -> {
+              List<NodeConfig> members =
+                  getNodes(role).stream()
+                      .map(LocalNode::getConfig)
+                      .filter(config -> config.namespace().equals(namespace))
+                      .toList();
+              checkGroupSize(namespace, members, maxNodeCount);
+              List<NodeConfig.Peer> peers =
+                  members.stream()
+                      .map(config -> new NodeConfig.Peer(config.id(), config.advertisedAddress()))
+                      .toList();
+              return List.of(
+                  new NodeFactory(files, members.getFirst().settings(), usesTls())
+                      .createSingleNode(role, namespace, peers, getDirectoryAddresses()));
+            })
         .getFirst();
+  }
+
+  private static void checkGroupSize(String namespace, List<NodeConfig> members, int maxNodeCount)
+      throws IOException {
+    if (members.isEmpty()) {
+      throw new IOException("namespace '" + namespace + "' does not exist");
+    }
+    NodeConfig newest = members.getLast();
+    if (members.size() > MAX_GROUP_SIZE) {
+      throw new IOException(
+          "an earlier replacement in this group is unfinished; resume it with 'mover node replace ID --new-id %s --new-address %s', or abandon it with 'mover node remove %s'"
+              .formatted(newest.id(), newest.advertisedAddress(), newest.id()));
+    }
+    if (members.size() >= maxNodeCount) {
+      throw new IOException(
+          "the group already has %d nodes, %s; use 'mover node replace', or remove one first"
+              .formatted(members.size(), members.stream().map(NodeConfig::id).toList()));
+    }
   }
 
   /** Stops nodes and excludes them from later starts. Their directories are kept. */

@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "audit",
-    description = "List leftover copies and unexplained directories, and why each is kept.")
+    description = "List leftover copies and unexplained directories with why each is kept, and groups that lack members.")
 final class AuditCommand extends BaseCommand {
   @Override
   protected void execute() throws IOException {

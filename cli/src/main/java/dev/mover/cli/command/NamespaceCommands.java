@@ -34,6 +34,8 @@ final class NamespaceCommands extends CommandSupport {
             "name",
             "state",
             "available",
+            "replicaCount",
+            "configuredReplicaCount",
             "resourceCount",
             "copyCount",
             "freeBytes",

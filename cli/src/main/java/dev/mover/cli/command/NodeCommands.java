@@ -1,5 +1,6 @@
 package dev.mover.cli.command;
 
+import dev.mover.cli.cluster.LocalNode;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.Empty;
 import dev.mover.cli.CommandSupport;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -27,9 +29,29 @@ import picocli.CommandLine.Parameters;
     name = "node",
     addMethodSubcommands = false,
     subcommands = RebuildGroupCommand.class,
-    description = "Run, replace and remove nodes.")
+    description = "Run, add, replace and remove nodes.")
 final class NodeCommands extends CommandSupport {
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Names a node that the operator has started. */
+  static final class NewNodeOptions {
+    @Option(
+        names = "--new-id",
+        paramLabel = "ID",
+        description = "Id of a running, empty node whose peers are the current members.")
+    private @Nullable String id;
+
+    @Option(
+        names = "--new-address",
+        paramLabel = "HOST:PORT",
+        description = "Advertised address of that node.")
+    private @Nullable String address;
+  }
+
+  @FunctionalInterface
+  private interface LocalNodeFactory {
+    LocalNode createNode(LocalCluster cluster) throws IOException;
+  }
 
   @Command(name = "run", description = "Run one node in the foreground until SIGTERM.")
   void runNode(
@@ -57,47 +79,54 @@ final class NodeCommands extends CommandSupport {
   }
 
   @Command(
+      name = "add",
+      description =
+          "Add an empty node to a namespace or the directory that has fewer than three. A local cluster starts the new node itself.")
+  void addNode(
+      @Parameters(paramLabel = "NS", arity = "0..1") @Nullable String namespace,
+      @Option(names = "--directory", description = "Add the node to the directory.") boolean isDirectory,
+      @Mixin NewNodeOptions newNode)
+      throws IOException {
+    if (isDirectory == (namespace != null) || "".equals(namespace)) {
+      throw new UsageException("pass either a namespace or --directory");
+    }
+    String newId =
+        joinNode(
+            newNode,
+            cluster -> cluster.createMember(namespace == null ? "" : namespace),
+            (namespace == null ? "/directory" : ApiClient.formatItemPath("/namespaces", namespace)) + "/nodes",
+            "add " + (namespace == null ? "--directory" : namespace));
+    getOutput().printResult(Map.of("id", newId), "Added node " + newId + ".");
+  }
+
+  @Command(
       name = "replace",
       description =
           "Replace a storage or directory node with an empty one. A local cluster starts the new node itself.")
-  void replaceNode(
-      @Parameters(paramLabel = "ID") String id,
-      @Option(
-              names = "--new-id",
-              paramLabel = "ID",
-              description = "Id of a running, empty node whose peers are the current members.")
-          @Nullable String newId,
-      @Option(
-              names = "--new-address",
-              paramLabel = "HOST:PORT",
-              description = "Advertised address of that node.")
-          @Nullable String newAddress)
+  void replaceNode(@Parameters(paramLabel = "ID") String id, @Mixin NewNodeOptions newNode)
       throws IOException {
-    Optional<Path> directory = getGlobalOptions().findClusterDirectory();
-    String replacementId;
-    if (newId != null && newAddress != null) {
-      requestReplacement(id, newId, newAddress);
-      replacementId = newId;
-    } else if (newId == null && newAddress == null && directory.isPresent()) {
-      replacementId = replaceLocalNode(LocalCluster.open(directory.get()), id);
-    } else {
-      throw new UsageException(
-          "pass both --new-id and --new-address, or neither in a local cluster");
-    }
+    String newId =
+        joinNode(newNode, cluster -> createReplacement(cluster, id), getPath(id) + "/replace", "replace " + id);
     removeLocalNode(id);
     getOutput()
         .printResult(
-            Map.of("id", id, "newNodeId", replacementId),
-            "Replaced node " + id + " with " + replacementId + ".");
+            Map.of("id", id, "newNodeId", newId), "Replaced node " + id + " with " + newId + ".");
   }
 
   @Command(
       name = "remove",
-      description = "Remove a storage or directory node from its group. Its files are kept.")
+      description =
+          "Remove a storage or directory node from its group, or abandon its addition. Its files are kept.")
   void removeNode(@Parameters(paramLabel = "ID") String id) throws IOException {
-    JsonNode result = connect().post(getPath(id) + "/remove");
+    try {
+      connect().post(getPath(id) + "/remove");
+    } catch (ApiException e) {
+      if (e.getStatus() != HttpURLConnection.HTTP_NOT_FOUND || !isJoiningLocalNode(id)) {
+        throw e;
+      }
+    }
     removeLocalNode(id);
-    getOutput().printResult(result, "Removed node " + id + ".");
+    getOutput().printResult(Map.of("id", id), "Removed node " + id + ".");
   }
 
   @Command(
@@ -148,7 +177,7 @@ final class NodeCommands extends CommandSupport {
     }
   }
 
-  private String replaceLocalNode(LocalCluster cluster, String id) throws IOException {
+  private static LocalNode createReplacement(LocalCluster cluster, String id) throws IOException {
     NodeRole role = cluster.getNode(id).getConfig().role();
     if (role == NodeRole.GATEWAY || role == NodeRole.COORDINATOR) {
       throw new IOException(
@@ -158,27 +187,63 @@ final class NodeCommands extends CommandSupport {
               + role
               + " and holds no data; restart it with 'mover cluster start-node'");
     }
-    NodeConfig replacement = cluster.createReplacement(id).getConfig();
-    cluster.startNode(replacement.id());
+    return cluster.createReplacement(id);
+  }
+
+  /**
+   * Posts the node that {@code options} names, or a new local one, to {@code path}, and returns its
+   * id. {@code subcommand} resumes the operation.
+   */
+  private String joinNode(
+      NewNodeOptions options, LocalNodeFactory factory, String path, String subcommand)
+      throws IOException {
+    if (options.id != null && options.address != null) {
+      requestJoin(path, options.id, options.address);
+      return options.id;
+    }
+    Optional<Path> directory = getGlobalOptions().findClusterDirectory();
+    if (options.id != null || options.address != null || directory.isEmpty()) {
+      throw new UsageException(
+          "pass both --new-id and --new-address, or neither in a local cluster");
+    }
+    LocalCluster cluster = LocalCluster.open(directory.get());
+    NodeConfig node = factory.createNode(cluster).getConfig();
     try {
-      requestReplacement(id, replacement.id(), replacement.advertisedAddress());
+      cluster.startNode(node.id());
+    } catch (IOException e) {
+      removeLocalNode(node.id());
+      throw e;
+    }
+    try {
+      requestJoin(path, node.id(), node.advertisedAddress());
     } catch (IOException e) {
       if (e instanceof ApiException refusal
           && refusal.getStatus() < HttpURLConnection.HTTP_INTERNAL_ERROR) {
-        removeLocalNode(replacement.id());
+        removeLocalNode(node.id());
         throw e;
       }
       // The new node may already be a member, so it keeps running.
       throw new IOException(
-          "%s; resume with 'mover node replace %s --new-id %s --new-address %s'"
-              .formatted(e.getMessage(), id, replacement.id(), replacement.advertisedAddress()),
+          "%s; resume with 'mover node %s --new-id %s --new-address %s', or abandon with 'mover node remove %s'"
+              .formatted(e.getMessage(), subcommand, node.id(), node.advertisedAddress(), node.id()),
           e);
     }
-    return replacement.id();
+    return node.id();
   }
 
-  private void requestReplacement(String id, String newId, String newAddress) throws IOException {
-    connect().post(getPath(id) + "/replace", Map.of("newNodeId", newId, "newAddress", newAddress));
+  private void requestJoin(String path, String newId, String newAddress) throws IOException {
+    connect().post(path, Map.of("newNodeId", newId, "newAddress", newAddress));
+  }
+
+  /** Returns whether {@code id} is a local node that was created to join an existing group. */
+  private boolean isJoiningLocalNode(String id) throws IOException {
+    Optional<Path> directory = getGlobalOptions().findClusterDirectory();
+    return directory.isPresent()
+        && LocalCluster.open(directory.get())
+            .findNode(id)
+            .map(node -> node.getConfig().peers())
+            .filter(peers -> !peers.isEmpty() && peers.stream().noneMatch(peer -> peer.id().equals(id)))
+            .isPresent();
   }
 
   private void removeLocalNode(String id) throws IOException {

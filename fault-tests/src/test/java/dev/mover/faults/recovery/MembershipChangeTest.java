@@ -86,11 +86,4 @@ final class MembershipChangeTest extends RecoveryTestBase {
     }
   }
 
-  private Processes.Result tryMover(String... arguments) throws IOException {
-    try {
-      return TestCluster.attach(cluster.getCluster().getDirectory()).tryMover(arguments);
-    } finally {
-      cluster.getCluster().reloadNodes();
-    }
-  }
 }

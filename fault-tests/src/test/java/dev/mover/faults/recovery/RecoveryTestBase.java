@@ -1,5 +1,7 @@
 package dev.mover.faults.recovery;
 
+import dev.mover.faults.fixture.TestCluster;
+import dev.mover.faults.fixture.Processes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -207,6 +209,14 @@ abstract class RecoveryTestBase {
     cluster.getFailpoints(nodeId).setAction("storage.writeCheckpoint", NodeFailpoints.Action.BLOCK);
     var _ = createResource(Kind.VOLUME, source, 4096);
     awaitFailpoint(nodeId, "storage.writeCheckpoint");
+  }
+
+  Processes.Result tryMover(String... arguments) throws IOException {
+    try {
+      return TestCluster.attach(cluster.getCluster().getDirectory()).tryMover(arguments);
+    } finally {
+      cluster.getCluster().reloadNodes();
+    }
   }
 
   /** Returns what the node has logged since the test began. */

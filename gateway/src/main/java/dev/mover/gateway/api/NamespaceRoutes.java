@@ -1,5 +1,6 @@
 package dev.mover.gateway.api;
 
+import dev.mover.protocol.directory.Redundancy;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
 import dev.mover.gateway.http.HttpError;
@@ -18,6 +19,8 @@ final class NamespaceRoutes {
       String state,
       boolean open,
       boolean available,
+      int replicaCount,
+      int configuredReplicaCount,
       long resourceCount,
       long copyCount,
       long freeBytes,
@@ -32,11 +35,14 @@ final class NamespaceRoutes {
               : namespace.getCondition() == NamespaceRecord.Condition.NORMAL
                   ? namespace.getState().name()
                   : namespace.getCondition().name();
+      Redundancy redundancy = Redundancy.ofNamespace(status);
       return new NamespaceView(
           namespace.getName(),
           state,
           state.equals(NamespaceRecord.State.OPEN.name()),
           status.getAvailable(),
+          redundancy.replicaCount(),
+          redundancy.configuredReplicaCount(),
           namespace.getResourceCount(),
           namespace.getCopyCount(),
           status.getFreeBytes(),

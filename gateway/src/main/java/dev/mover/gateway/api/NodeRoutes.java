@@ -1,5 +1,7 @@
 package dev.mover.gateway.api;
 
+import com.google.protobuf.Int64Value;
+import dev.mover.protocol.FeatureLevel;
 import com.google.common.base.Ascii;
 import com.google.protobuf.Empty;
 import dev.mover.directory.DirectoryClient;
@@ -35,9 +37,16 @@ final class NodeRoutes {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofHours(12);
+  private static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(10);
   private static final int PROBE_CONCURRENCY = 256;
 
   private record Member(NodeAddress node, GroupClient group) {}
+
+  /** What a membership change needs besides the promotion of its new node. */
+  @FunctionalInterface
+  private interface CompletionCheck {
+    boolean isComplete(GroupStatus status, GroupClient newMember) throws IOException;
+  }
 
   private final RpcClient client;
   private final DirectoryClient directory;
@@ -58,6 +67,8 @@ final class NodeRoutes {
   List<ApiRoute> getRoutes() {
     return List.of(
         ApiRoute.forGet("/nodes", _ -> listNodes()),
+        ApiRoute.forPost("/namespaces/{namespace}/nodes", this::addStorageNode, "newNodeId", "newAddress"),
+        ApiRoute.forPost("/directory/nodes", request -> addNode(request, directory.getGroupClient()), "newNodeId", "newAddress"),
         ApiRoute.forPost("/nodes/{id}/remove", this::removeNode),
         ApiRoute.forPost("/nodes/{id}/replace", this::replaceNode, "newNodeId", "newAddress"),
         ApiRoute.forPost("/nodes/{id}/force-recover", this::forceRecovery, "acceptDataLoss"));
@@ -102,14 +113,40 @@ final class NodeRoutes {
     RemoveMemberRequest removal = RemoveMemberRequest.newBuilder().setNodeId(nodeId).build();
     findMember(nodeId).group().call(GroupMethods.REMOVE_MEMBER, removal, CALL_TIMEOUT);
     DirectoryCalls.recordCompletedAction(directory, request, "node.remove", nodeId, "");
+    awaitRegistration(nodeId, false);
     return Map.of("id", nodeId);
   }
 
-  /** Returns once the new node votes, so that the caller may stop the old one. */
+  private Map<String, String> addStorageNode(ApiRequest request) throws IOException {
+    String name = request.pathVariable();
+    if (topology.refresh().getNamespacesList().stream()
+        .noneMatch(namespace -> namespace.getRecord().getName().equals(name))) {
+      throw HttpError.notFound("namespace '" + name + "' does not exist");
+    }
+    return addNode(request, topology.getClient(name));
+  }
+
+  /** Returns once the new node votes and holds every copy. */
+  private Map<String, String> addNode(ApiRequest request, GroupClient group) throws IOException {
+    NodeAddress newNode = parseNewNode(request.parameters());
+    group.call(
+        GroupMethods.REPLACE_MEMBER,
+        ReplaceMemberRequest.newBuilder().setNewNode(newNode).build(),
+        CALL_TIMEOUT);
+    DirectoryCalls.recordCompletedAction(
+        directory, request, "node.add", newNode.getNodeId(), "at " + newNode.getAddress());
+    awaitPromotion(newNode, (status, newMember) ->
+        status.getSupportedFeatureLevel() <= FeatureLevel.BASELINE
+            || newMember.call(GroupMethods.LIST_MISSING_DATA, Int64Value.of(status.getCommitIndex()), CALL_TIMEOUT).getItemsCount() == 0);
+    awaitRegistration(newNode.getNodeId(), true);
+    return Map.of("id", newNode.getNodeId());
+  }
+
+  /** Returns once the new node votes and the old one is removed, so that the caller may stop it. */
   private Map<String, String> replaceNode(ApiRequest request) throws IOException {
     String nodeId = request.pathVariable();
     NodeAddress newNode = parseNewNode(request.parameters());
-    GroupClient group = findMember(nodeId).group();
+    GroupClient group = findGroup(nodeId, newNode);
     group.call(
         GroupMethods.REPLACE_MEMBER,
         ReplaceMemberRequest.newBuilder().setOldNodeId(nodeId).setNewNode(newNode).build(),
@@ -120,22 +157,42 @@ final class NodeRoutes {
         "node.replace",
         nodeId,
         "with " + newNode.getNodeId() + " at " + newNode.getAddress());
-    Predicate<GroupStatus> isReplaced =
-        status ->
+    awaitPromotion(
+        newNode,
+        (status, _) ->
             status.getMembersList().stream()
-                .anyMatch(member -> member.getVoter() && member.getNode().equals(newNode));
-    // The old member may never learn of the change, so the new one is polled.
-    GroupClient newMember = new GroupClient(client, () -> List.of(newNode.getAddress()));
-    GroupStatus status =
-        LongPoll.waitUntil(
-            CATCH_UP_TIMEOUT,
-            () -> newMember.call(GroupMethods.GET_STATUS, Empty.getDefaultInstance(), CALL_TIMEOUT),
-            isReplaced);
-    if (!isReplaced.test(status)) {
-      throw HttpError.unavailable(
-          "node " + newNode.getNodeId() + " is still catching up; the replacement continues");
-    }
+                .noneMatch(member -> member.getNode().getNodeId().equals(nodeId) && !member.getDiskId().equals(status.getDiskId())));
     return Map.of("id", nodeId);
+  }
+
+  /** Polls the new node, since an old member may never learn of the change. */
+  private void awaitPromotion(NodeAddress newNode, CompletionCheck check) throws IOException {
+    GroupClient newMember = new GroupClient(client, () -> List.of(newNode.getAddress()));
+    LongPoll.Query<Boolean> isComplete =
+        () -> {
+          GroupStatus status =
+              newMember.call(GroupMethods.GET_STATUS, Empty.getDefaultInstance(), CALL_TIMEOUT);
+          return status.getMembersList().stream()
+                  .anyMatch(member -> member.getVoter() && member.getNode().equals(newNode))
+              && check.isComplete(status, newMember);
+        };
+    if (!LongPoll.waitUntil(CATCH_UP_TIMEOUT, isComplete, Boolean::booleanValue)) {
+      throw HttpError.unavailable(
+          "node " + newNode.getNodeId() + " is still catching up; the change continues");
+    }
+  }
+
+  /** Waits briefly for the heartbeat after a change, so that the next placement knows of it. */
+  private void awaitRegistration(String nodeId, boolean isMember) {
+    try {
+      var _ =
+          LongPoll.waitUntil(
+              REGISTRATION_TIMEOUT,
+              () -> NodeView.listNodes(topology.refresh()),
+              nodes -> nodes.stream().anyMatch(node -> node.id().equals(nodeId) && (node.ready() || !isMember)) == isMember);
+    } catch (IOException e) {
+      LOGGER.debug("The directory has not confirmed the change of node {}", nodeId, e);
+    }
   }
 
   private Map<String, String> forceRecovery(ApiRequest request) throws IOException {
@@ -168,6 +225,19 @@ final class NodeRoutes {
       return findStorageMember(nodeId)
           .or(() -> probeDirectoryMembers(nodeId))
           .orElseThrow(() -> HttpError.from(e));
+    }
+  }
+
+  /** A replacement that is resumed after it has finished names a node that is no member. */
+  private GroupClient findGroup(String oldNodeId, NodeAddress newNode) throws HttpError {
+    try {
+      return findMember(oldNodeId).group();
+    } catch (HttpError oldNodeError) {
+      try {
+        return findMember(newNode.getNodeId()).group();
+      } catch (HttpError _) {
+        throw oldNodeError;
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.mover.gateway.metrics;
 
+import dev.mover.protocol.directory.Redundancy;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.protocol.ClusterView;
 import dev.mover.protocol.DirectoryPage;
@@ -81,6 +82,7 @@ public final class ClusterMetrics {
         cluster.getCoordinatorsCount());
     addGauge(
         "gateways", "Gateways with a recent heartbeat", Tags.empty(), cluster.getGatewaysCount());
+    addRedundancy("directory", Tags.empty(), Redundancy.ofDirectory(cluster));
     for (NodeAddress member : cluster.getDirectoryMembersList()) {
       addFlag(
           "directory.member.ready",
@@ -106,6 +108,7 @@ public final class ClusterMetrics {
         "Resources routed to the namespace",
         tags,
         namespace.getResourceCount());
+    addRedundancy("namespace", tags, Redundancy.ofNamespace(status));
     addGauge("namespace.copies", "Copies, leftover ones included", tags, namespace.getCopyCount());
     addGauge(
         "namespace.free.bytes", "Free space of the fullest member", tags, status.getFreeBytes());
@@ -133,6 +136,11 @@ public final class ClusterMetrics {
           memberTags,
           report.getRepairBacklog());
     }
+  }
+
+  private void addRedundancy(String prefix, Tags tags, Redundancy redundancy) {
+    addGauge(prefix + ".replicas", "Voting members, running or not", tags, redundancy.replicaCount());
+    addGauge(prefix + ".configured.replicas", "The members that the group should have", tags, redundancy.configuredReplicaCount());
   }
 
   private void addMoves() throws IOException {

@@ -53,13 +53,13 @@ public final class Placement {
   private final List<Candidate> candidates;
   private final double referenceWritesPerSecond;
 
-  /** Considers those of {@code namespaces} that are OPEN and available. */
+  /** Considers those of {@code namespaces} that are OPEN, available and fully replicated. */
   public Placement(List<NamespaceStatus> namespaces) {
     candidates =
         namespaces.stream()
             .filter(
                 status ->
-                    status.getAvailable()
+                    status.getAvailable() && Redundancy.ofNamespace(status).isFull()
                         && status.getRecord().getState() == NamespaceRecord.State.OPEN)
             .map(Candidate::new)
             .toList();

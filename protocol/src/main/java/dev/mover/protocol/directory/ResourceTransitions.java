@@ -69,7 +69,7 @@ final class ResourceTransitions {
     requireValidSpec(reserve.getSpec());
     requireAvailableName(reserve.getName());
     require(
-        !reserve.getNamespace().isEmpty(), "no namespace is open to placement and has free space");
+        !reserve.getNamespace().isEmpty(), "no namespace is open to placement and has free space and all its replicas");
     namespaces.requireOpen(reserve.getNamespace());
 
     Route route = Route.newBuilder().setNamespace(reserve.getNamespace()).setEpoch(1).build();

@@ -114,7 +114,7 @@ public final class DrainEstimator {
           ASSUMED_MOVE_OVERHEAD_MILLIS);
     }
     if (permitted.stream().noneMatch(NamespaceStatus::getAvailable)) {
-      return "no destination is available and accepts placement";
+      return "no destination is available and accepts placement; see `namespace list`";
     }
     return "%d resources with %d bytes fit no destination"
         .formatted(unplaced.getCount(), unplaced.getSum());

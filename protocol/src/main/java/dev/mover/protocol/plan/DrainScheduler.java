@@ -1,5 +1,6 @@
 package dev.mover.protocol.plan;
 
+import dev.mover.protocol.directory.Redundancy;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryCommand.BeginMove;
 import dev.mover.protocol.DirectoryCommand.FailDrainResource;
@@ -172,6 +173,7 @@ public final class DrainScheduler {
       List<NamespaceStatus> namespaces, String source, List<String> requested) {
     return namespaces.stream()
         .filter(status -> status.getRecord().getState() == NamespaceRecord.State.OPEN)
+        .filter(status -> Redundancy.ofNamespace(status).isFull())
         .filter(status -> !status.getRecord().getName().equals(source))
         .filter(status -> requested.isEmpty() || requested.contains(status.getRecord().getName()))
         .toList();
@@ -194,7 +196,7 @@ public final class DrainScheduler {
       DrainRecord drain, Candidate candidate, List<NamespaceStatus> permitted) {
     String reason =
         permitted.isEmpty()
-            ? "no destination accepts placement"
+            ? "no destination accepts placement and has all its replicas"
             : "no available destination has space for " + candidate.sizeBytes() + " bytes";
     return DirectoryCommand.newBuilder()
         .setFailDrainResource(

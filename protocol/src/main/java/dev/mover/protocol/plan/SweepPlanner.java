@@ -1,5 +1,7 @@
 package dev.mover.protocol.plan;
 
+import dev.mover.protocol.directory.Redundancy;
+import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
@@ -41,12 +43,12 @@ import java.util.stream.Collectors;
  * directory releases the name when it records the deletion of the last copy, so RecordDeleted
  * follows an inspection that finds no replica on any member.
  *
- * @param inspections the replica reports that this sweep has collected
+ * @param inspections the inspections that this sweep has made
  */
 record SweepPlanner(
     ResourceRecord resource,
     Map<Route, CopyRecord> records,
-    Map<Route, List<ReplicaReport>> inspections,
+    Map<Route, InspectResponse> inspections,
     SweepPolicy policy,
     long nowMillis) {
 
@@ -170,7 +172,7 @@ record SweepPlanner(
     };
   }
 
-  /** Returns empty once the resource is purged or every replica of its current copy is intact. */
+  /** Returns empty once the resource is purged or its current copy has all its replicas intact. */
   private Optional<Plan> planCurrentCopyCheck() {
     if (resource.getState() == ResourceRecord.State.PURGED) {
       return Optional.empty();
@@ -185,10 +187,15 @@ record SweepPlanner(
     if (current.getPurged()) {
       return Optional.empty();
     }
-    List<ReplicaReport> reports = inspections.get(route);
-    if (reports == null) {
+    InspectResponse inspection = inspections.get(route);
+    if (inspection == null) {
       CopyAddress address = new CopyAddress(resource.getId(), route);
       return Optional.of(Plan.runStep(new Step.Inspect(address.namespace(), address.id())));
+    }
+    List<ReplicaReport> reports = inspection.getReportsList();
+    Redundancy redundancy = new Redundancy(reports.size(), inspection.getConfiguredReplicaCount());
+    if (!redundancy.isFull()) {
+      return Optional.of(new Plan.Wait("the current copy's " + redundancy.describeShortage(route.getNamespace())));
     }
     String defects = describeReports(reports, ReplicaReport.Condition.INTACT);
     if (Copies.isCurrent(current) && !reports.isEmpty() && defects.isEmpty()) {
@@ -210,10 +217,11 @@ record SweepPlanner(
 
   /** The directory lists a copy, and so keeps the name, until no member has files of it. */
   private Plan planRecordDeleted(CopyAddress address, CopyRecord copy, String detail) {
-    List<ReplicaReport> reports = inspections.get(address.getRoute());
-    if (reports == null) {
+    InspectResponse inspection = inspections.get(address.getRoute());
+    if (inspection == null) {
       return Plan.runStep(new Step.Inspect(address.namespace(), address.id()));
     }
+    List<ReplicaReport> reports = inspection.getReportsList();
     if (!ReclaimRules.isUnlinked(reports)) {
       return new Plan.Wait(
           "deleted, but not yet unlinked on "

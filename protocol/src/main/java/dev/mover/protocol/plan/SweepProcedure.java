@@ -46,7 +46,7 @@ public final class SweepProcedure {
   private final boolean dryRun;
   private final String name;
   private final Map<Route, CopyRecord> records;
-  private final Map<Route, List<ReplicaReport>> inspections = new HashMap<>();
+  private final Map<Route, InspectResponse> inspections = new HashMap<>();
   private final Map<Route, Long> inspectionTimesMillis = new HashMap<>();
   private final Deque<Route> pendingRoutes = new ArrayDeque<>();
   private final List<SweptCopy> reclaimedCopies = new ArrayList<>();
@@ -119,7 +119,7 @@ public final class SweepProcedure {
         Route route = getRoute(step, response.getRecord());
         records.put(route, response.getRecord());
         inspectionTimesMillis.remove(route);
-        inspections.put(route, response.getReportsList());
+        inspections.put(route, response);
       }
       case Reply.DirectoryReply(DirectoryResult result) ->
           acceptDirectoryResult(((Step.UpdateDirectory) step).command(), result);

@@ -1,5 +1,7 @@
 package dev.mover.protocol.directory;
 
+import java.util.Collections;
+import dev.mover.protocol.NodeAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.protocol.NamespaceRecord;
@@ -11,6 +13,19 @@ import org.junit.jupiter.api.Test;
 
 class PlacementTest {
   private static final long GIB = 1L << 30;
+
+  @Test
+  void skipsANamespaceWithFewerVotersThanConfigured() {
+    NamespaceStatus.Builder shrunken = createStatus("ns-1", 100 * GIB);
+    shrunken.addReportsBuilder().setVoterCount(2).setConfiguredReplicaCount(3)
+        .addAllMembers(Collections.nCopies(3, NodeAddress.getDefaultInstance()));
+    StorageReport.Builder learner = shrunken.addReportsBuilder().mergeFrom(shrunken.getReports(0)).setLearner(true);
+    assertThat(new Placement(List.of(shrunken.build())).chooseNamespace(0, _ -> true)).isEmpty();
+
+    learner.setReady(true);
+
+    assertThat(new Placement(List.of(shrunken.build())).chooseNamespace(0, _ -> true)).contains("ns-1");
+  }
 
   @Test
   void burstSpreadsInProportionToFreeSpace() {

@@ -63,6 +63,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   private final ReplicaRepairer repairer;
   private final DiskSpace diskSpace;
   private final UnflushedReplicas unflushedReplicas;
+  private final MissingReplicas missingReplicas;
   private final AtomicLong writeCount = new AtomicLong();
   private final Map<CopyId, Cutover> cutovers = new ConcurrentHashMap<>();
   private final Map<CopyId, CopyRecord> pendingDeletions = new ConcurrentHashMap<>();
@@ -90,6 +91,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     this.payloadReplicator = payloadReplicator;
     this.diskSpace = diskSpace;
     this.repairer = repairer;
+    this.missingReplicas = new MissingReplicas(replicas);
     this.unflushedReplicas = new UnflushedReplicas(group, Runtime.getRuntime().maxMemory() / 5);
     records.setTombstoneLookup(getTombstones()::findTombstone);
     checkpoints.loadCheckpoint().ifPresent(this::installCheckpoint);
@@ -244,6 +246,11 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     Failpoints.reach("storage.installCheckpoint");
     installCheckpoint(
         writeCheckpoint(checkpoint.index(), checkpoint.copies(), checkpoint.directoryBackup()));
+  }
+
+  @Override
+  public List<String> listMissingData() throws IOException {
+    return missingReplicas.listCopyIds();
   }
 
   /** The bodies of a large write share the entry's memory. Its receipts, which are kept, do not. */

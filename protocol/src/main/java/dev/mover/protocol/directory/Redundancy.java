@@ -1,0 +1,52 @@
+package dev.mover.protocol.directory;
+
+import dev.mover.protocol.NamespaceStatus;
+import java.util.List;
+import dev.mover.protocol.StorageReport;
+import java.util.Collections;
+import dev.mover.protocol.ClusterView;
+import java.util.Comparator;
+/**
+ * The size of a group against its configuration. A member that is down still counts: it returns
+ * with its data, or is reported as not ready.
+ */
+public record Redundancy(int replicaCount, int configuredReplicaCount) {
+  /** Without a report that has the counts, the recorded members count as the configuration. */
+  public static Redundancy ofNamespace(NamespaceStatus status) {
+    List<StorageReport> reports =
+        status.getReportsList().stream()
+            .filter(report -> report.getVoterCount() > 0)
+            .toList();
+    if (reports.isEmpty()) {
+      int memberCount = status.getRecord().getMembersCount();
+      return new Redundancy(memberCount, memberCount);
+    }
+    StorageReport latest =
+        Collections.max(reports, Comparator.comparingLong(StorageReport::getMembershipIndex));
+    // A replacement has one voter fewer just before its learner is promoted.
+    long readyLearnerCount =
+        reports.stream().filter(report -> report.getLearner() && report.getReady()).count();
+    int configuredCount =
+        reports.stream().mapToInt(StorageReport::getConfiguredReplicaCount).max().orElseThrow();
+    return new Redundancy(
+        (int) Math.min(latest.getVoterCount() + readyLearnerCount, latest.getMembersCount()),
+        configuredCount);
+  }
+
+  public static Redundancy ofDirectory(ClusterView cluster) {
+    return cluster.getDirectoryConfiguredReplicaCount() > 0
+        ? new Redundancy(cluster.getDirectoryVoterCount(), cluster.getDirectoryConfiguredReplicaCount())
+        : new Redundancy(cluster.getDirectoryMembersCount(), cluster.getDirectoryMembersCount());
+  }
+
+  /** Returns whether the group has its configured size, as placement and reclaim require. */
+  public boolean isFull() {
+    return replicaCount >= configuredReplicaCount;
+  }
+
+  /** Describes a namespace that is not full, for an operator. */
+  public String describeShortage(String namespace) {
+    return "namespace %s has %d of %d replicas; `node add %s` adds one"
+        .formatted(namespace, replicaCount, configuredReplicaCount, namespace);
+  }
+}

@@ -1,6 +1,8 @@
 package dev.mover.coordinator;
 
+import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.ReconcileRequest;
 import dev.mover.protocol.ResourceRecord;
@@ -92,6 +94,12 @@ final class Sweep {
   }
 
   private Reply executeStep(Step step) throws IOException {
+    if (step instanceof Step.UpdateDirectory(DirectoryCommand command)
+        && command.getRecordDeleted().getReplicasRemain()
+        && cluster.topology().getClusterView().getDirectoryFeatureLevel()
+            <= FeatureLevel.BASELINE) {
+      return new Reply.Failure("purged, but not yet unlinked on every member");
+    }
     if (!(step instanceof Step.NamespaceStep request)) {
       Reply reply = cluster.executor().executeStep(step);
       if (reply instanceof Reply.Failure(String message)) {

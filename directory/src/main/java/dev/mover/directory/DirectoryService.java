@@ -210,6 +210,7 @@ final class DirectoryService {
         .addAllDirectoryMembers(log.getStatus().members())
         .setDirectoryVoterCount(log.getStatus().voterCount())
         .setDirectoryConfiguredReplicaCount(log.getStatus().configuredReplicaCount())
+        .setDirectoryFeatureLevel(log.getStatus().featureLevel())
         .setDirectoryLeaderId(nodeId)
         .setDirectoryLoss(incarnations.describeLoss().orElse(""))
         .addAllReadyDirectoryMemberIds(

@@ -1,17 +1,18 @@
 package dev.mover.directory;
 
-import java.util.List;
-import java.util.ArrayList;
-import dev.mover.protocol.DirectoryResults;
-import dev.mover.protocol.DirectoryResult;
-import java.util.Optional;
 import dev.mover.protocol.DirectoryBatch;
-import java.io.IOException;
-import java.util.Iterator;
-import dev.mover.protocol.directory.Redundancy;
-import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryCommand;
+import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
+import dev.mover.protocol.DirectoryResult;
+import dev.mover.protocol.DirectoryResults;
+import dev.mover.protocol.directory.Redundancy;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+
 /**
  * Rejects the commands that would place a copy in a namespace with fewer replicas than configured.
  * The counts come from heartbeats, so the leader decides before the entry is appended.
@@ -24,7 +25,8 @@ record RedundancyCheck(DirectoryStore store, HeartbeatRegistry heartbeats) {
   }
 
   /** Passes the other commands to {@code executor}, and returns the results of all in order. */
-  DirectoryResults executePermitted(DirectoryBatch batch, BatchExecutor executor) throws IOException {
+  DirectoryResults executePermitted(DirectoryBatch batch, BatchExecutor executor)
+      throws IOException {
     List<Optional<String>> rejections = new ArrayList<>();
     DirectoryBatch.Builder permitted = DirectoryBatch.newBuilder();
     for (DirectoryCommand command : batch.getCommandsList()) {

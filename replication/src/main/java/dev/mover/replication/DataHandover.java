@@ -1,23 +1,23 @@
 package dev.mover.replication;
 
-import java.util.List;
-import java.io.IOException;
-import java.util.HashSet;
-import java.util.Map;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
-import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.common.collect.Iterables;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Collection;
-import dev.mover.rpc.GroupMethods;
-import dev.mover.replication.proto.Member;
-import java.time.Duration;
-import com.google.protobuf.Int64Value;
 import com.google.common.base.Stopwatch;
-import java.util.Set;
-import java.util.concurrent.locks.ReadWriteLock;
+import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.Int64Value;
+import dev.mover.replication.proto.Member;
+import dev.mover.rpc.GroupMethods;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcException.Status;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 
 /**
  * Orders the removal of a voter with the commands whose data does not travel in the log.
@@ -85,12 +85,15 @@ final class DataHandover {
     try {
       Stopwatch sinceStart = Stopwatch.createStarted();
       for (Member successor : successors) {
-        for (List<String> missing; !(missing = fetchMissingItems(successor)).isEmpty(); ) {
+        for (List<String> missing = fetchMissingItems(successor);
+            !missing.isEmpty();
+            missing = fetchMissingItems(successor)) {
           if (sinceStart.elapsed().compareTo(BARRIER_TIMEOUT) > 0) {
             throw new RpcException(
                 Status.INVALID,
                 "node %s still lacks data, such as %s; try again when it is repaired"
-                    .formatted(successor.getNodeId(), Iterables.limit(missing, MAX_NAMED_ITEM_COUNT)));
+                    .formatted(
+                        successor.getNodeId(), Iterables.limit(missing, MAX_NAMED_ITEM_COUNT)));
           }
           Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
         }

@@ -28,4 +28,6 @@ public record LogStatus(
     long appliedIndex,
     long firstRetainedIndex,
     String incarnationId,
-    int featureLevel, int voterCount, int configuredReplicaCount) {}
+    int featureLevel,
+    int voterCount,
+    int configuredReplicaCount) {}

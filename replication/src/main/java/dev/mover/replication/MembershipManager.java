@@ -42,7 +42,11 @@ final class MembershipManager {
   private final DataHandover handover;
 
   MembershipManager(
-      MemberContext context, RaftMember member, StatusTracker status, PeerTransport transport, DataHandover handover) {
+      MemberContext context,
+      RaftMember member,
+      StatusTracker status,
+      PeerTransport transport,
+      DataHandover handover) {
     this.context = context;
     this.member = member;
     this.status = status;
@@ -108,7 +112,10 @@ final class MembershipManager {
       removeMember(
           target,
           voters.contains(target) && fetchStatus(target).isPresent()
-              ? voters.stream().filter(voter -> !voter.equals(target)).filter(this::listsMissingData).toList()
+              ? voters.stream()
+                  .filter(voter -> !voter.equals(target))
+                  .filter(this::listsMissingData)
+                  .toList()
               : List.of());
     }
   }
@@ -128,7 +135,8 @@ final class MembershipManager {
       if (replaced.isPresent() && (!learner || membership.getVotersCount() == MAX_VOTER_COUNT)) {
         // The erased disk of the same node holds nothing that the new one could wait for.
         boolean awaitsData =
-            !replaced.get().getNodeId().equals(candidate.getNodeId()) && listsMissingData(candidate);
+            !replaced.get().getNodeId().equals(candidate.getNodeId())
+                && listsMissingData(candidate);
         if (awaitsData && !handover.isNearlyComplete(candidate)) {
           continue;
         }
@@ -191,7 +199,11 @@ final class MembershipManager {
     boolean isThirdMember =
         oldNodeId.isEmpty() && Memberships.streamMembers(membership).count() + 1 == MAX_VOTER_COUNT;
     commitChange(
-        joiner.toBuilder().setReplacedDiskId(replacedDiskId).setConfiguredReplicaCount(isThirdMember ? MAX_VOTER_COUNT : status.getStatus().configuredReplicaCount()).build(),
+        joiner.toBuilder()
+            .setReplacedDiskId(replacedDiskId)
+            .setConfiguredReplicaCount(
+                isThirdMember ? MAX_VOTER_COUNT : status.getStatus().configuredReplicaCount())
+            .build(),
         MembershipChangeMode.ADD_LEARNER);
   }
 

@@ -1,12 +1,11 @@
 package dev.mover.replication;
 
-import dev.mover.protocol.MissingData;
-import java.util.Collection;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.GroupStatus;
+import dev.mover.protocol.MissingData;
 import dev.mover.replication.proto.Member;
 import dev.mover.replication.proto.Membership;
 import dev.mover.replication.store.CorruptLogException;
@@ -20,6 +19,7 @@ import dev.mover.runtime.IdleBackoff;
 import dev.mover.runtime.PeriodicTask;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -238,7 +238,8 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
             context,
             new RaftMember.Parts(
                 applier, proposals, reads, transport, recoveryGate, retention, status));
-    MembershipManager membership = new MembershipManager(context, member, status, transport, handover);
+    MembershipManager membership =
+        new MembershipManager(context, member, status, transport, handover);
     GroupJoiner joiner = new GroupJoiner(context, status);
     PeriodicTask compaction =
         PeriodicTask.start(

@@ -1,10 +1,10 @@
 package dev.mover.replication;
 
-import java.util.Collection;
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 
 /**
  * One member's view of a Raft group. All methods are thread-safe. Blocking methods throw an {@code
@@ -30,8 +30,8 @@ public interface ReplicatedLog<R> extends Closeable {
   R proposeDeferrable(ByteString command) throws IOException;
 
   /**
-   * Like {@link #proposeDeferrable}, for a command whose data only the nodes {@code holderIds} have.
-   * It waits while a voter is being removed, and is refused if a holder is no longer a voter.
+   * Like {@link #proposeDeferrable}, for a command whose data only the nodes {@code holderIds}
+   * have. It waits while a voter is being removed, and is refused if a holder is no longer a voter.
    */
   R proposeHeldBy(Collection<String> holderIds, ByteString command) throws IOException;
 

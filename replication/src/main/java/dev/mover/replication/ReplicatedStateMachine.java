@@ -1,9 +1,9 @@
 package dev.mover.replication;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.NodeAddress;
 import java.io.IOException;
+import java.util.List;
 
 /**
  * The state behind a {@link ReplicatedLog}. It stores its own checkpoints; the log keeps every

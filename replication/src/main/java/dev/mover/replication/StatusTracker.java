@@ -1,6 +1,5 @@
 package dev.mover.replication;
 
-import java.util.Optional;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.GroupMember;
 import dev.mover.protocol.GroupStatus;
@@ -12,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -27,7 +27,8 @@ final class StatusTracker {
       Membership membership,
       List<NodeAddress> nodes,
       Set<String> voterIds,
-      boolean includesLocalMember, int configuredReplicaCount) {}
+      boolean includesLocalMember,
+      int configuredReplicaCount) {}
 
   private final MemberContext context;
   private final Applier<?> applier;
@@ -186,12 +187,16 @@ final class StatusTracker {
     membership.getLearnersList().forEach(member -> voterIds.remove(member.getNodeId()));
     Optional<Member> local = Memberships.findMember(membership, context.getDiskId());
     int peerCount =
-        local.map(Member::getConfiguredReplicaCount).orElse(0) == 0 ? context.options().peers().size() : 0;
+        local.map(Member::getConfiguredReplicaCount).orElse(0) == 0
+            ? context.options().peers().size()
+            : 0;
     return new MemberList(
         membership,
         List.copyOf(nodes.values()),
         Set.copyOf(voterIds),
         local.isPresent(),
-        Memberships.streamMembers(membership).mapToInt(Member::getConfiguredReplicaCount).reduce(peerCount, Math::max));
+        Memberships.streamMembers(membership)
+            .mapToInt(Member::getConfiguredReplicaCount)
+            .reduce(peerCount, Math::max));
   }
 }

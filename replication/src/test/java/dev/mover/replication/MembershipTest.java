@@ -1,12 +1,9 @@
 package dev.mover.replication;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import com.google.protobuf.ByteString;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.RemoveMemberRequest;
 import dev.mover.protocol.ReplaceMemberRequest;
@@ -16,6 +13,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -152,7 +152,10 @@ class MembershipTest {
       group.spare.start(
           state ->
               state.missingData =
-                  () -> isFetched.get() ? List.of() : List.of("item-" + checkCount.incrementAndGet()));
+                  () ->
+                      isFetched.get()
+                          ? List.of()
+                          : List.of("item-" + checkCount.incrementAndGet()));
       replaceMember(group, old.id);
       group.waitUntil("the leader holds back commands and polls", () -> checkCount.get() > 5);
       assertThat(leader.getLog().getStatus().voterIds()).contains(old.id);
@@ -161,7 +164,10 @@ class MembershipTest {
               () ->
                   assertThatThrownBy(
                           () ->
-                              leader.getLog().proposeHeldBy(List.of(leader.id, old.id), ByteString.copyFromUtf8("late")))
+                              leader
+                                  .getLog()
+                                  .proposeHeldBy(
+                                      List.of(leader.id, old.id), ByteString.copyFromUtf8("late")))
                       .hasMessageContaining("the voters are now"));
       int checksBeforeFetch = checkCount.get() + 2;
       group.waitUntil("the leader polls again", () -> checkCount.get() > checksBeforeFetch);
@@ -169,7 +175,8 @@ class MembershipTest {
       isFetched.set(true);
 
       proposal.join();
-      group.waitForVoters(Stream.concat(group.getOtherMembers(old).stream(), Stream.of(group.spare)).toList());
+      group.waitForVoters(
+          Stream.concat(group.getOtherMembers(old).stream(), Stream.of(group.spare)).toList());
       assertThat(group.spare.getLog().getStatus().configuredReplicaCount()).isEqualTo(3);
     }
   }

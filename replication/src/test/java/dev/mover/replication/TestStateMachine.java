@@ -1,6 +1,5 @@
 package dev.mover.replication;
 
-import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.runtime.DurableFiles;
@@ -15,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Keeps the list of applied commands. A command is a name, optionally followed by a space and

@@ -1,9 +1,9 @@
 package dev.mover.rpc;
 
-import com.google.protobuf.Int64Value;
-import dev.mover.protocol.MissingData;
 import com.google.protobuf.Empty;
+import com.google.protobuf.Int64Value;
 import dev.mover.protocol.GroupStatus;
+import dev.mover.protocol.MissingData;
 import dev.mover.protocol.RemoveMemberRequest;
 import dev.mover.protocol.ReplaceMemberRequest;
 
@@ -14,8 +14,9 @@ public final class GroupMethods {
       new RpcMethod<>("group.getStatus", Empty.parser(), GroupStatus.parser());
 
   /**
-   * Sent to the leader. Returns once the new node is a learner. When it has caught up and holds all data, whichever
-   * member leads removes the old member and promotes the new one; poll {@link #GET_STATUS}.
+   * Sent to the leader. Returns once the new node is a learner. When it has caught up and holds all
+   * data, whichever member leads removes the old member and promotes the new one; poll {@link
+   * #GET_STATUS}.
    */
   public static final RpcMethod<ReplaceMemberRequest, GroupStatus> REPLACE_MEMBER =
       new RpcMethod<>("group.replaceMember", ReplaceMemberRequest.parser(), GroupStatus.parser());

@@ -4,7 +4,6 @@ import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import dev.mover.protocol.IncarnationVerdict;
 import dev.mover.protocol.StorageReport;
-import dev.mover.replication.LogStatus;
 import dev.mover.replication.RaftLog;
 import dev.mover.replication.RaftOptions;
 import dev.mover.rpc.ClusterSecret;
@@ -24,6 +23,7 @@ import dev.mover.storage.access.ReadBatcher;
 import dev.mover.storage.access.ReadService;
 import dev.mover.storage.access.WriteService;
 import dev.mover.storage.access.WriterThrottle;
+import dev.mover.storage.payload.PayloadCollector;
 import dev.mover.storage.payload.PayloadReplicator;
 import dev.mover.storage.payload.PayloadStore;
 import dev.mover.storage.peer.NamespaceGroup;
@@ -91,6 +91,7 @@ public final class StorageNode implements Closeable {
   private final IncarnationGate gate;
   private final InspectionService inspector;
   private final ReplicaReclaimer reclaimer;
+  private final PayloadCollector payloadCollector;
   private final StatusReporter reporter;
   private final ReadService reads;
   private final ReadBatcher readBatcher;
@@ -123,6 +124,7 @@ public final class StorageNode implements Closeable {
             dataDirectory, group, replicas, payloads, payloadReplicator, repairer, diskSpace);
     inspector = new InspectionService(config.id(), replicas);
     reclaimer = new ReplicaReclaimer(replicas, layout, inspector, state);
+    payloadCollector = new PayloadCollector(group, payloads, diskSpace, state::getDurableIndex);
     reads = new ReadService(group, state, replicas);
     readBatcher = new ReadBatcher(reads, replicas);
     gate =
@@ -165,7 +167,8 @@ public final class StorageNode implements Closeable {
     WriterThrottle throttle = new WriterThrottle();
     ReportService inspections = new ReportService(group, inspector, reclaimer);
     ReportCollector reports = new ReportCollector(group, state, replicas);
-    ReconcileService reconciliation = new ReconcileService(group, replicas, layout, reclaimer);
+    ReconcileService reconciliation =
+        new ReconcileService(group, replicas, layout, reclaimer, payloadCollector);
     RecordQueries queries = new RecordQueries(group, state, replicas);
     WriteService writes =
         new WriteService(
@@ -239,8 +242,7 @@ public final class StorageNode implements Closeable {
         () -> {
           snapshots.closeExpiredSessions();
           reclaimer.finishAllDeletions();
-          LogStatus status = group.getStatus();
-          payloads.deleteUnusedPayloads(status.firstRetainedIndex(), status.appliedIndex());
+          payloadCollector.collectPayloads();
         });
     tasks.add(
         PeriodicTask.start("close-idle", HOUSEKEEPING_INTERVAL, maintenance::closeIdleReplicas));

@@ -13,7 +13,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "audit",
-    description = "List leftover copies and unexplained directories with why each is kept, and groups that lack members.")
+    description =
+        "List leftover copies and unexplained directories with why each is kept, and groups that lack members.")
 final class AuditCommand extends BaseCommand {
   @Override
   protected void execute() throws IOException {

@@ -1,13 +1,12 @@
 package dev.mover.cli.command;
 
-import dev.mover.cli.cluster.LocalNode;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.Empty;
 import dev.mover.cli.CommandSupport;
 import dev.mover.cli.UsageException;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.api.ApiException;
 import dev.mover.cli.cluster.LocalCluster;
+import dev.mover.cli.cluster.LocalNode;
 import dev.mover.cli.node.NodeProcess;
 import dev.mover.rpc.GroupMethods;
 import dev.mover.rpc.RpcClient;
@@ -84,7 +83,8 @@ final class NodeCommands extends CommandSupport {
           "Add an empty node to a namespace or the directory that has fewer than three. A local cluster starts the new node itself.")
   void addNode(
       @Parameters(paramLabel = "NS", arity = "0..1") @Nullable String namespace,
-      @Option(names = "--directory", description = "Add the node to the directory.") boolean isDirectory,
+      @Option(names = "--directory", description = "Add the node to the directory.")
+          boolean isDirectory,
       @Mixin NewNodeOptions newNode)
       throws IOException {
     if (isDirectory == (namespace != null) || "".equals(namespace)) {
@@ -94,7 +94,8 @@ final class NodeCommands extends CommandSupport {
         joinNode(
             newNode,
             cluster -> cluster.createMember(namespace == null ? "" : namespace),
-            (namespace == null ? "/directory" : ApiClient.formatItemPath("/namespaces", namespace)) + "/nodes",
+            (namespace == null ? "/directory" : ApiClient.formatItemPath("/namespaces", namespace))
+                + "/nodes",
             "add " + (namespace == null ? "--directory" : namespace));
     getOutput().printResult(Map.of("id", newId), "Added node " + newId + ".");
   }
@@ -106,7 +107,11 @@ final class NodeCommands extends CommandSupport {
   void replaceNode(@Parameters(paramLabel = "ID") String id, @Mixin NewNodeOptions newNode)
       throws IOException {
     String newId =
-        joinNode(newNode, cluster -> createReplacement(cluster, id), getPath(id) + "/replace", "replace " + id);
+        joinNode(
+            newNode,
+            cluster -> createReplacement(cluster, id),
+            getPath(id) + "/replace",
+            "replace " + id);
     removeLocalNode(id);
     getOutput()
         .printResult(
@@ -225,7 +230,8 @@ final class NodeCommands extends CommandSupport {
       // The new node may already be a member, so it keeps running.
       throw new IOException(
           "%s; resume with 'mover node %s --new-id %s --new-address %s', or abandon with 'mover node remove %s'"
-              .formatted(e.getMessage(), subcommand, node.id(), node.advertisedAddress(), node.id()),
+              .formatted(
+                  e.getMessage(), subcommand, node.id(), node.advertisedAddress(), node.id()),
           e);
     }
     return node.id();
@@ -242,7 +248,8 @@ final class NodeCommands extends CommandSupport {
         && LocalCluster.open(directory.get())
             .findNode(id)
             .map(node -> node.getConfig().peers())
-            .filter(peers -> !peers.isEmpty() && peers.stream().noneMatch(peer -> peer.id().equals(id)))
+            .filter(
+                peers -> !peers.isEmpty() && peers.stream().noneMatch(peer -> peer.id().equals(id)))
             .isPresent();
   }
 

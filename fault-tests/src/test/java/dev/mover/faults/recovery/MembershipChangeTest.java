@@ -3,8 +3,6 @@ package dev.mover.faults.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.mover.faults.fixture.Processes;
-import dev.mover.faults.fixture.TestCluster;
 import dev.mover.faults.injection.FaultCluster;
 import dev.mover.faults.recovery.TestResource.Kind;
 import dev.mover.protocol.GroupMember;
@@ -85,5 +83,4 @@ final class MembershipChangeTest extends RecoveryTestBase {
       tryMover("namespace", "remove", "ns-3").assertSuccess();
     }
   }
-
 }

@@ -1,7 +1,5 @@
 package dev.mover.faults.recovery;
 
-import dev.mover.faults.fixture.TestCluster;
-import dev.mover.faults.fixture.Processes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,6 +9,8 @@ import dev.mover.cli.cluster.ClusterSpec;
 import dev.mover.cli.cluster.LocalCluster;
 import dev.mover.cli.cluster.LocalNode;
 import dev.mover.faults.fixture.GatewayClient;
+import dev.mover.faults.fixture.Processes;
+import dev.mover.faults.fixture.TestCluster;
 import dev.mover.faults.injection.FaultCluster;
 import dev.mover.faults.injection.NodeFailpoints;
 import dev.mover.faults.injection.Polling;

@@ -1,22 +1,23 @@
 package dev.mover.faults.recovery;
 
-import dev.mover.rpc.GroupClient;
-import dev.mover.runtime.NodeConfig;
-import java.util.List;
-import dev.mover.rpc.GroupMethods;
-import java.util.ArrayList;
-import java.time.Duration;
-import com.google.protobuf.Int64Value;
-import dev.mover.protocol.ReplaceMemberRequest;
-import java.io.IOException;
-import dev.mover.runtime.Settings;
-import java.util.Map;
-import dev.mover.protocol.GroupMember;
-import org.junit.jupiter.api.Test;
-import dev.mover.faults.injection.FaultCluster;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Int64Value;
+import dev.mover.faults.injection.FaultCluster;
 import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
+import dev.mover.protocol.GroupMember;
+import dev.mover.protocol.ReplaceMemberRequest;
+import dev.mover.rpc.GroupClient;
+import dev.mover.rpc.GroupMethods;
+import dev.mover.runtime.NodeConfig;
+import dev.mover.runtime.Settings;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 
 /** A group's replica count is visible, required and restored, through the command line. */
 final class RedundancyTest extends RecoveryTestBase {
@@ -41,8 +42,13 @@ final class RedundancyTest extends RecoveryTestBase {
     assertThat(gateway.tryPostJson("/repositories", creation).body()).contains(shortage);
     assertThat(tryMover("move", "start", remaining.getName(), "--to", "ns-2").assertFailure())
         .contains(shortage);
-    assertThat(tryMover("drain", "start", "ns-1", "--to", "ns-2").assertFailure()).contains(shortage);
-    assertThat(gateway.postJson("/repositories", Map.of("name", "test/placed")).get("namespace").asText())
+    assertThat(tryMover("drain", "start", "ns-1", "--to", "ns-2").assertFailure())
+        .contains(shortage);
+    assertThat(
+            gateway
+                .postJson("/repositories", Map.of("name", "test/placed"))
+                .get("namespace")
+                .asText())
         .isEqualTo("ns-1");
     assertThat(gateway.postJson("/sweeps", Map.of()).get("kept").toString()).contains(shortage);
     assertMoveState(movePath, "SWITCHED");
@@ -130,7 +136,10 @@ final class RedundancyTest extends RecoveryTestBase {
 
   private void awaitMissingCopy(String nodeId, TestResource resource) throws IOException {
     String resourceId =
-        gateway.getJson(resource.getKind().apiPath + "/show?name=" + resource.getName()).get("id").asText();
+        gateway
+            .getJson(resource.getKind().apiPath + "/show?name=" + resource.getName())
+            .get("id")
+            .asText();
     waitUntil(
         nodeId + " lacks " + resourceId,
         () -> listMissingCopies(nodeId).stream().anyMatch(id -> id.startsWith(resourceId)));
@@ -139,7 +148,11 @@ final class RedundancyTest extends RecoveryTestBase {
   private List<String> listMissingCopies(String nodeId) throws IOException {
     return cluster
         .getRpcClient()
-        .call(getAddress(nodeId), GroupMethods.LIST_MISSING_DATA, Int64Value.of(destination.getCommitIndex()), Duration.ofMinutes(1))
+        .call(
+            getAddress(nodeId),
+            GroupMethods.LIST_MISSING_DATA,
+            Int64Value.of(destination.getCommitIndex()),
+            Duration.ofMinutes(1))
         .getItemsList();
   }
 

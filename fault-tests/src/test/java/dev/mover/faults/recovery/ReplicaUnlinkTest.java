@@ -169,6 +169,7 @@ final class ReplicaUnlinkTest extends RecoveryTestBase {
     assertThat(sweep.get("kept").toString()).contains("not yet unlinked on " + nodeId);
     assertThat(replica).exists();
     assertThat(gateway.tryPostJson("/repositories", name).body()).contains("is reserved");
+    assertThat(gateway.getJson("/repositories").toString()).doesNotContain(repository.getName());
     namespace.startMembers();
     assertThat(gateway.postJson("/sweeps", Map.of()).get("releasedNameCount").asInt()).isEqualTo(1);
     assertThat(replica).doesNotExist();

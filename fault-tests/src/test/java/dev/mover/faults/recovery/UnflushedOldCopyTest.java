@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -57,6 +58,24 @@ final class UnflushedOldCopyTest extends RecoveryTestBase {
     awaitCompleteReplicas(modified.repository(), source);
     assertThat(modified.repository().hasForeignWrite(modified.replicas().getFirst())).isTrue();
     unmodified.repository().assertContent();
+  }
+
+  /** A pack shares its inode with a payload, which the log keeps until a checkpoint. */
+  @Test
+  void sweepOfAFullNamespaceAlsoDeletesThePayloads() throws IOException {
+    OldCopy copy = retireUnflushedCopy();
+    source.forEachMember(
+        id -> assertThat(getDataDirectory(id).resolve("payloads")).isNotEmptyDirectory());
+    source.restartWithSetting("storage.reservedSpace", "1000TiB");
+    try {
+      sweepOldCopy(copy.movePath(), "COMPLETED");
+
+      for (String nodeId : source.getMemberIds()) {
+        assertThat(getDataDirectory(nodeId).resolve("payloads")).isEmptyDirectory();
+      }
+    } finally {
+      source.restartWithSetting("storage.reservedSpace", "16MiB");
+    }
   }
 
   private OldCopy retireUnflushedCopy() throws IOException {

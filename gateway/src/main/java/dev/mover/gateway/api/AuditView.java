@@ -1,14 +1,14 @@
 package dev.mover.gateway.api;
 
-import java.util.List;
-import dev.mover.protocol.NamespaceStatus;
-import java.util.ArrayList;
-import java.util.Optional;
-import dev.mover.runtime.NodeRole;
-import dev.mover.protocol.directory.Redundancy;
-import dev.mover.protocol.ClusterView;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.mover.protocol.ClusterView;
+import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.directory.Redundancy;
+import dev.mover.runtime.NodeRole;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The JSON form of an audit: a dry run of the sweep, and the groups that lack members. */
 record AuditView(@JsonUnwrapped SweepView sweep, List<GroupView> underReplicated) {
@@ -18,9 +18,11 @@ record AuditView(@JsonUnwrapped SweepView sweep, List<GroupView> underReplicated
 
   static AuditView from(SweepView sweep, ClusterView cluster) {
     List<GroupView> groups = new ArrayList<>();
-    describeShortage(NodeRole.DIRECTORY, null, Redundancy.ofDirectory(cluster)).ifPresent(groups::add);
+    describeShortage(NodeRole.DIRECTORY, null, Redundancy.ofDirectory(cluster))
+        .ifPresent(groups::add);
     for (NamespaceStatus status : cluster.getNamespacesList()) {
-      describeShortage(NodeRole.STORAGE, status.getRecord().getName(), Redundancy.ofNamespace(status))
+      describeShortage(
+              NodeRole.STORAGE, status.getRecord().getName(), Redundancy.ofNamespace(status))
           .ifPresent(groups::add);
     }
     return new AuditView(sweep, groups);
@@ -32,6 +34,9 @@ record AuditView(@JsonUnwrapped SweepView sweep, List<GroupView> underReplicated
         ? Optional.empty()
         : Optional.of(
             new GroupView(
-                role.toString(), namespace, redundancy.replicaCount(), redundancy.configuredReplicaCount()));
+                role.toString(),
+                namespace,
+                redundancy.replicaCount(),
+                redundancy.configuredReplicaCount()));
   }
 }

@@ -1,12 +1,12 @@
 package dev.mover.gateway.api;
 
-import dev.mover.protocol.directory.Redundancy;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.directory.Redundancy;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -1,12 +1,12 @@
 package dev.mover.gateway.api;
 
-import com.google.protobuf.Int64Value;
-import dev.mover.protocol.FeatureLevel;
 import com.google.common.base.Ascii;
 import com.google.protobuf.Empty;
+import com.google.protobuf.Int64Value;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
 import dev.mover.gateway.http.HttpError;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.NodeAddress;
@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,8 +66,13 @@ final class NodeRoutes {
   List<ApiRoute> getRoutes() {
     return List.of(
         ApiRoute.forGet("/nodes", _ -> listNodes()),
-        ApiRoute.forPost("/namespaces/{namespace}/nodes", this::addStorageNode, "newNodeId", "newAddress"),
-        ApiRoute.forPost("/directory/nodes", request -> addNode(request, directory.getGroupClient()), "newNodeId", "newAddress"),
+        ApiRoute.forPost(
+            "/namespaces/{namespace}/nodes", this::addStorageNode, "newNodeId", "newAddress"),
+        ApiRoute.forPost(
+            "/directory/nodes",
+            request -> addNode(request, directory.getGroupClient()),
+            "newNodeId",
+            "newAddress"),
         ApiRoute.forPost("/nodes/{id}/remove", this::removeNode),
         ApiRoute.forPost("/nodes/{id}/replace", this::replaceNode, "newNodeId", "newAddress"),
         ApiRoute.forPost("/nodes/{id}/force-recover", this::forceRecovery, "acceptDataLoss"));
@@ -135,9 +139,17 @@ final class NodeRoutes {
         CALL_TIMEOUT);
     DirectoryCalls.recordCompletedAction(
         directory, request, "node.add", newNode.getNodeId(), "at " + newNode.getAddress());
-    awaitPromotion(newNode, (status, newMember) ->
-        status.getSupportedFeatureLevel() <= FeatureLevel.BASELINE
-            || newMember.call(GroupMethods.LIST_MISSING_DATA, Int64Value.of(status.getCommitIndex()), CALL_TIMEOUT).getItemsCount() == 0);
+    awaitPromotion(
+        newNode,
+        (status, newMember) ->
+            status.getSupportedFeatureLevel() <= FeatureLevel.BASELINE
+                || newMember
+                        .call(
+                            GroupMethods.LIST_MISSING_DATA,
+                            Int64Value.of(status.getCommitIndex()),
+                            CALL_TIMEOUT)
+                        .getItemsCount()
+                    == 0);
     awaitRegistration(newNode.getNodeId(), true);
     return Map.of("id", newNode.getNodeId());
   }
@@ -161,7 +173,10 @@ final class NodeRoutes {
         newNode,
         (status, _) ->
             status.getMembersList().stream()
-                .noneMatch(member -> member.getNode().getNodeId().equals(nodeId) && !member.getDiskId().equals(status.getDiskId())));
+                .noneMatch(
+                    member ->
+                        member.getNode().getNodeId().equals(nodeId)
+                            && !member.getDiskId().equals(status.getDiskId())));
     return Map.of("id", nodeId);
   }
 
@@ -189,7 +204,10 @@ final class NodeRoutes {
           LongPoll.waitUntil(
               REGISTRATION_TIMEOUT,
               () -> NodeView.listNodes(topology.refresh()),
-              nodes -> nodes.stream().anyMatch(node -> node.id().equals(nodeId) && (node.ready() || !isMember)) == isMember);
+              nodes ->
+                  nodes.stream()
+                          .anyMatch(node -> node.id().equals(nodeId) && (node.ready() || !isMember))
+                      == isMember);
     } catch (IOException e) {
       LOGGER.debug("The directory has not confirmed the change of node {}", nodeId, e);
     }

@@ -67,7 +67,9 @@ final class RebalanceRoutes {
         RebalancePlanner.selectDestinations(source, cluster, requested.getDestinationsList());
     if (destinations.isEmpty()) {
       throw HttpError.refused(
-          "cannot rebalance " + name + ": no destination is open, available and less full, with all its replicas");
+          "cannot rebalance "
+              + name
+              + ": no destination is open, available and less full, with all its replicas");
     }
     PlanDrainRequest options =
         requested.toBuilder()

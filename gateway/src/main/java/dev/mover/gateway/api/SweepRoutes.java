@@ -50,7 +50,9 @@ final class SweepRoutes {
             request -> runSweep(request.parameters().getBooleanOrDefault("dryRun", false)),
             "dryRun"),
         ApiRoute.forGet("/sweeps", this::listSweeps, "limit", "cursor"),
-        ApiRoute.forGet("/audit", _ -> AuditView.from(runSweep(/* dryRun= */ true), directory.getClusterView())),
+        ApiRoute.forGet(
+            "/audit",
+            _ -> AuditView.from(runSweep(/* dryRun= */ true), directory.getClusterView())),
         ApiRoute.forGet("/events", this::listEvents, "limit", "cursor"));
   }
 

@@ -1,6 +1,5 @@
 package dev.mover.gateway.metrics;
 
-import dev.mover.protocol.directory.Redundancy;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.protocol.ClusterView;
 import dev.mover.protocol.DirectoryPage;
@@ -13,6 +12,7 @@ import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.RunSweepResponse;
 import dev.mover.protocol.StorageReport;
 import dev.mover.protocol.SweepRecord;
+import dev.mover.protocol.directory.Redundancy;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -139,8 +139,13 @@ public final class ClusterMetrics {
   }
 
   private void addRedundancy(String prefix, Tags tags, Redundancy redundancy) {
-    addGauge(prefix + ".replicas", "Voting members, running or not", tags, redundancy.replicaCount());
-    addGauge(prefix + ".configured.replicas", "The members that the group should have", tags, redundancy.configuredReplicaCount());
+    addGauge(
+        prefix + ".replicas", "Voting members, running or not", tags, redundancy.replicaCount());
+    addGauge(
+        prefix + ".configured.replicas",
+        "The members that the group should have",
+        tags,
+        redundancy.configuredReplicaCount());
   }
 
   private void addMoves() throws IOException {

@@ -59,7 +59,8 @@ public final class Placement {
         namespaces.stream()
             .filter(
                 status ->
-                    status.getAvailable() && Redundancy.ofNamespace(status).isFull()
+                    status.getAvailable()
+                        && Redundancy.ofNamespace(status).isFull()
                         && status.getRecord().getState() == NamespaceRecord.State.OPEN)
             .map(Candidate::new)
             .toList();

@@ -1,11 +1,12 @@
 package dev.mover.protocol.directory;
 
+import dev.mover.protocol.ClusterView;
 import dev.mover.protocol.NamespaceStatus;
-import java.util.List;
 import dev.mover.protocol.StorageReport;
 import java.util.Collections;
-import dev.mover.protocol.ClusterView;
 import java.util.Comparator;
+import java.util.List;
+
 /**
  * The size of a group against its configuration. A member that is down still counts: it returns
  * with its data, or is reported as not ready.
@@ -14,9 +15,7 @@ public record Redundancy(int replicaCount, int configuredReplicaCount) {
   /** Without a report that has the counts, the recorded members count as the configuration. */
   public static Redundancy ofNamespace(NamespaceStatus status) {
     List<StorageReport> reports =
-        status.getReportsList().stream()
-            .filter(report -> report.getVoterCount() > 0)
-            .toList();
+        status.getReportsList().stream().filter(report -> report.getVoterCount() > 0).toList();
     if (reports.isEmpty()) {
       int memberCount = status.getRecord().getMembersCount();
       return new Redundancy(memberCount, memberCount);
@@ -35,7 +34,8 @@ public record Redundancy(int replicaCount, int configuredReplicaCount) {
 
   public static Redundancy ofDirectory(ClusterView cluster) {
     return cluster.getDirectoryConfiguredReplicaCount() > 0
-        ? new Redundancy(cluster.getDirectoryVoterCount(), cluster.getDirectoryConfiguredReplicaCount())
+        ? new Redundancy(
+            cluster.getDirectoryVoterCount(), cluster.getDirectoryConfiguredReplicaCount())
         : new Redundancy(cluster.getDirectoryMembersCount(), cluster.getDirectoryMembersCount());
   }
 

@@ -28,8 +28,8 @@ import java.util.regex.Pattern;
  * </pre>
  *
  * <p>A copy is listed before any namespace can create it, because its epoch is allocated by the
- * same command. It leaves the list only after its namespace has a tombstone for it. The name is
- * released exactly when the list becomes empty, so no name is reused while a copy exists.
+ * same command. It leaves the list only after every member of its namespace has unlinked it. The
+ * name is released exactly when the list becomes empty, so no name is reused while a copy exists.
  */
 final class ResourceTransitions {
   private static final Pattern RESOURCE_ID = Pattern.compile("[0-9a-f]{32}");
@@ -69,7 +69,8 @@ final class ResourceTransitions {
     requireValidSpec(reserve.getSpec());
     requireAvailableName(reserve.getName());
     require(
-        !reserve.getNamespace().isEmpty(), "no namespace is open to placement and has free space and all its replicas");
+        !reserve.getNamespace().isEmpty(),
+        "no namespace is open to placement and has free space and all its replicas");
     namespaces.requireOpen(reserve.getNamespace());
 
     Route route = Route.newBuilder().setNamespace(reserve.getNamespace()).setEpoch(1).build();
@@ -121,7 +122,7 @@ final class ResourceTransitions {
     }
     CopyLocation copy = listed.get();
     require(
-        deleted.getPurged() != Resources.isLeftover(copy),
+        deleted.getPurged() != Resources.isLeftByMove(copy),
         "the copy with epoch %d has role %s, but purged is %s",
         copy.getRoute().getEpoch(),
         copy.getRole(),
@@ -132,7 +133,15 @@ final class ResourceTransitions {
     } else if (copy.getRole() == Role.OLD || copy.getRole() == Role.DIVERGED) {
       moves.finishMove(copy.getMoveId(), MoveRecord.State.COMPLETED, "", command.getTimeMillis());
     }
-    deleteCopy(command, deleted.getCopy().getResourceId(), copy, deleted.getDetail());
+    String resourceId = deleted.getCopy().getResourceId();
+    if (deleted.getPurged() && deleted.getReplicasRemain()) {
+      ResourceRecord resource = tables.resources.get(resourceId);
+      ResourceRecord.Builder updated = resource.toBuilder();
+      Resources.putCopy(updated, copy.getRoute(), Role.PURGED, "");
+      putRemainingCopies(resource, updated, copy);
+    } else {
+      deleteCopy(command, resourceId, copy, deleted.getDetail());
+    }
   }
 
   /** Records that the destination of an aborted move has a tombstone. */
@@ -171,20 +180,25 @@ final class ResourceTransitions {
       DirectoryCommand command, String resourceId, CopyLocation copy, String detail) {
     ResourceRecord resource = tables.resources.get(resourceId);
     removeCopy(resource, copy);
-    if (Resources.isLeftover(copy)) {
+    if (Resources.isLeftByMove(copy)) {
       tables.archiveMove(copy.getMoveId());
     }
     String action =
         copy.getRole() == Role.ABORTED
             ? "copy.discard"
-            : Resources.isLeftover(copy) ? DirectoryTables.COPY_DELETE_ACTION : "resource.purge";
+            : Resources.isLeftByMove(copy) ? DirectoryTables.COPY_DELETE_ACTION : "resource.purge";
     tables.appendEvent(command, action, resource.getName(), describeCopy(resourceId, copy, detail));
   }
 
   /** The only function that removes a copy or releases a name. */
   private void removeCopy(ResourceRecord resource, CopyLocation copy) {
-    boolean current = copy.getRoute().equals(resource.getRoute());
-    ResourceRecord.Builder updated = Resources.removeCopy(resource, copy.getRoute().getEpoch());
+    putRemainingCopies(resource, Resources.removeCopy(resource, copy.getRoute().getEpoch()), copy);
+  }
+
+  /** Stores {@code updated}, in which {@code copy} of {@code resource} is removed or PURGED. */
+  private void putRemainingCopies(
+      ResourceRecord resource, ResourceRecord.Builder updated, CopyLocation copy) {
+    boolean current = copy.getRoute().equals(resource.getRoute()) && copy.getRole() != Role.PURGED;
     if (updated.getCopiesCount() == 0) {
       updated.setState(State.RELEASED);
     } else if (current) {

@@ -24,6 +24,10 @@ public final class Resources {
     return copy.getRole() != Role.CURRENT && copy.getRole() != Role.STAGING;
   }
 
+  static boolean isLeftByMove(CopyLocation copy) {
+    return isLeftover(copy) && copy.getRole() != Role.PURGED;
+  }
+
   /** Returns the fields that a gateway caches. Only a LIVE resource has a usable route. */
   public static ResourceRoute toRoute(ResourceRecord resource) {
     return ResourceRoute.newBuilder()

@@ -1,6 +1,5 @@
 package dev.mover.protocol.plan;
 
-import dev.mover.protocol.directory.Redundancy;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryCommand.BeginMove;
 import dev.mover.protocol.DirectoryCommand.FailDrainResource;
@@ -10,6 +9,7 @@ import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.directory.Placement;
+import dev.mover.protocol.directory.Redundancy;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;

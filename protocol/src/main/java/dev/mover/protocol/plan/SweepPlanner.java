@@ -1,7 +1,5 @@
 package dev.mover.protocol.plan;
 
-import dev.mover.protocol.directory.Redundancy;
-import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
@@ -11,12 +9,15 @@ import dev.mover.protocol.DirectoryCommand.CommitCreate;
 import dev.mover.protocol.DirectoryCommand.RecordDeleted;
 import dev.mover.protocol.DirectoryCommand.RecordDiverged;
 import dev.mover.protocol.DirectoryCommand.SetClosed;
+import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.NamespaceCommand.Purge;
 import dev.mover.protocol.NamespaceCommand.Quarantine;
 import dev.mover.protocol.NamespaceCommand.Reclaim;
 import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.Route;
+import dev.mover.protocol.directory.Redundancy;
+import dev.mover.protocol.directory.Resources;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.namespace.ReclaimRules;
 import java.time.Duration;
@@ -69,7 +70,7 @@ record SweepPlanner(
     }
     String moveId = location.get().getMoveId();
     return switch (location.get().getRole()) {
-      case CURRENT -> planCurrentCopy(address, copy);
+      case CURRENT, PURGED -> planCurrentCopy(address, copy);
       case STAGING -> new Plan.Wait("destination of the open move " + moveId);
       case OLD -> planOldCopy(address, copy);
       case ABORTED -> planAbortedCopy(address, copy);
@@ -195,7 +196,8 @@ record SweepPlanner(
     List<ReplicaReport> reports = inspection.getReportsList();
     Redundancy redundancy = new Redundancy(reports.size(), inspection.getConfiguredReplicaCount());
     if (!redundancy.isFull()) {
-      return Optional.of(new Plan.Wait("the current copy's " + redundancy.describeShortage(route.getNamespace())));
+      return Optional.of(
+          new Plan.Wait("the current copy's " + redundancy.describeShortage(route.getNamespace())));
     }
     String defects = describeReports(reports, ReplicaReport.Condition.INTACT);
     if (Copies.isCurrent(current) && !reports.isEmpty() && defects.isEmpty()) {
@@ -222,7 +224,9 @@ record SweepPlanner(
       return Plan.runStep(new Step.Inspect(address.namespace(), address.id()));
     }
     List<ReplicaReport> reports = inspection.getReportsList();
-    if (!ReclaimRules.isUnlinked(reports)) {
+    boolean replicasRemain = !ReclaimRules.isUnlinked(reports);
+    // A purge is recorded at once, so that no drain waits for the resource.
+    if (replicasRemain && !(copy.getPurged() && Resources.isLive(resource))) {
       return new Plan.Wait(
           "deleted, but not yet unlinked on "
               + describeReports(reports, ReplicaReport.Condition.MISSING));
@@ -233,6 +237,7 @@ record SweepPlanner(
                 RecordDeleted.newBuilder()
                     .setCopy(copy.getId())
                     .setPurged(copy.getPurged())
+                    .setReplicasRemain(replicasRemain)
                     .setDetail(detail)));
   }
 

@@ -7,7 +7,6 @@ import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.InspectResponse;
-import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.Route;
 import dev.mover.protocol.SweptCopy;
@@ -155,7 +154,10 @@ public final class SweepProcedure {
     if (result.hasResource()) {
       resource = result.getResource();
     }
-    if (command.hasRecordDeleted() && result.getRejection().isEmpty() && !wasDiscardedByMove()) {
+    if (command.hasRecordDeleted()
+        && !command.getRecordDeleted().getReplicasRemain()
+        && result.getRejection().isEmpty()
+        && !wasDiscardedByMove()) {
       reclaimedCopies.add(
           describeCopy(
               pendingRoutes.getFirst(),
@@ -180,6 +182,8 @@ public final class SweepProcedure {
       reclaimedCopies.add(describeCopy(route, getState(route), describeEligibility(route)));
     } else if (command.hasRecordDiverged()) {
       keepCopy(route, command.getRecordDiverged().getReason());
+    } else if (command.getRecordDeleted().getReplicasRemain()) {
+      keepCopy(route, "purged, but not yet unlinked on every member");
     } else if (command.hasSetClosed()) {
       resource = Resources.applyClosedHint(resource, command.getSetClosed(), nowMillis).build();
       pendingRoutes.addLast(route);

@@ -1,12 +1,12 @@
 package dev.mover.protocol.directory;
 
-import java.util.Collections;
-import dev.mover.protocol.NodeAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.StorageReport;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -17,14 +17,19 @@ class PlacementTest {
   @Test
   void skipsANamespaceWithFewerVotersThanConfigured() {
     NamespaceStatus.Builder shrunken = createStatus("ns-1", 100 * GIB);
-    shrunken.addReportsBuilder().setVoterCount(2).setConfiguredReplicaCount(3)
+    shrunken
+        .addReportsBuilder()
+        .setVoterCount(2)
+        .setConfiguredReplicaCount(3)
         .addAllMembers(Collections.nCopies(3, NodeAddress.getDefaultInstance()));
-    StorageReport.Builder learner = shrunken.addReportsBuilder().mergeFrom(shrunken.getReports(0)).setLearner(true);
+    StorageReport.Builder learner =
+        shrunken.addReportsBuilder().mergeFrom(shrunken.getReports(0)).setLearner(true);
     assertThat(new Placement(List.of(shrunken.build())).chooseNamespace(0, _ -> true)).isEmpty();
 
     learner.setReady(true);
 
-    assertThat(new Placement(List.of(shrunken.build())).chooseNamespace(0, _ -> true)).contains("ns-1");
+    assertThat(new Placement(List.of(shrunken.build())).chooseNamespace(0, _ -> true))
+        .contains("ns-1");
   }
 
   @Test

@@ -151,6 +151,7 @@ final class SweepProcedureTest {
       assertThat(sweep.isNameReleased()).isFalse();
       assertThat(sweep.getKeptCopies().getFirst().getReason())
           .contains("not yet unlinked on " + namespace);
+      assertThat(cluster.getResource().getState()).isEqualTo(ResourceRecord.State.PURGED);
       cluster.laggingNamespaces.remove(namespace);
     }
     assertThat(runSweep().isNameReleased()).isTrue();

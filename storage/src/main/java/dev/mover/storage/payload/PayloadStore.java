@@ -95,7 +95,8 @@ public final class PayloadStore implements PayloadFiles {
    * Deletes the payloads of truncated entries, and those that no entry has referred to for five
    * minutes.
    */
-  public void deleteUnusedPayloads(long firstRetainedIndex, long appliedIndex) throws IOException {
+  synchronized void deleteUnusedPayloads(long firstRetainedIndex, long appliedIndex)
+      throws IOException {
     for (Map.Entry<String, Reference> entry : List.copyOf(references.entrySet())) {
       if (heldIds.contains(entry.getKey())) {
         continue;
@@ -112,6 +113,15 @@ public final class PayloadStore implements PayloadFiles {
         Files.deleteIfExists(directory.resolve(entry.getKey()));
       }
     }
+  }
+
+  /** Returns the last entry up to {@code maxIndex} that refers to a stored payload, or 0. */
+  long findLastReference(long maxIndex) {
+    return references.values().stream()
+        .mapToLong(Reference::index)
+        .filter(index -> index <= maxIndex)
+        .max()
+        .orElse(0);
   }
 
   /** Keeps {@code payloads} until {@link #releasePayloads}, however far the log is truncated. */

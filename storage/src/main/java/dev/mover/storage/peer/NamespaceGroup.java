@@ -103,7 +103,10 @@ public final class NamespaceGroup {
     // A bulk copy or an inspection waits for every member to apply the entry before it.
     boolean isAwaited = command.hasStage() || command.hasRestage() || command.hasQuarantine();
     long startNanos = System.nanoTime();
-    CommandResult result = command.hasVerify() ? getLog().proposeHeldBy(command.getVerify().getMembersList(), bytes) : isAwaited ? getLog().propose(bytes) : getLog().proposeDeferrable(bytes);
+    CommandResult result =
+        command.hasVerify()
+            ? getLog().proposeHeldBy(command.getVerify().getMembersList(), bytes)
+            : isAwaited ? getLog().propose(bytes) : getLog().proposeDeferrable(bytes);
     if (command.hasWrite()) {
       commitLatency.recordSample(startNanos, System.nanoTime());
     }

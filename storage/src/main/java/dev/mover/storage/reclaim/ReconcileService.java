@@ -4,6 +4,7 @@ import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.ReconcileRequest;
 import dev.mover.protocol.ReconcileResponse;
 import dev.mover.rpc.RpcException;
+import dev.mover.storage.payload.PayloadCollector;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.peer.ReconcileMemberRequest;
@@ -23,13 +24,19 @@ public final class ReconcileService {
   private final ReplicaSet replicas;
   private final ReplicaLayout layout;
   private final ReplicaReclaimer reclaimer;
+  private final PayloadCollector payloadCollector;
 
   public ReconcileService(
-      NamespaceGroup group, ReplicaSet replicas, ReplicaLayout layout, ReplicaReclaimer reclaimer) {
+      NamespaceGroup group,
+      ReplicaSet replicas,
+      ReplicaLayout layout,
+      ReplicaReclaimer reclaimer,
+      PayloadCollector payloadCollector) {
     this.group = group;
     this.replicas = replicas;
     this.layout = layout;
     this.reclaimer = reclaimer;
+    this.payloadCollector = payloadCollector;
   }
 
   /** Runs on the leader. */
@@ -55,6 +62,7 @@ public final class ReconcileService {
     group.checkReady();
     group.getLog().awaitApplied(request.getMinimumIndex(), NamespaceGroup.CALL_TIMEOUT);
     reclaimer.finishAllDeletions();
+    payloadCollector.awaitCollection();
     ReconcileResponse.Builder response = ReconcileResponse.newBuilder();
     if (request.getRequest().getScanDirectories()) {
       List<Path> entries = layout.listEntries();

@@ -57,7 +57,9 @@ public final class ReportCollector {
     for (InspectRequest request : requests) {
       batch.addRequestsBuilder().setRequest(request).setMinimumIndex(readIndex);
       responses.add(
-          InspectResponse.newBuilder().setConfiguredReplicaCount(group.getStatus().configuredReplicaCount()).setRecord(state.getRecords().getRecord(request.getCopy())));
+          InspectResponse.newBuilder()
+              .setConfiguredReplicaCount(group.getStatus().configuredReplicaCount())
+              .setRecord(state.getRecords().getRecord(request.getCopy())));
     }
     InspectReplicasRequest memberRequest = batch.build();
     for (var call :

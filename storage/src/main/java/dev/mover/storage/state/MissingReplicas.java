@@ -1,14 +1,14 @@
 package dev.mover.storage.state;
 
-import java.util.List;
 import dev.mover.protocol.CopyRecord;
-import java.util.Set;
-import dev.mover.runtime.ParallelTasks;
-import java.io.IOException;
 import dev.mover.protocol.namespace.Copies;
-import dev.mover.storage.replica.ReplicaUnavailableException;
-import dev.mover.storage.replica.ReplicaSet;
+import dev.mover.runtime.ParallelTasks;
 import dev.mover.storage.replica.Replica;
+import dev.mover.storage.replica.ReplicaSet;
+import dev.mover.storage.replica.ReplicaUnavailableException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 
 /** Finds the current and verified copies of which this member has no complete replica. */

@@ -24,6 +24,7 @@ import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcServer;
 import dev.mover.runtime.Failpoints;
 import dev.mover.runtime.Fatal;
+import dev.mover.storage.payload.PayloadCollector;
 import dev.mover.storage.payload.PayloadReplicator;
 import dev.mover.storage.payload.PayloadStore;
 import dev.mover.storage.peer.CheckpointHeader;
@@ -51,9 +52,6 @@ import java.util.function.Supplier;
  */
 public final class NamespaceState implements ReplicatedStateMachine<CommandResult> {
   private static final int MIN_SHARED_COMMAND_BYTES = 1 << 20;
-
-  /** Payloads stay on disk until the log is truncated, so they trigger a checkpoint too. */
-  private static final long MAX_PAYLOAD_BYTES_PER_CHECKPOINT = 512 << 20;
 
   private final CheckpointStore checkpoints;
   private final NamespaceGroup group;
@@ -293,7 +291,8 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   private void retainPayload(Payload payload, long index) {
     payloads.retainPayload(payload, index);
     payloadBytesSinceCheckpoint += payload.getSizeBytes();
-    if (payloadBytesSinceCheckpoint > MAX_PAYLOAD_BYTES_PER_CHECKPOINT && group.isReady()) {
+    if (payloadBytesSinceCheckpoint > PayloadCollector.MAX_BYTES_PER_CHECKPOINT
+        && group.isReady()) {
       group.getLog().requestCheckpoint();
     }
   }

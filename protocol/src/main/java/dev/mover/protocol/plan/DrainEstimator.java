@@ -6,6 +6,7 @@ import dev.mover.protocol.PlanDrainRequest;
 import dev.mover.protocol.PlanDrainResponse;
 import dev.mover.protocol.directory.Moves;
 import dev.mover.protocol.directory.Placement;
+import dev.mover.protocol.directory.Redundancy;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -48,7 +49,8 @@ public final class DrainEstimator {
         .setTotalBytes(totalBytes)
         .setEstimatedMillis(estimateMillis(request, sizesBytes.size(), totalBytes))
         .setFits(unplaced.getCount() == 0)
-        .setDetail(describePlan(request, permitted, unplaced))
+        .setDetail(
+            describePlan(request, permitted, unplaced) + describeShortages(request, namespaces))
         .addAllDestinations(
             permitted.stream().map(status -> describeDestination(status, placed)).toList())
         .build();
@@ -114,9 +116,27 @@ public final class DrainEstimator {
           ASSUMED_MOVE_OVERHEAD_MILLIS);
     }
     if (permitted.stream().noneMatch(NamespaceStatus::getAvailable)) {
-      return "no destination is available and accepts placement; see `namespace list`";
+      return "no destination is available and accepts placement";
     }
     return "%d resources with %d bytes fit no destination"
         .formatted(unplaced.getCount(), unplaced.getSum());
+  }
+
+  /** Explains each destination that the plan leaves out because it lacks members. */
+  private static String describeShortages(
+      PlanDrainRequest request, List<NamespaceStatus> namespaces) {
+    StringBuilder text = new StringBuilder();
+    for (NamespaceStatus status : namespaces) {
+      String name = status.getRecord().getName();
+      Redundancy redundancy = Redundancy.ofNamespace(status);
+      boolean isRequested =
+          request.getDestinationsCount() == 0
+              ? !name.equals(request.getNamespace())
+              : request.getDestinationsList().contains(name);
+      if (isRequested && !redundancy.isFull()) {
+        text.append("; ").append(redundancy.describeShortage(name));
+      }
+    }
+    return text.toString();
   }
 }

@@ -1,6 +1,7 @@
 package dev.mover.directory;
 
 import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.protocol.ChangePosition;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
@@ -34,6 +35,7 @@ public final class DirectoryCache implements Closeable {
   /** Coalesces the changes of a busy drain into at most 50 calls a second. */
   private static final Duration POLL_DELAY = Duration.ofMillis(20);
 
+  private static final Duration LOSS_POLL_DELAY = Duration.ofMillis(250);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
   private final DirectoryClient directory;
@@ -43,6 +45,7 @@ public final class DirectoryCache implements Closeable {
   private volatile boolean loaded;
   private volatile boolean complete;
   private volatile boolean closed;
+  private volatile @Nullable String directoryLoss;
 
   // Only the update task uses these two.
   private ChangePosition position = ChangePosition.getDefaultInstance();
@@ -115,6 +118,11 @@ public final class DirectoryCache implements Closeable {
     return loaded;
   }
 
+  /** Returns the message for operators if the directory has last answered that it is lost. */
+  public Optional<String> findDirectoryLoss() {
+    return Optional.ofNullable(directoryLoss);
+  }
+
   /** Returns whether every route has been loaded. */
   public boolean isComplete() {
     return complete;
@@ -152,13 +160,27 @@ public final class DirectoryCache implements Closeable {
   }
 
   private void followChanges() throws IOException {
-    RouteChanges changes = directory.watchRoutes(position);
+    RouteChanges changes = watchRoutes();
     if (changes.getResyncRequired()) {
       beginLoad(changes.getPosition());
     }
     changes.getRevocationsList().forEach(revocation -> addRevocation(revocation.getTokenId()));
     changes.getRoutesList().forEach(routes::applyChange);
     position = changes.getPosition();
+  }
+
+  private RouteChanges watchRoutes() throws RpcException {
+    try {
+      RouteChanges changes = directory.watchRoutes(position);
+      directoryLoss = null;
+      return changes;
+    } catch (RpcException e) {
+      if (e.getStatus() == RpcException.Status.LOST) {
+        directoryLoss = e.getMessage();
+        Uninterruptibles.sleepUninterruptibly(LOSS_POLL_DELAY);
+      }
+      throw e;
+    }
   }
 
   /** The pages are read after {@code start}, and the stream supplies every change since then. */
@@ -176,8 +198,8 @@ public final class DirectoryCache implements Closeable {
     if (!start.getDirectoryId().equals(position.getDirectoryId())
         || start.getRevision() < position.getRevision()) {
       if (loaded) {
-        LOG.error(
-            "The directory has lost state: it is {} at revision {}, but was {} at revision {}. Keeping {} cached routes",
+        LOG.warn(
+            "The directory was rebuilt or has lost state: it is {} at revision {}, but was {} at revision {}. Keeping {} cached routes",
             start.getDirectoryId(),
             start.getRevision(),
             position.getDirectoryId(),

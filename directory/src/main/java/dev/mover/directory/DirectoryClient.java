@@ -5,6 +5,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import com.google.protobuf.StringValue;
+import dev.mover.protocol.BackupReport;
 import dev.mover.protocol.ChangePosition;
 import dev.mover.protocol.ClusterView;
 import dev.mover.protocol.DirectoryBatch;
@@ -19,6 +20,8 @@ import dev.mover.protocol.IncarnationVerdict;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.NodeHeartbeat;
+import dev.mover.protocol.RebuildReport;
+import dev.mover.protocol.RebuildRequest;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.RouteChanges;
 import dev.mover.protocol.StorageReport;
@@ -46,6 +49,7 @@ import org.slf4j.LoggerFactory;
 public final class DirectoryClient {
   private static final Logger LOG = LoggerFactory.getLogger(DirectoryClient.class);
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration REBUILD_TIMEOUT = Duration.ofHours(12);
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(3);
 
   /** Bounds how long one caller's log entry delays the entries of others. */
@@ -250,6 +254,18 @@ public final class DirectoryClient {
     return withTimeout(HEARTBEAT_TIMEOUT).query(resources).getResourcesCount() == 0
         ? IncarnationVerdict.CONFIRMED
         : IncarnationVerdict.REFUSED;
+  }
+
+  public BackupReport describeBackups() throws RpcException {
+    return group.call(DirectoryMethods.DESCRIBE_BACKUPS, Empty.getDefaultInstance(), timeout);
+  }
+
+  /** Makes one attempt on the current leader, which lasts as long as the rebuild. */
+  public RebuildReport rebuildDirectory(RebuildRequest request) throws RpcException {
+    getClusterView();
+    return group
+        .getRpcClient()
+        .call(group.getLeaderAddress(), DirectoryMethods.REBUILD, request, REBUILD_TIMEOUT);
   }
 
   RouteChanges watchRoutes(ChangePosition position) throws RpcException {

@@ -3,6 +3,7 @@ package dev.mover.directory;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import com.google.protobuf.StringValue;
+import dev.mover.protocol.BackupReport;
 import dev.mover.protocol.ChangePosition;
 import dev.mover.protocol.ClusterView;
 import dev.mover.protocol.DirectoryBatch;
@@ -12,6 +13,8 @@ import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResults;
 import dev.mover.protocol.HeartbeatResponse;
 import dev.mover.protocol.NodeHeartbeat;
+import dev.mover.protocol.RebuildReport;
+import dev.mover.protocol.RebuildRequest;
 import dev.mover.protocol.RouteChanges;
 import dev.mover.rpc.RpcMethod;
 
@@ -50,6 +53,14 @@ public final class DirectoryMethods {
    */
   public static final RpcMethod<Int64Value, ClusterView> GET_MEMBERSHIPS =
       new RpcMethod<>("directory.getMemberships", Int64Value.parser(), ClusterView.parser());
+
+  /** Fails with LOST if the directory has lost its state. */
+  public static final RpcMethod<Empty, BackupReport> DESCRIBE_BACKUPS =
+      new RpcMethod<>("directory.describeBackups", Empty.parser(), BackupReport.parser());
+
+  /** Returns when the rebuild has ended. A lost directory serves it. */
+  public static final RpcMethod<RebuildRequest, RebuildReport> REBUILD =
+      new RpcMethod<>("directory.rebuild", RebuildRequest.parser(), RebuildReport.parser());
 
   /** Streams a member's checkpoint that includes the given log index. */
   static final RpcMethod<Int64Value, DirectoryCheckpoint> FETCH_CHECKPOINT =

@@ -25,12 +25,18 @@ public final class DirectoryNode implements Closeable {
 
   private final DirectoryStore store;
   private final ReplicatedLog<DirectoryResults> log;
+  private final DirectoryService service;
   private final PeriodicTask heartbeatTask;
 
   private DirectoryNode(
-      String nodeId, DirectoryStore store, ReplicatedLog<DirectoryResults> log, RpcClient client) {
+      String nodeId,
+      DirectoryStore store,
+      ReplicatedLog<DirectoryResults> log,
+      DirectoryService service,
+      RpcClient client) {
     this.store = store;
     this.log = log;
+    this.service = service;
     this.heartbeatTask =
         PeriodicTask.start(
             "directory-heartbeat",
@@ -48,15 +54,17 @@ public final class DirectoryNode implements Closeable {
     try {
       ReplicatedLog<DirectoryResults> log =
           RaftLog.start(RaftOptions.fromConfig(config), store, server, client);
-      new DirectoryService(
+      DirectoryService service =
+          new DirectoryService(
               config.id(),
               store,
               log,
               new HeartbeatRegistry(Ticker.systemTicker()),
-              InstantSource.system())
-          .registerMethods(server);
+              client,
+              InstantSource.system());
+      service.registerMethods(server);
       NodeMetrics.registerMethod(server, _ -> {});
-      return new DirectoryNode(config.id(), store, log, client);
+      return new DirectoryNode(config.id(), store, log, service, client);
     } catch (IOException | RuntimeException e) {
       store.close();
       throw e;
@@ -77,7 +85,8 @@ public final class DirectoryNode implements Closeable {
   @Override
   public void close() throws IOException {
     try (store;
-        log) {
+        log;
+        service) {
       heartbeatTask.close();
     }
   }

@@ -18,6 +18,7 @@ import dev.mover.protocol.directory.DirectoryStateMachine;
 import dev.mover.protocol.directory.Placement;
 import dev.mover.protocol.directory.Resources;
 import dev.mover.replication.ReplicatedLog;
+import dev.mover.rpc.RpcClient;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcException.Status;
 import dev.mover.rpc.RpcExchange;
@@ -25,6 +26,7 @@ import dev.mover.rpc.RpcServer;
 import dev.mover.runtime.Failpoints;
 import dev.mover.runtime.NodeRole;
 import dev.mover.runtime.RandomIds;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -33,7 +35,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Implements {@link DirectoryMethods} on one member. */
-final class DirectoryService {
+final class DirectoryService implements Closeable {
   private static final Duration WATCH_TIMEOUT = Duration.ofSeconds(1);
   private static final int PAGE_SIZE = 10_000;
   private static final int MAX_BATCH_BYTES = 4 << 20;
@@ -43,6 +45,7 @@ final class DirectoryService {
   private final ReplicatedLog<DirectoryResults> log;
   private final HeartbeatRegistry heartbeats;
   private final IncarnationService incarnations;
+  private final BackupService backups;
   private final InstantSource clock;
   private volatile @Nullable MembershipView memberships;
 
@@ -51,6 +54,7 @@ final class DirectoryService {
       DirectoryStore store,
       ReplicatedLog<DirectoryResults> log,
       HeartbeatRegistry heartbeats,
+      RpcClient client,
       InstantSource clock) {
     this.nodeId = nodeId;
     this.store = store;
@@ -58,6 +62,13 @@ final class DirectoryService {
     this.heartbeats = heartbeats;
     this.incarnations = new IncarnationService(store, log, heartbeats, this::executeCommand);
     this.clock = clock;
+    this.backups =
+        new BackupService(new LocalDirectory(store, log, heartbeats, client, this::executeBatch));
+  }
+
+  @Override
+  public void close() {
+    backups.close();
   }
 
   void registerMethods(RpcServer server) {
@@ -69,6 +80,18 @@ final class DirectoryService {
     server.register(DirectoryMethods.HEARTBEAT, incarnations::answerHeartbeat);
     server.register(DirectoryMethods.GET_CLUSTER_VIEW, _ -> getClusterView());
     server.register(DirectoryMethods.GET_MEMBERSHIPS, this::getMemberships);
+    server.register(
+        DirectoryMethods.DESCRIBE_BACKUPS,
+        _ -> {
+          awaitServingState();
+          return backups.describeBackups();
+        });
+    server.register(
+        DirectoryMethods.REBUILD,
+        request -> {
+          awaitCurrentState();
+          return backups.rebuildDirectory(request);
+        });
     server.registerStreaming(DirectoryMethods.FETCH_CHECKPOINT, this::sendCheckpoint);
   }
 
@@ -77,7 +100,10 @@ final class DirectoryService {
       incarnations.checkServing();
     }
     validateBatch(batch);
-    return new RedundancyCheck(store, heartbeats).executePermitted(batch, this::executeBatch);
+    DirectoryResults results =
+        new RedundancyCheck(store, heartbeats).executePermitted(batch, this::executeBatch);
+    backups.recordBatch(batch, results);
+    return results;
   }
 
   private DirectoryResults executeBatch(DirectoryBatch batch) throws IOException {

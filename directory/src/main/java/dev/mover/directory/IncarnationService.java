@@ -183,7 +183,7 @@ final class IncarnationService {
   }
 
   /** A node of feature level 1 reports only its copy count. */
-  private static boolean isEstablished(StorageReport report) {
+  static boolean isEstablished(StorageReport report) {
     return report.getEstablished() || report.getCopyCount() > 0;
   }
 }

@@ -16,6 +16,11 @@ record CachedDirectory(DirectoryCache cache) implements Catalog, RouteTable {
   }
 
   @Override
+  public Optional<String> findDirectoryLoss() {
+    return cache.findDirectoryLoss();
+  }
+
+  @Override
   public boolean isRevoked(String tokenId) {
     return cache.isRevoked(tokenId);
   }

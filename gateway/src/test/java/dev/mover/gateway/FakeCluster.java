@@ -63,6 +63,11 @@ final class FakeCluster implements Catalog, RouteTable, NamespaceLocator, AutoCl
   }
 
   @Override
+  public Optional<String> findDirectoryLoss() {
+    return Optional.empty();
+  }
+
+  @Override
   public boolean isRevoked(String tokenId) {
     return revokedTokenIds.contains(tokenId);
   }

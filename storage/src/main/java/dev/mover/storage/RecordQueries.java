@@ -10,7 +10,6 @@ import dev.mover.protocol.ListCopiesResponse;
 import dev.mover.protocol.ReadBackupRequest;
 import dev.mover.protocol.ReadBackupResponse;
 import dev.mover.protocol.namespace.Copies;
-import dev.mover.protocol.namespace.NamespaceStateMachine;
 import dev.mover.runtime.ParallelTasks;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.ReplicaSet;
@@ -74,11 +73,9 @@ final class RecordQueries {
 
   ReadBackupResponse readBackup(ReadBackupRequest request) throws IOException {
     group.getLog().awaitReadIndex();
-    NamespaceStateMachine records = state.getRecords();
-    return ReadBackupResponse.newBuilder()
-        .setBackup(records.getBackup().readPage(request.getAfterTokenId(), MAX_PAGE_SIZE))
-        .setHighestEpoch(
-            records.getRecords().stream().mapToLong(Copies::getHighestEpoch).max().orElse(0))
+    return state
+        .getRecords()
+        .readBackup(request.getAfterTokenId(), MAX_PAGE_SIZE)
         .setFeatureLevel(group.getStatus().featureLevel())
         .build();
   }

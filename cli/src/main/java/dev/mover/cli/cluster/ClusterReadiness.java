@@ -3,6 +3,7 @@ package dev.mover.cli.cluster;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.api.ApiException;
 import dev.mover.protocol.directory.Namespaces;
+import dev.mover.runtime.NodeRole;
 import dev.mover.runtime.tls.TlsTrust;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -26,10 +27,13 @@ final class ClusterReadiness implements NodeSupervisor.StartCondition {
 
   @Override
   public Optional<String> findPendingReason(List<NodeStatus> statuses) throws IOException {
-    for (NodeStatus status : statuses) {
-      if (status.state() != NodeStatus.State.READY) {
-        return Optional.of("node " + status.id() + " is " + status.state());
-      }
+    List<NodeStatus> pending =
+        statuses.stream().filter(status -> status.state() != NodeStatus.State.READY).toList();
+    Optional<String> pendingReason =
+        pending.stream().findFirst().map(status -> "node " + status.id() + " is " + status.state());
+    // A gateway stays unready while the directory is lost, and only its API says so.
+    if (pending.stream().anyMatch(status -> !status.role().equals(NodeRole.GATEWAY.toString()))) {
+      return pendingReason;
     }
     try {
       for (ApiClient gateway : gateways) {
@@ -38,7 +42,7 @@ final class ClusterReadiness implements NodeSupervisor.StartCondition {
           return reason;
         }
       }
-      return Optional.empty();
+      return pendingReason;
     } catch (IOException e) {
       if (!ApiException.isTransient(e)) {
         throw e;

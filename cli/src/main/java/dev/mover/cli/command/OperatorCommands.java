@@ -11,6 +11,7 @@ public final class OperatorCommands implements CommandProvider {
         Map.entry("audit", AuditCommand.class),
         Map.entry("cluster", ClusterCommands.class),
         Map.entry("completion", CompletionCommand.class),
+        Map.entry("directory", DirectoryCommands.class),
         Map.entry("drain", DrainCommands.class),
         Map.entry("move", MoveCommands.class),
         Map.entry("namespace", NamespaceCommands.class),

@@ -62,6 +62,9 @@ final class StoredFormatTest {
                   .body())
           .contains("revoked");
       assertThat(gateway.getJson("/events").findValuesAsText("action")).contains("token.revoke");
+      Polling.waitUntil(
+          "the namespaces hold every name and revocation",
+          () -> gateway.getJson("/directory").get("rebuildable").asBoolean());
       completeMoves(gateway);
       assertVolumeContent(volume);
     } finally {

@@ -39,6 +39,7 @@ public record ApiRoutes(
             new MonitoringRoutes(client, directory, topology, metrics).getRoutes(),
             new NamespaceRoutes(directory, topology).getRoutes(),
             new NodeRoutes(client, directory, topology, directoryAddresses).getRoutes(),
+            new DirectoryRoutes(directory, cache).getRoutes(),
             new TokenRoutes(directory, cache, tokens, clock).getRoutes())
         .flatMap(List::stream)
         .toList();

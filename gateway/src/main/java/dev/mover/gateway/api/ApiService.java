@@ -72,7 +72,11 @@ public final class ApiService implements HttpService {
     if (!path.startsWith(PREFIX + "/")) {
       throw HttpError.notFound("no route for " + path + "; the API is under " + PREFIX);
     }
-    Claims claims = authenticator.authenticateBearer(exchange.getHeader(HttpHeader.AUTHORIZATION));
+    String authorization = exchange.getHeader(HttpHeader.AUTHORIZATION);
+    Claims claims =
+        path.equals(PREFIX + DirectoryRoutes.REBUILD_PATH)
+            ? authenticator.authenticateRebuild(authorization)
+            : authenticator.authenticateBearer(authorization);
     List<String> segments = Splitter.on('/').splitToList(path.substring(PREFIX.length()));
     ApiRoute route = findRoute(exchange, segments);
     Authorizer.checkScope(claims, route.scope());

@@ -38,25 +38,41 @@ public final class Authenticator {
       throw createRefusal("a token is required, as the Basic password or as a Bearer token");
     }
     Claims claims = decodeHeader(authorization);
+    checkLoaded();
+    checkValid(claims);
+    return claims;
+  }
+
+  private void checkValid(Claims claims) throws HttpError {
     Optional<String> violation = findViolation(claims);
     if (violation.isPresent()) {
       throw createRefusal(violation.get());
     }
-    return claims;
   }
 
   /** Refuses Basic credentials, which a browser would add to another site's request by itself. */
   public Claims authenticateBearer(@Nullable String authorization) throws HttpError {
-    if (authorization == null || !Ascii.toLowerCase(authorization).startsWith("bearer ")) {
-      throw createRefusal("the header 'Authorization: Bearer TOKEN' is required");
-    }
-    return authenticateHeader(authorization);
+    return authenticateHeader(requireBearer(authorization));
+  }
+
+  /**
+   * Like {@link #authenticateBearer}, but does not need the revocations, which a gateway cannot
+   * load from a lost directory. The rebuild checks the token against the namespaces' backups.
+   */
+  public Claims authenticateRebuild(@Nullable String authorization) throws HttpError {
+    Claims claims = decodeHeader(requireBearer(authorization));
+    checkValid(claims);
+    return claims;
   }
 
   /** Returns the volume that an NBD export name grants access to. */
   public Optional<NbdExport> authenticateExport(String exportName) throws IOException {
     Claims claims = tokens.decodeExportName(exportName).orElse(null);
-    if (claims == null || findViolation(claims).isPresent()) {
+    if (claims == null) {
+      return Optional.empty();
+    }
+    checkLoaded();
+    if (findViolation(claims).isPresent()) {
       return Optional.empty();
     }
     boolean readOnly = !claims.scope().includes(Scope.WRITE);
@@ -89,12 +105,28 @@ public final class Authenticator {
     return claims;
   }
 
-  private Optional<String> findViolation(Claims claims) throws HttpError {
+  private void checkLoaded() throws HttpError {
+    if (!catalog.isLoaded()) {
+      throw catalog
+          .findDirectoryLoss()
+          .map(HttpError::refused)
+          .orElseGet(
+              () ->
+                  HttpError.unavailable(
+                      "the gateway has not reached the directory yet, please retry"));
+    }
+  }
+
+  private static String requireBearer(@Nullable String authorization) throws HttpError {
+    if (authorization == null || !Ascii.toLowerCase(authorization).startsWith("bearer ")) {
+      throw createRefusal("the header 'Authorization: Bearer TOKEN' is required");
+    }
+    return authorization;
+  }
+
+  private Optional<String> findViolation(Claims claims) {
     if (claims.isExpired(clock.millis())) {
       return Optional.of("the token expired at " + Instant.ofEpochMilli(claims.expiresAtMillis()));
-    }
-    if (!catalog.isLoaded()) {
-      throw HttpError.unavailable("the gateway has not reached the directory yet, please retry");
     }
     if (catalog.isRevoked(claims.tokenId())) {
       return Optional.of("the token is revoked");

@@ -9,6 +9,9 @@ public interface Catalog {
   /** Returns whether the revocations have been loaded; no token is accepted before that. */
   boolean isLoaded();
 
+  /** Returns the message for operators if the directory has lost its state. */
+  Optional<String> findDirectoryLoss();
+
   boolean isRevoked(String tokenId);
 
   Optional<ResourceRoute> findById(String resourceId) throws IOException;

@@ -37,6 +37,9 @@ public final class DirectoryCommands {
           REGISTER_NAMESPACE,
           REVOKE_TOKEN,
           INITIALIZE,
+          BEGIN_REBUILD,
+          RESTORE_RESOURCE,
+          FINISH_REBUILD,
           OPERATION_NOT_SET ->
           false;
     };
@@ -49,6 +52,7 @@ public final class DirectoryCommands {
         || command.hasCancelMove()
         || command.hasStartDrain()
         || command.hasUpdateDrain()
+        || command.hasFinishRebuild()
         || command.hasSetNamespaceState();
   }
 }

@@ -6,6 +6,7 @@ import static dev.mover.protocol.directory.GuardException.requireIdentifier;
 import dev.mover.protocol.AuditEvent;
 import dev.mover.protocol.ChangePosition;
 import dev.mover.protocol.DirectoryCommand;
+import dev.mover.protocol.DirectoryConfiguration;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResult;
@@ -13,6 +14,8 @@ import dev.mover.protocol.IncarnationVerdict;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.RouteChanges;
 import dev.mover.protocol.SweepRecord;
+import dev.mover.protocol.TokenRevocation;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -37,6 +40,7 @@ public final class DirectoryStateMachine {
   private final MoveTransitions moves;
   private final ResourceTransitions resources;
   private final DrainTransitions drains;
+  private final RebuildTransitions rebuilds;
   private final DirectoryQueries queries;
 
   public DirectoryStateMachine(KeyValueStore store) {
@@ -51,6 +55,7 @@ public final class DirectoryStateMachine {
     moves = new MoveTransitions(tables, namespaces, drainProgress);
     resources = new ResourceTransitions(tables, namespaces, moves, drainProgress);
     drains = new DrainTransitions(tables, namespaces, moves, drainProgress);
+    rebuilds = new RebuildTransitions(tables, incarnations, moves, drainProgress);
     queries = new DirectoryQueries(tables, drainProgress);
   }
 
@@ -108,6 +113,24 @@ public final class DirectoryStateMachine {
     return incarnations.needsRegistration(report);
   }
 
+  public long getEpochFloor() {
+    return tables.getEpochFloor();
+  }
+
+  /** Returns whether a rebuild has begun and not finished. */
+  public boolean isRebuilding() {
+    return rebuilds.hasBegun();
+  }
+
+  /** Returns what namespaces store for a rebuild, besides the revocations. */
+  public DirectoryConfiguration describeConfiguration() {
+    return rebuilds.describeConfiguration();
+  }
+
+  public List<String> listRevokedTokenIds() {
+    return tables.revocations.listAll("").stream().map(TokenRevocation::getTokenId).toList();
+  }
+
   private DirectoryResult execute(DirectoryCommand command) {
     try {
       dispatch(command);
@@ -145,6 +168,10 @@ public final class DirectoryStateMachine {
         tables.appendEvent(command, event.getAction(), event.getSubject(), event.getDetail());
       }
       case RECORD_SWEEP -> recordSweep(command.getRecordSweep());
+      case BEGIN_REBUILD -> rebuilds.beginRebuild(command.getBeginRebuild());
+      case RESTORE_RESOURCE ->
+          rebuilds.restoreResource(command.getRestoreResource(), command.getTimeMillis());
+      case FINISH_REBUILD -> rebuilds.finishRebuild(command);
       case INITIALIZE -> {
         if (!tables.metadata.contains(DirectoryTables.DIRECTORY_ID)) {
           tables.metadata.put(

@@ -20,6 +20,7 @@ import java.util.Optional;
 final class DirectoryTables {
   static final String COPY_DELETE_ACTION = "copy.delete";
   static final String DIRECTORY_ID = "directory-id";
+  static final String EPOCH_FLOOR = "epoch-floor";
   static final String MOVE_SEQUENCE = "move-sequence";
   static final String REVISION = "revision";
   static final String REVOCATION_CHANGE_PREFIX = "token ";
@@ -160,6 +161,11 @@ final class DirectoryTables {
             .setSubject(subject)
             .setDetail(detail)
             .build());
+  }
+
+  /** An erased directory may have allocated every epoch up to this one, for any resource. */
+  long getEpochFloor() {
+    return getCounter(EPOCH_FLOOR);
   }
 
   long getCounter(String name) {

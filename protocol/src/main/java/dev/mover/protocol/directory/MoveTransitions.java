@@ -62,7 +62,7 @@ final class MoveTransitions {
     Route destination =
         Route.newBuilder()
             .setNamespace(begin.getDestination())
-            .setEpoch(resource.getLastEpoch() + 1)
+            .setEpoch(Math.max(resource.getLastEpoch(), tables.getEpochFloor()) + 1)
             .build();
     ResourceRecord.Builder updated =
         resource.toBuilder().setLastEpoch(destination.getEpoch()).setOpenMoveId(begin.getMoveId());

@@ -26,6 +26,15 @@ public final class Namespaces {
         : namespace.getIncarnationId().equals(report.getIncarnationId());
   }
 
+  /** Returns the record after an operator has given up its incarnation, which is then fenced. */
+  public static NamespaceRecord declareLost(NamespaceRecord namespace) {
+    NamespaceRecord.Builder lost = namespace.toBuilder().setCondition(Condition.DECLARED_LOST);
+    if (!namespace.getIncarnationId().isEmpty()) {
+      lost.addFencedIncarnationIds(namespace.getIncarnationId());
+    }
+    return lost.build();
+  }
+
   /** Returns the message for operators about a namespace whose disks are not the recorded ones. */
   public static String describeLoss(String name) {
     return ("namespace %s is LOST: its members run without the data that the directory records."

@@ -22,6 +22,11 @@ public final class ResourceNames {
     return new String(characters);
   }
 
+  /** Returns the name of a rebuilt resource whose own is unknown, or belongs to another. */
+  public static String createSubstitute(String resourceId) {
+    return "recovered/" + resourceId;
+  }
+
   /** Returns an error message if {@code name} is invalid. */
   public static Optional<String> findViolation(String name) {
     if (name.isEmpty() || name.length() > MAX_LENGTH) {

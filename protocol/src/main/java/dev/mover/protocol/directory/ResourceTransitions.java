@@ -73,7 +73,11 @@ final class ResourceTransitions {
         "no namespace is open to placement and has free space and all its replicas");
     namespaces.requireOpen(reserve.getNamespace());
 
-    Route route = Route.newBuilder().setNamespace(reserve.getNamespace()).setEpoch(1).build();
+    Route route =
+        Route.newBuilder()
+            .setNamespace(reserve.getNamespace())
+            .setEpoch(tables.getEpochFloor() + 1)
+            .build();
     ResourceRecord.Builder resource =
         ResourceRecord.newBuilder()
             .setId(id)

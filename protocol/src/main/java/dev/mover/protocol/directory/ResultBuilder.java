@@ -37,7 +37,14 @@ final class ResultBuilder {
       case FAIL_DRAIN_RESOURCE -> addDrain(command.getFailDrainResource().getDrainId());
       case REGISTER_NAMESPACE -> addNamespace(command.getRegisterNamespace().getNamespace());
       case SET_NAMESPACE_STATE -> addNamespace(command.getSetNamespaceState().getNamespace());
-      case REVOKE_TOKEN, RECORD_EVENT, RECORD_SWEEP, INITIALIZE, OPERATION_NOT_SET -> {}
+      case RESTORE_RESOURCE -> addResource(command.getRestoreResource().getResource().getId());
+      case BEGIN_REBUILD,
+          FINISH_REBUILD,
+          REVOKE_TOKEN,
+          RECORD_EVENT,
+          RECORD_SWEEP,
+          INITIALIZE,
+          OPERATION_NOT_SET -> {}
     }
     return result.build();
   }

@@ -5,6 +5,7 @@ import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.DirectoryBackup;
 import dev.mover.protocol.DirectoryBackup.Configuration;
 import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.ReadBackupResponse;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -38,8 +39,26 @@ public final class BackupState {
     return tokenIds.stream().mapToLong(id -> computeHash(ByteString.copyFromUtf8(id))).sum();
   }
 
+  /**
+   * Returns an epoch that no earlier directory has exceeded. A directory allocates a resource's
+   * next epoch only after a namespace has recorded the previous one, or just above its own floor.
+   * So at most one more epoch exists than the namespaces know of.
+   */
+  public static long computeEpochFloor(
+      Collection<ReadBackupResponse> responses, String directoryId) {
+    long highestEpoch = 0;
+    for (ReadBackupResponse response : responses) {
+      Configuration configuration = response.getBackup().getConfiguration();
+      // An interrupted rebuild of directoryId has allocated nothing above its floor.
+      int ownFloorOffset = configuration.getDirectoryId().equals(directoryId) ? 1 : 0;
+      highestEpoch = Math.max(highestEpoch, configuration.getEpochFloor() - ownFloorOffset);
+      highestEpoch = Math.max(highestEpoch, response.getHighestEpoch());
+    }
+    return highestEpoch + 1;
+  }
+
   /** Returns the configuration and at most {@code limit} token ids above {@code afterTokenId}. */
-  public DirectoryBackup readPage(String afterTokenId, int limit) {
+  DirectoryBackup readPage(String afterTokenId, int limit) {
     return DirectoryBackup.newBuilder()
         .setConfiguration(configuration)
         .addAllRevokedTokenIds(

@@ -7,6 +7,7 @@ import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.ReadBackupResponse;
 import dev.mover.protocol.ReceiptHistory;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -64,6 +65,13 @@ public final class NamespaceStateMachine {
 
   public BackupState getBackup() {
     return backup;
+  }
+
+  /** Returns the backup with at most {@code limit} token ids above {@code afterTokenId}. */
+  public ReadBackupResponse.Builder readBackup(String afterTokenId, int limit) {
+    return ReadBackupResponse.newBuilder()
+        .setBackup(backup.readPage(afterTokenId, limit))
+        .setHighestEpoch(getRecords().stream().mapToLong(Copies::getHighestEpoch).max().orElse(0));
   }
 
   public BackupStatus describeBackup(int featureLevel) {

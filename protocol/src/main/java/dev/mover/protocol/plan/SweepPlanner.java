@@ -246,7 +246,7 @@ record SweepPlanner(
         "the directory lists it %s, but its namespace records %s".formatted(role, copy.getState()));
   }
 
-  private static String describeDivergence(CopyRecord copy) {
+  static String describeDivergence(CopyRecord copy) {
     return "the old copy differs from its sealed digest: "
         + describeReports(copy.getMismatchesList());
   }

@@ -14,6 +14,7 @@ import dev.mover.protocol.Digest;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResult;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceCommand;
@@ -44,13 +45,13 @@ final class ScriptedCluster {
   static final MovePolicy MOVE_POLICY =
       new MovePolicy(Duration.ofMillis(500), Duration.ofSeconds(20), Duration.ofSeconds(60));
 
-  private final DirectoryStateMachine directory =
-      new DirectoryStateMachine(new InMemoryKeyValueStore());
+  private DirectoryStateMachine directory = new DirectoryStateMachine(new InMemoryKeyValueStore());
   private final Map<String, NamespaceStateMachine> namespaces = new HashMap<>();
   final Set<String> unreachableNamespaces = new HashSet<>();
   final Set<String> laggingNamespaces = new HashSet<>();
   final Set<String> modifiedNamespaces = new HashSet<>();
   ByteString sourceDigest = DIGEST;
+  int featureLevel = FeatureLevel.CURRENT;
   long nowMillis = 1_000;
   long coordinatorSkewMillis;
   private int moveCount;
@@ -78,7 +79,13 @@ final class ScriptedCluster {
 
   static ScriptedCluster createWithResource() {
     ScriptedCluster cluster = new ScriptedCluster();
-    cluster.updateFirstCopy(NamespaceCommand.Builder::getCreateBuilder);
+    cluster.updateFirstCopy(
+        command ->
+            command
+                .setFeatureLevel(FeatureLevel.CURRENT)
+                .getCreateBuilder()
+                .setName("acme/web")
+                .setSpec(cluster.getResource().getSpec()));
     cluster.updateDirectory(command -> command.getCommitCreateBuilder().setResourceId(RESOURCE_ID));
     return cluster;
   }
@@ -176,7 +183,26 @@ final class ScriptedCluster {
     return directory.query(DirectoryQuery.newBuilder().setMoveIds(ids).build()).getMoves(0);
   }
 
-  private Reply executeStep(Step step) {
+  /** Replaces the directory with an empty one that knows of its loss. */
+  void eraseDirectory() {
+    directory = new DirectoryStateMachine(new InMemoryKeyValueStore());
+    updateDirectory(
+        command ->
+            command
+                .getRegisterNamespaceBuilder()
+                .setNamespace("ns-1")
+                .setEstablished(true)
+                .addMembers(NodeAddress.getDefaultInstance()));
+  }
+
+  NamespaceStateMachine getNamespace(String name) {
+    return namespaces.get(name);
+  }
+
+  Reply executeStep(Step step) {
+    if (step instanceof Step.UpdateDirectory && directory.findLoss().isPresent()) {
+      return new Reply.Failure("the directory is lost");
+    }
     if (step instanceof Step.NamespaceStep request
         && unreachableNamespaces.contains(request.namespace())) {
       return new Reply.Failure(request.namespace() + " is unreachable");
@@ -211,7 +237,9 @@ final class ScriptedCluster {
       command.getReclaimBuilder().addMembers(namespace).addReports(createReport(namespace, copy));
     }
     return new Reply.CopyReply(
-        namespaces.get(namespace).apply(command.setTimeMillis(nowMillis).build()));
+        namespaces
+            .get(namespace)
+            .apply(command.setTimeMillis(nowMillis).setFeatureLevel(featureLevel).build()));
   }
 
   private Reply transferChanges(String namespace, CopyId id) {

@@ -1,0 +1,171 @@
+package dev.mover.directory;
+
+import com.google.common.collect.Sets;
+import dev.mover.protocol.BackupReport;
+import dev.mover.protocol.BackupStatus;
+import dev.mover.protocol.DirectoryBackup.Configuration;
+import dev.mover.protocol.DirectoryCommand;
+import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.StorageReport;
+import dev.mover.protocol.TokenRevocation;
+import dev.mover.protocol.directory.DirectoryStateMachine;
+import dev.mover.protocol.namespace.BackupState;
+import dev.mover.rpc.RpcException;
+import dev.mover.runtime.ParallelTasks;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the directory's configuration and revocations in every namespace. Heartbeats carry each
+ * namespace's fingerprints, so the leader sends nothing while they match. Thread-safe.
+ */
+final class BackupReplicator {
+  private static final Logger LOG = LoggerFactory.getLogger(BackupReplicator.class);
+  private static final int NAMESPACE_CONCURRENCY = 64;
+
+  private record Revocations(long revision, Set<String> tokenIds, long fingerprint) {}
+
+  private final LocalDirectory directory;
+  private volatile Revocations revocations = new Revocations(-1, Set.of(), 0);
+
+  BackupReplicator(LocalDirectory directory) {
+    this.directory = directory;
+  }
+
+  /** Returns what the namespace's leader has last reported, if it has a leader. */
+  static Optional<BackupStatus> findStatus(NamespaceStatus namespace) {
+    return namespace.getReportsList().stream()
+        .filter(StorageReport::getLeader)
+        .map(StorageReport::getBackup)
+        .findFirst();
+  }
+
+  static boolean isUpgraded(BackupStatus status) {
+    return status.getFeatureLevel() > FeatureLevel.BASELINE;
+  }
+
+  /** Brings every namespace that has a leader up to date. */
+  void updateBackups() throws IOException {
+    if (!directory.maintainsBackup()) {
+      return;
+    }
+    Configuration configuration = directory.readConfiguration();
+    Revocations current = readRevocations();
+    List<NamespaceStatus> outdated =
+        directory.listNamespaces().stream()
+            .filter(
+                namespace ->
+                    findStatus(namespace)
+                        .filter(status -> isUpgraded(status))
+                        .filter(status -> !isCurrent(status, configuration, current))
+                        .isPresent())
+            .toList();
+    callEach(outdated, namespace -> updateBackup(namespace, configuration, current));
+  }
+
+  /**
+   * Stores new revocations in the available namespaces. A rebuild reads every namespace, so one is
+   * enough; {@link #updateBackups} reaches the others.
+   *
+   * @throws RpcException UNAVAILABLE if none stored them, unless no upgraded one is known to exist
+   */
+  void storeRevocations(List<String> tokenIds) throws IOException {
+    List<NamespaceStatus> namespaces = directory.listNamespaces();
+    List<NamespaceStatus> upgraded =
+        namespaces.stream()
+            .filter(
+                namespace -> findStatus(namespace).filter(status -> isUpgraded(status)).isPresent())
+            .toList();
+    // Only a namespace of feature level 2 has an incarnation id.
+    boolean needsBackup =
+        !upgraded.isEmpty()
+            || namespaces.stream()
+                .anyMatch(namespace -> !namespace.getRecord().getIncarnationId().isEmpty());
+    if (callEach(upgraded, namespace -> namespace.storeRevocations(tokenIds)) == 0 && needsBackup) {
+      throw new RpcException(
+          RpcException.Status.UNAVAILABLE,
+          "the token is revoked, but no namespace is available to store the backup of that; revoke it again once one is");
+    }
+  }
+
+  BackupReport describeBackups() throws IOException {
+    Configuration configuration = directory.readConfiguration();
+    Revocations current = readRevocations();
+    BackupReport.Builder report =
+        BackupReport.newBuilder()
+            .setFeatureLevel(directory.log().getStatus().featureLevel())
+            .setEpochFloor(configuration.getEpochFloor());
+    for (NamespaceStatus namespace : directory.listNamespaces()) {
+      BackupReport.Namespace.Builder entry =
+          report.addNamespacesBuilder().setName(namespace.getRecord().getName());
+      findStatus(namespace)
+          .ifPresent(
+              status ->
+                  entry.setStatus(status).setCurrent(isCurrent(status, configuration, current)));
+    }
+    return report.build();
+  }
+
+  /** The configuration goes last, so a namespace that has one has had every earlier revocation. */
+  private void updateBackup(
+      NamespaceClient namespace, Configuration configuration, Revocations current)
+      throws IOException {
+    Set<String> storedIds = Set.copyOf(namespace.readBackup().getBackup().getRevokedTokenIdsList());
+    namespace.storeRevocations(List.copyOf(Sets.difference(current.tokenIds(), storedIds)));
+    namespace.storeConfiguration(configuration);
+    // A directory that was rebuilt from one survivor may lack its last revocations.
+    for (String tokenId : Sets.difference(storedIds, current.tokenIds())) {
+      directory.executeAll(List.of(createRevocation(tokenId)));
+    }
+  }
+
+  static DirectoryCommand createRevocation(String tokenId) {
+    return DirectoryCommand.newBuilder()
+        .setActor("backup")
+        .setRevokeToken(TokenRevocation.newBuilder().setTokenId(tokenId))
+        .build();
+  }
+
+  private Revocations readRevocations() throws IOException {
+    long revision = directory.store().read(DirectoryStateMachine::getPosition).getRevision();
+    Revocations current = revocations;
+    if (current.revision() != revision) {
+      Set<String> ids =
+          Set.copyOf(directory.store().read(DirectoryStateMachine::listRevokedTokenIds));
+      current = new Revocations(revision, ids, BackupState.computeFingerprint(ids));
+      revocations = current;
+    }
+    return current;
+  }
+
+  /** Returns the number of namespaces in which {@code action} succeeded. */
+  private int callEach(
+      List<NamespaceStatus> namespaces, ParallelTasks.Action<NamespaceClient> action)
+      throws IOException {
+    Set<String> succeededNames = ConcurrentHashMap.newKeySet();
+    ParallelTasks.runAll(
+        namespaces,
+        NAMESPACE_CONCURRENCY,
+        namespace -> {
+          try {
+            action.run(directory.connect(namespace.getRecord()));
+            succeededNames.add(namespace.getRecord().getName());
+          } catch (IOException e) {
+            LOG.warn("The directory's backup is outdated: {}", e.getMessage());
+          }
+        });
+    return succeededNames.size();
+  }
+
+  private static boolean isCurrent(
+      BackupStatus status, Configuration configuration, Revocations revocations) {
+    return status.getConfigurationFingerprint() == BackupState.computeFingerprint(configuration)
+        && status.getRevocationFingerprint() == revocations.fingerprint();
+  }
+}

@@ -1,0 +1,86 @@
+package dev.mover.directory;
+
+import dev.mover.protocol.DirectoryBackup;
+import dev.mover.protocol.DirectoryBatch;
+import dev.mover.protocol.DirectoryCommand;
+import dev.mover.protocol.DirectoryResult;
+import dev.mover.protocol.DirectoryResults;
+import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.NamespaceRecord;
+import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.directory.DirectoryStateMachine;
+import dev.mover.replication.ReplicatedLog;
+import dev.mover.rpc.RpcClient;
+import java.io.IOException;
+import java.util.List;
+
+/** What the backup and the rebuild use of the member that runs them. It works while lost, too. */
+record LocalDirectory(
+    DirectoryStore store,
+    ReplicatedLog<DirectoryResults> log,
+    HeartbeatRegistry heartbeats,
+    RpcClient client,
+    BatchExecutor executor) {
+
+  @FunctionalInterface
+  interface BatchExecutor {
+    DirectoryResults executeBatch(DirectoryBatch batch) throws IOException;
+  }
+
+  /** Throws if any command is rejected. */
+  List<DirectoryResult> executeAll(List<DirectoryCommand> commands) throws IOException {
+    List<DirectoryResult> results =
+        executor
+            .executeBatch(DirectoryBatch.newBuilder().addAllCommands(commands).build())
+            .getResultsList();
+    for (DirectoryResult result : results) {
+      if (!result.getRejection().isEmpty()) {
+        throw new IOException(result.getRejection());
+      }
+    }
+    return results;
+  }
+
+  /**
+   * Returns whether this member leads a directory that has its state. Every member must be
+   * upgraded: a leader of feature level 1 would let the backup miss revocations.
+   */
+  boolean maintainsBackup() throws IOException {
+    return log.getStatus().leader()
+        && log.getStatus().featureLevel() > FeatureLevel.BASELINE
+        && store.isInitialized()
+        && store.read(DirectoryStateMachine::findLoss).isEmpty();
+  }
+
+  /** Returns the namespaces that may hold copies. */
+  List<NamespaceStatus> listNamespaces() throws IOException {
+    return store.read(DirectoryStateMachine::describeConfiguration).getNamespacesList().stream()
+        .filter(LocalDirectory::isInUse)
+        .map(heartbeats::getStatus)
+        .toList();
+  }
+
+  /** The log index is read first, so that it never claims a later content. */
+  DirectoryBackup.Configuration readConfiguration() throws IOException {
+    long logIndex = log.getStatus().appliedIndex();
+    return store.read(
+        state ->
+            DirectoryBackup.Configuration.newBuilder()
+                .setDirectoryId(state.getPosition().getDirectoryId())
+                .setEpochFloor(state.getEpochFloor())
+                .setLogIndex(logIndex)
+                .setContent(state.describeConfiguration().toByteString())
+                .build());
+  }
+
+  NamespaceClient connect(NamespaceRecord namespace) {
+    return new NamespaceClient(client, namespace);
+  }
+
+  /** Returns false for a namespace that an operator has removed or given up. */
+  static boolean isInUse(NamespaceRecord namespace) {
+    return namespace.getState() != NamespaceRecord.State.REMOVED
+        && namespace.getCondition() != NamespaceRecord.Condition.DECLARED_LOST
+        && namespace.getCondition() != NamespaceRecord.Condition.REMOVING;
+  }
+}

@@ -1,0 +1,96 @@
+package dev.mover.directory;
+
+import dev.mover.protocol.BackupStatus;
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.DirectoryQuery;
+import dev.mover.protocol.ListCopiesRequest;
+import dev.mover.protocol.ListCopiesResponse;
+import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.ResourceRecord;
+import dev.mover.runtime.ParallelTasks;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Names the copies that nodes of feature level 1 have created. One thread uses it. */
+final class NameBackfill {
+  private static final Logger LOG = LoggerFactory.getLogger(NameBackfill.class);
+  private static final int COMMAND_CONCURRENCY = 64;
+
+  private final LocalDirectory directory;
+
+  /** The copies that the directory has no record of stay unnamed, and cause no further pass. */
+  private final Map<String, Long> unknownCountsByNamespace = new HashMap<>();
+
+  NameBackfill(LocalDirectory directory) {
+    this.directory = directory;
+  }
+
+  void backfillNames() throws IOException {
+    if (!directory.maintainsBackup()) {
+      return;
+    }
+    for (NamespaceStatus namespace : directory.listNamespaces()) {
+      String name = namespace.getRecord().getName();
+      long unnamedCount =
+          BackupReplicator.findStatus(namespace)
+              .filter(BackupReplicator::isUpgraded)
+              .map(BackupStatus::getUnnamedCopyCount)
+              .orElse(0L);
+      if (unnamedCount > 0 && unnamedCount != unknownCountsByNamespace.getOrDefault(name, 0L)) {
+        try {
+          unknownCountsByNamespace.put(name, nameCopies(directory.connect(namespace.getRecord())));
+        } catch (IOException e) {
+          LOG.warn("The backfill of names will be retried: {}", e.getMessage());
+        }
+      }
+    }
+  }
+
+  /** Returns the number of copies that the directory has no record of. */
+  private long nameCopies(NamespaceClient namespace) throws IOException {
+    ListCopiesRequest.Builder request = ListCopiesRequest.newBuilder().setExcludeNamed(true);
+    long unknownCount = 0;
+    while (true) {
+      ListCopiesResponse page = namespace.listCopies(request);
+      Map<String, String> namesById = readNames(page.getRecordsList());
+      List<CopyRecord> known =
+          page.getRecordsList().stream()
+              .filter(copy -> namesById.containsKey(copy.getId().getResourceId()))
+              .toList();
+      unknownCount += page.getRecordsCount() - known.size();
+      ParallelTasks.runAll(
+          known,
+          COMMAND_CONCURRENCY,
+          copy -> {
+            NamespaceCommand.Builder command = NamespaceCommand.newBuilder().setCopy(copy.getId());
+            command
+                .getSetNameBuilder()
+                .setName(Objects.requireNonNull(namesById.get(copy.getId().getResourceId())));
+            namespace.executeCommand(command.build());
+          });
+      if (!page.getHasMore()) {
+        return unknownCount;
+      }
+      request.setAfter(page.getRecordsList().getLast().getId());
+    }
+  }
+
+  private Map<String, String> readNames(List<CopyRecord> copies) throws IOException {
+    DirectoryQuery.Builder query = DirectoryQuery.newBuilder();
+    DirectoryQuery.Ids.Builder ids = query.getResourceIdsBuilder();
+    copies.forEach(copy -> ids.addIds(copy.getId().getResourceId()));
+    directory.log().awaitReadIndex();
+    Map<String, String> namesById = new HashMap<>();
+    for (ResourceRecord resource :
+        directory.store().read(state -> state.query(query.build())).getResourcesList()) {
+      namesById.put(resource.getId(), resource.getName());
+    }
+    return namesById;
+  }
+}

@@ -1,0 +1,105 @@
+package dev.mover.directory;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.MessageLite;
+import dev.mover.protocol.CommandResult;
+import dev.mover.protocol.CopyId;
+import dev.mover.protocol.CopyIds;
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.DirectoryBackup;
+import dev.mover.protocol.ListCopiesRequest;
+import dev.mover.protocol.ListCopiesResponse;
+import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.NamespaceRecord;
+import dev.mover.protocol.NodeAddress;
+import dev.mover.protocol.ReadBackupRequest;
+import dev.mover.protocol.ReadBackupResponse;
+import dev.mover.rpc.GroupClient;
+import dev.mover.rpc.RpcClient;
+import dev.mover.rpc.RpcException;
+import dev.mover.rpc.RpcMethod;
+import dev.mover.rpc.StorageMethods;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/** The directory's calls to the leader of one namespace. A failure names the namespace. */
+final class NamespaceClient {
+  /** Longer than an election. */
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final int PAGE_SIZE = 1_000;
+
+  private final String name;
+  private final GroupClient group;
+
+  NamespaceClient(RpcClient client, NamespaceRecord namespace) {
+    List<String> addresses =
+        namespace.getMembersList().stream().map(NodeAddress::getAddress).toList();
+    this.name = namespace.getName();
+    this.group = new GroupClient(client, () -> addresses);
+  }
+
+  String getName() {
+    return name;
+  }
+
+  /** Returns the copy's record after the command, whether or not its guard held. */
+  CopyRecord executeCommand(NamespaceCommand command) throws IOException {
+    return callLeader(StorageMethods.EXECUTE, command).getRecord();
+  }
+
+  CopyRecord readCopy(CopyId id) throws IOException {
+    return callLeader(StorageMethods.GET_COPIES, CopyIds.newBuilder().addIds(id).build())
+        .getRecords(0);
+  }
+
+  ListCopiesResponse listCopies(ListCopiesRequest.Builder request) throws IOException {
+    return callLeader(StorageMethods.LIST_COPIES, request.setLimit(PAGE_SIZE).build());
+  }
+
+  /** Returns the backup with all of its revocations. */
+  ReadBackupResponse readBackup() throws IOException {
+    ReadBackupResponse.Builder result = ReadBackupResponse.newBuilder();
+    ReadBackupRequest.Builder request = ReadBackupRequest.newBuilder();
+    while (true) {
+      ReadBackupResponse page = callLeader(StorageMethods.READ_BACKUP, request.build());
+      List<String> tokenIds = page.getBackup().getRevokedTokenIdsList();
+      if (tokenIds.isEmpty()) {
+        DirectoryBackup.Builder backup =
+            result.getBackupBuilder().setConfiguration(page.getBackup().getConfiguration());
+        return page.toBuilder().setBackup(backup).build();
+      }
+      result.getBackupBuilder().addAllRevokedTokenIds(tokenIds);
+      request.setAfterTokenId(tokenIds.getLast());
+    }
+  }
+
+  void storeRevocations(List<String> tokenIds) throws IOException {
+    for (List<String> page : Lists.partition(tokenIds, PAGE_SIZE)) {
+      storeBackup(DirectoryBackup.newBuilder().addAllRevokedTokenIds(page));
+    }
+  }
+
+  void storeConfiguration(DirectoryBackup.Configuration configuration) throws IOException {
+    storeBackup(DirectoryBackup.newBuilder().setConfiguration(configuration));
+  }
+
+  private void storeBackup(DirectoryBackup.Builder backup) throws IOException {
+    CommandResult result =
+        callLeader(
+            StorageMethods.EXECUTE, NamespaceCommand.newBuilder().setStoreBackup(backup).build());
+    if (!result.getRejection().isEmpty()) {
+      throw new IOException("namespace " + name + " refuses the backup: " + result.getRejection());
+    }
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> R callLeader(
+      RpcMethod<Q, R> method, Q request) throws IOException {
+    try {
+      return group.call(method, request, CALL_TIMEOUT);
+    } catch (RpcException e) {
+      throw new IOException("namespace " + name + " does not answer: " + e.getMessage(), e);
+    }
+  }
+}

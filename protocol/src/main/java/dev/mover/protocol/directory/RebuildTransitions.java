@@ -1,0 +1,177 @@
+package dev.mover.protocol.directory;
+
+import static dev.mover.protocol.directory.GuardException.require;
+
+import dev.mover.protocol.DirectoryCommand;
+import dev.mover.protocol.DirectoryCommand.BeginRebuild;
+import dev.mover.protocol.DirectoryCommand.FinishRebuild;
+import dev.mover.protocol.DirectoryCommand.RestoreResource;
+import dev.mover.protocol.DirectoryConfiguration;
+import dev.mover.protocol.DrainRecord;
+import dev.mover.protocol.MoveRecord;
+import dev.mover.protocol.NamespaceRecord;
+import dev.mover.protocol.ResourceRecord;
+import java.util.List;
+
+/**
+ * Refills a directory that has lost its state.
+ *
+ * <pre>
+ * lost -BeginRebuild-> lost, with an epoch floor -RestoreResource…-> -FinishRebuild-> serving
+ * </pre>
+ *
+ * <p>A lost directory serves nobody, so only these commands change it. Each may be repeated, and
+ * all are rejected once the rebuild has finished.
+ */
+final class RebuildTransitions {
+  private static final String BEGUN_KEY = "rebuild-begun";
+
+  private final DirectoryTables tables;
+  private final IncarnationTransitions incarnations;
+  private final MoveTransitions moves;
+  private final DrainProgress drainProgress;
+
+  RebuildTransitions(
+      DirectoryTables tables,
+      IncarnationTransitions incarnations,
+      MoveTransitions moves,
+      DrainProgress drainProgress) {
+    this.tables = tables;
+    this.incarnations = incarnations;
+    this.moves = moves;
+    this.drainProgress = drainProgress;
+  }
+
+  /** Returns what namespaces store for a rebuild. It leaves out all that changes with each move. */
+  DirectoryConfiguration describeConfiguration() {
+    DirectoryConfiguration.Builder configuration = DirectoryConfiguration.newBuilder();
+    for (NamespaceRecord namespace : tables.namespaces.listAll("")) {
+      configuration.addNamespaces(copyCounts(NamespaceRecord.getDefaultInstance(), namespace));
+    }
+    for (DrainRecord drain : tables.drains.listAll("")) {
+      if (!drain.getPartial() && drain.getState() != DrainRecord.State.COMPLETED) {
+        configuration
+            .addDrainsBuilder()
+            .setId(drain.getId())
+            .setNamespace(drain.getNamespace())
+            .setState(drain.getState())
+            .addAllDestinations(drain.getDestinationsList())
+            .setConcurrency(drain.getConcurrency())
+            .setMaxBytesPerSecond(drain.getMaxBytesPerSecond())
+            .setStartedAtMillis(drain.getStartedAtMillis());
+      }
+    }
+    return configuration.build();
+  }
+
+  boolean hasBegun() {
+    return tables.metadata.contains(BEGUN_KEY);
+  }
+
+  void beginRebuild(BeginRebuild begin) throws GuardException {
+    require(incarnations.findLoss().isPresent(), "the directory has not lost its state");
+    require(
+        hasBegun() || tables.resources.listPage("", "", 1).values().isEmpty(),
+        "the directory holds outdated resources; start all of its members with empty data directories first");
+    tables.metadata.put(BEGUN_KEY, "");
+    tables.metadata.put(
+        DirectoryTables.EPOCH_FLOOR,
+        Long.toString(Math.max(tables.getEpochFloor(), begin.getEpochFloor())));
+    for (NamespaceRecord namespace : begin.getNamespacesList()) {
+      NamespaceRecord counts =
+          tables.namespaces.find(namespace.getName()).orElse(NamespaceRecord.getDefaultInstance());
+      tables.namespaces.put(namespace.getName(), copyCounts(counts, namespace));
+    }
+  }
+
+  /** An earlier run's records are kept: they are only a more stale view. */
+  void restoreResource(RestoreResource restore, long timeMillis) throws GuardException {
+    require(hasBegun(), "no rebuild is in progress");
+    ResourceRecord.Builder resource = restore.getResource().toBuilder();
+    if (tables.resources.contains(resource.getId())) {
+      return;
+    }
+    for (String namespace : listNamespaces(restore)) {
+      require(
+          tables.namespaces.contains(namespace),
+          "resource %s refers to the unknown namespace %s",
+          resource.getId(),
+          namespace);
+    }
+    if (resource.getName().isEmpty() || tables.findResourceByName(resource.getName()).isPresent()) {
+      resource.setName(ResourceNames.createSubstitute(resource.getId()));
+    }
+    if (resource.getState() == ResourceRecord.State.PURGED) {
+      // Gateways that have missed the purge drop the route.
+      resource.setRevision(tables.appendChange(resource.getId()));
+    }
+    tables.putResource(resource.setCreatedAtMillis(timeMillis));
+    for (MoveRecord move : restore.getMovesList()) {
+      boolean hasEnded =
+          move.getState() == MoveRecord.State.ABORTED
+              || move.getState() == MoveRecord.State.DIVERGED;
+      tables.putMove(
+          move.toBuilder()
+              .setSequence(tables.incrementCounter(DirectoryTables.MOVE_SEQUENCE))
+              .setResourceId(resource.getId())
+              .setResourceName(resource.getName())
+              .setSpec(resource.getSpec())
+              .setCreatedAtMillis(timeMillis)
+              .setFinishedAtMillis(hasEnded ? timeMillis : 0));
+    }
+  }
+
+  void finishRebuild(DirectoryCommand command) throws GuardException {
+    FinishRebuild finish = command.getFinishRebuild();
+    require(hasBegun(), "no rebuild is in progress");
+    tables.metadata.delete(BEGUN_KEY);
+    List<MoveRecord> unfinishedMoves =
+        tables.moveIndex.listAll(IndexKeys.UNFINISHED_MOVES).stream()
+            .map(tables.moves::get)
+            .toList();
+    for (DrainRecord drain : finish.getDrainsList()) {
+      restoreDrain(
+          drain,
+          unfinishedMoves.stream()
+              .filter(move -> move.getDrainId().equals(drain.getId()))
+              .toList());
+    }
+    incarnations.adoptNamespaces(finish.getPreviousDirectoryIdsList());
+    tables.appendEvent(command, "directory.rebuild", "", "epoch floor " + tables.getEpochFloor());
+  }
+
+  /** The backup may lack the latest pause or cancellation, so no drain resumes by itself. */
+  private void restoreDrain(DrainRecord drain, List<MoveRecord> unfinishedMoves) {
+    boolean isCancelled = drain.getState() == DrainRecord.State.CANCELLED;
+    tables.drainNamespaces.put(drain.getId(), drain.getNamespace());
+    tables.drains.put(
+        drain.getNamespace(),
+        drain.toBuilder()
+            .setState(isCancelled ? DrainRecord.State.CANCELLED : DrainRecord.State.PAUSED)
+            .setActiveCount(unfinishedMoves.size())
+            .build());
+    if (isCancelled) {
+      unfinishedMoves.stream().filter(Moves::isOpen).forEach(moves::requestCancellation);
+    }
+    drainProgress.markChanged(drain.getNamespace());
+  }
+
+  private static List<String> listNamespaces(RestoreResource restore) {
+    return restore.getMovesList().stream()
+        .<String>mapMulti(
+            (move, names) -> {
+              names.accept(move.getSource().getNamespace());
+              names.accept(move.getDestination().getNamespace());
+            })
+        .toList();
+  }
+
+  private static NamespaceRecord copyCounts(NamespaceRecord counts, NamespaceRecord namespace) {
+    return namespace.toBuilder()
+        .setResourceCount(counts.getResourceCount())
+        .setCopyCount(counts.getCopyCount())
+        .setInboundMoveCount(counts.getInboundMoveCount())
+        .setRetiringMoveCount(counts.getRetiringMoveCount())
+        .build();
+  }
+}

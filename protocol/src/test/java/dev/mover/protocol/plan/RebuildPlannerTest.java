@@ -1,0 +1,221 @@
+package dev.mover.protocol.plan;
+
+import static dev.mover.protocol.plan.ScriptedCluster.RESOURCE_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mover.protocol.CopyLocation;
+import dev.mover.protocol.CopyLocation.Role;
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.CopyState;
+import dev.mover.protocol.DirectoryCommand;
+import dev.mover.protocol.DirectoryCommand.RestoreResource;
+import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.MoveRecord;
+import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.NamespaceRecord;
+import dev.mover.protocol.ResourceRecord;
+import dev.mover.protocol.namespace.BackupState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** Erases the directory at each step, and finishes the work from the rebuilt one. */
+final class RebuildPlannerTest {
+  private static final List<String> NAMESPACES = List.of("ns-1", "ns-2", "ns-3");
+  private static final int MOVE_PLAN_COUNT = 8;
+  private static final SweepPolicy NO_RETENTION =
+      new SweepPolicy(Duration.ZERO, Duration.ZERO, Duration.ZERO);
+
+  private ScriptedCluster cluster = ScriptedCluster.createWithResource();
+
+  @Test
+  void moveEndsConsistentlyWhereverTheErasureAndAStaleCoordinatorFall() {
+    for (List<String> scanOrder : List.of(NAMESPACES, NAMESPACES.reversed())) {
+      for (int planCount = 0; planCount <= MOVE_PLAN_COUNT; planCount++) {
+        for (int stalePlanCount = 0; stalePlanCount <= MOVE_PLAN_COUNT; stalePlanCount++) {
+          checkErasure(scanOrder, planCount, stalePlanCount);
+        }
+      }
+    }
+  }
+
+  private void checkErasure(List<String> scanOrder, int planCount, int stalePlanCount) {
+    cluster = ScriptedCluster.createWithResource();
+    MoveRecord move = cluster.beginMove("ns-2", false);
+    MoveProcedure stale = cluster.createProcedure(move);
+    cluster.runMove(stale, planCount);
+
+    List<MoveRecord> moves =
+        rebuildDirectory(scanOrder, () -> cluster.runMove(stale, stalePlanCount));
+    moves.forEach(restored -> cluster.runMove(cluster.createProcedure(restored)));
+    cluster.runMove(stale);
+    sweepResource();
+
+    String context = "%s, %d and %d plans".formatted(scanOrder, planCount, stalePlanCount);
+    ResourceRecord resource = cluster.getResource();
+    assertThat(resource.getName()).as(context).isEqualTo("acme/web");
+    assertThat(resource.getRoute())
+        .as(context)
+        .isEqualTo(planCount == 0 ? move.getSource() : move.getDestination());
+    assertThat(listRoles()).as(context).containsExactly(Role.CURRENT);
+    assertThat(listExistingCopies())
+        .as(context)
+        .extracting(CopyRecord::getState)
+        .containsExactly(CopyState.ACTIVE);
+    assertThat(moves).as(context).allMatch(restored -> restored.getId().equals(move.getId()));
+    assertThat(cluster.beginMove("ns-3", false).getDestination().getEpoch())
+        .as(context)
+        .isGreaterThan(move.getDestination().getEpoch());
+  }
+
+  @Test
+  void heldMoveAndMoveOfUnknownOriginWaitForARelease() {
+    for (int featureLevel : List.of(FeatureLevel.CURRENT, FeatureLevel.BASELINE)) {
+      cluster = ScriptedCluster.createWithResource();
+      cluster.featureLevel = featureLevel;
+      MoveRecord begun = cluster.beginMove("ns-2", featureLevel == FeatureLevel.CURRENT);
+      cluster.runMove(cluster.createProcedure(begun), 2);
+
+      MoveRecord move = rebuildDirectory().getFirst();
+      assertThat(cluster.runMove(cluster.createProcedure(move))).doesNotContain("SEAL", "PAUSE");
+      assertThat(cluster.readMove(move).getState()).isEqualTo(MoveRecord.State.HELD);
+
+      cluster.updateDirectory(command -> command.getReleaseMoveBuilder().setMoveId(move.getId()));
+      cluster.runMove(cluster.createProcedure(cluster.readMove(move)));
+      assertThat(cluster.readMove(move).getState()).isEqualTo(MoveRecord.State.SWITCHED);
+    }
+  }
+
+  @Test
+  void halfPreparedMoveIsAbortedAndItsDelayedHalfIsFenced() {
+    for (int deliveredIndex : List.of(0, 1)) {
+      cluster = ScriptedCluster.createWithResource();
+      Plan.Run preparation =
+          (Plan.Run) cluster.createProcedure(cluster.beginMove("ns-2", false)).planNext(0);
+      cluster.executeStep(preparation.steps().get(deliveredIndex));
+
+      assertThat(rebuildDirectory()).allMatch(move -> move.getState() == MoveRecord.State.ABORTED);
+      cluster.executeStep(preparation.steps().get(1 - deliveredIndex));
+      sweepResource();
+
+      assertThat(listExistingCopies()).extracting(CopyRecord::getPinEpoch).containsExactly(0L);
+      assertThat(listRoles()).containsExactly(Role.CURRENT);
+    }
+  }
+
+  @Test
+  void epochThatNoNamespaceSawIsNotReusedAfterRepeatedErasures() {
+    long previousEpoch = 0;
+    for (int erasureCount = 0; erasureCount < 3; erasureCount++) {
+      long epoch = cluster.beginMove("ns-2", false).getDestination().getEpoch();
+      assertThat(epoch).isGreaterThan(previousEpoch);
+      previousEpoch = epoch;
+      rebuildDirectory();
+    }
+  }
+
+  @Test
+  void divergedCopyKeepsTheNameOfAPurgedResource() {
+    cluster.writeFirstCopy(/* closed= */ true);
+    cluster.runMove(cluster.createProcedure(cluster.beginMove("ns-2", false)));
+    rebuildDirectory();
+    assertThat(cluster.getResource().getClosed()).isTrue();
+    cluster.modifiedNamespaces.add("ns-1");
+    sweepResource();
+
+    List<MoveRecord> moves = rebuildDirectory();
+
+    assertThat(cluster.getResource().getState()).isEqualTo(ResourceRecord.State.PURGED);
+    assertThat(cluster.getResource().getName()).isEqualTo("acme/web");
+    assertThat(listRoles()).containsExactly(Role.DIVERGED);
+    assertThat(moves).extracting(MoveRecord::getState).containsExactly(MoveRecord.State.DIVERGED);
+  }
+
+  @Test
+  void oldCopyIsKeptWhileItsSuccessorIsInALostNamespace() {
+    cluster.runMove(cluster.createProcedure(cluster.beginMove("ns-2", false)));
+    cluster.unreachableNamespaces.add("ns-2");
+
+    rebuildDirectory(List.of("ns-1", "ns-3"), () -> {});
+    sweepResource();
+
+    assertThat(cluster.getResource().getRoute().getNamespace()).isEqualTo("ns-2");
+    assertThat(listRoles()).containsExactly(Role.OLD, Role.CURRENT);
+    assertThat(cluster.getCopy("ns-1", 1).getState()).isEqualTo(CopyState.RETIRED);
+  }
+
+  private List<MoveRecord> rebuildDirectory() {
+    return rebuildDirectory(NAMESPACES, () -> {});
+  }
+
+  /** Runs {@code interference} after each namespace is read, and returns the restored moves. */
+  private List<MoveRecord> rebuildDirectory(List<String> scanOrder, Runnable interference) {
+    cluster.eraseDirectory();
+    fenceNamespaces(scanOrder);
+    RebuildPlanner planner = new RebuildPlanner(RESOURCE_ID);
+    for (String name : scanOrder) {
+      listExistingCopies(name).forEach(copy -> planner.acceptRecord(name, copy));
+      interference.run();
+    }
+    for (Optional<Step.NamespaceStep> step = planner.planNext(false);
+        step.isPresent();
+        step = planner.planNext(false)) {
+      planner.acceptRecord(
+          step.get().namespace(),
+          cluster.executeStep(step.get()) instanceof Reply.CopyReply reply
+              ? reply.result().getRecord()
+              : CopyRecord.newBuilder().setId(((Step.ReadCopy) step.get()).copy()).build());
+    }
+    RestoreResource restore = planner.createCommand().orElseThrow();
+    cluster.updateDirectory(command -> command.setRestoreResource(restore));
+    cluster.updateDirectory(DirectoryCommand.Builder::getFinishRebuildBuilder);
+    return restore.getMovesList().stream().map(cluster::readMove).toList();
+  }
+
+  private void fenceNamespaces(List<String> names) {
+    long floor =
+        BackupState.computeEpochFloor(
+            names.stream()
+                .map(name -> cluster.getNamespace(name).readBackup("", 0).build())
+                .toList(),
+            "");
+    cluster.updateDirectory(
+        command -> {
+          command.getBeginRebuildBuilder().setEpochFloor(floor);
+          NAMESPACES.forEach(
+              name ->
+                  command
+                      .getBeginRebuildBuilder()
+                      .addNamespacesBuilder()
+                      .setName(name)
+                      .setState(NamespaceRecord.State.OPEN));
+        });
+    NamespaceCommand.Builder fence = NamespaceCommand.newBuilder();
+    fence
+        .getStoreBackupBuilder()
+        .getConfigurationBuilder()
+        .setDirectoryId("directory-" + floor)
+        .setEpochFloor(floor);
+    names.forEach(name -> cluster.getNamespace(name).apply(fence.build()));
+  }
+
+  private void sweepResource() {
+    cluster.runSweep(new SweepProcedure(cluster.getResource(), Map.of(), NO_RETENTION, false));
+  }
+
+  private List<Role> listRoles() {
+    return cluster.getResource().getCopiesList().stream().map(CopyLocation::getRole).toList();
+  }
+
+  private List<CopyRecord> listExistingCopies() {
+    return NAMESPACES.stream().flatMap(name -> listExistingCopies(name).stream()).toList();
+  }
+
+  private List<CopyRecord> listExistingCopies(String namespace) {
+    return cluster.getNamespace(namespace).getRecords().stream()
+        .filter(copy -> copy.getState() != CopyState.DELETED)
+        .toList();
+  }
+}

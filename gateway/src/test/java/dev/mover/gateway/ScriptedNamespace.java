@@ -35,7 +35,7 @@ final class ScriptedNamespace implements AutoCloseable {
   volatile ResourceAccess.RequestBody readResponse = output -> {};
 
   private final Deque<Reply> replies = new ArrayDeque<>();
-  private final HandlerPool pool = new HandlerPool(new HandlerPool.Limits(64, 32, 1024, 1 << 26));
+  private final HandlerPool pool = new HandlerPool(new HandlerPool.Limits(64, 32, 1024));
   private final RpcServer server;
 
   ScriptedNamespace(ClusterSecret secret) throws IOException {

@@ -2,6 +2,8 @@ package dev.mover.replication;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.runtime.Settings;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
@@ -14,7 +16,8 @@ final class Checkpointer {
   private static final double MAX_OFFSET_FRACTION = 0.75;
 
   /** A state machine may keep what it has applied on the heap until a checkpoint. */
-  private static final long MAX_TRIGGER_BYTES = Runtime.getRuntime().maxMemory() / 5;
+  private static final long MAX_TRIGGER_BYTES =
+      MemoryBudget.PROCESS.getMaxBytes(MemoryPool.UNFLUSHED_CHANGES) / 2;
 
   private final ReplicatedStateMachine<?> stateMachine;
   private final Lifecycle lifecycle;
@@ -58,7 +61,9 @@ final class Checkpointer {
 
   void startIfDue(long appliedIndex) throws IOException {
     boolean due =
-        appliedBytes > triggerBytes || System.nanoTime() - intervalStartNanos >= intervalNanos;
+        appliedBytes > triggerBytes
+            || MemoryBudget.PROCESS.isOverLimit(MemoryPool.UNFLUSHED_CHANGES)
+            || System.nanoTime() - intervalStartNanos >= intervalNanos;
     if (!(requested || (due && appliedIndex > durableIndex)) || !idle.tryAcquire()) {
       return;
     }

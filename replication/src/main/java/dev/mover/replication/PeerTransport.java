@@ -15,6 +15,8 @@ import dev.mover.replication.store.StoredEntry;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcExchange;
 import dev.mover.rpc.RpcMethod;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -146,14 +148,14 @@ final class PeerTransport implements Closeable {
   }
 
   private void readMessages(StreamHeader header, InputStream input) throws IOException {
-    Semaphore budgetBytes = new Semaphore(MAX_MESSAGE_BYTES);
+    Semaphore windowBytes = new Semaphore(MAX_MESSAGE_BYTES);
     for (int firstByte = input.read(); firstByte >= 0; firstByte = input.read()) {
-      readMessage(header, input, CodedInputStream.readRawVarint32(firstByte, input), budgetBytes);
+      readMessage(header, input, CodedInputStream.readRawVarint32(firstByte, input), windowBytes);
     }
   }
 
   private void readMessage(
-      StreamHeader header, InputStream input, int length, Semaphore budgetBytes)
+      StreamHeader header, InputStream input, int length, Semaphore windowBytes)
       throws IOException {
     context.lifecycle().checkRunning();
     if (length < 0 || length > MAX_MESSAGE_BYTES) {
@@ -169,10 +171,17 @@ final class PeerTransport implements Closeable {
       link.recordOffsets(envelope);
     }
     int weightBytes = Math.max(length, MIN_MESSAGE_WEIGHT_BYTES);
-    if (!Uninterruptibles.tryAcquireUninterruptibly(budgetBytes, weightBytes, RECEIVE_TIMEOUT)) {
+    if (!Uninterruptibles.tryAcquireUninterruptibly(windowBytes, weightBytes, RECEIVE_TIMEOUT)) {
       throw new IOException("the Raft thread does not accept messages");
     }
-    current.receiveMessage(header.getSender(), envelope, () -> budgetBytes.release(weightBytes));
+    MemoryBudget.PROCESS.addUsage(MemoryPool.LOG, length);
+    current.receiveMessage(
+        header.getSender(),
+        envelope,
+        () -> {
+          MemoryBudget.PROCESS.addUsage(MemoryPool.LOG, -length);
+          windowBytes.release(weightBytes);
+        });
   }
 
   /** Returns null during recovery, for another group, and for this node's previous disk. */

@@ -6,6 +6,8 @@ import dev.mover.replication.store.LogStore;
 import dev.mover.replication.store.StoredEntry;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcException.Status;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +15,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Semaphore;
 
 /**
  * Holds commands from their proposal until they are applied, and combines them into entries.
@@ -22,7 +23,6 @@ import java.util.concurrent.Semaphore;
  */
 final class ProposalQueue<R> {
   static final int MAX_COMMAND_BYTES = 32 << 20;
-  private static final int MAX_PENDING_BYTES = 96 << 20;
 
   /** Commands are combined up to this size. A larger entry holds a single command. */
   private static final int MAX_COMBINED_BYTES = 4 << 20;
@@ -34,7 +34,6 @@ final class ProposalQueue<R> {
 
   private record AppendedBatch<R>(int term, List<CompletableFuture<R>> results) {}
 
-  private final Semaphore capacityBytes = new Semaphore(MAX_PENDING_BYTES);
   private final Queue<Proposal<R>> queued = new ConcurrentLinkedQueue<>();
   private final Map<Long, AppendedBatch<R>> appended = new ConcurrentHashMap<>();
 
@@ -61,14 +60,13 @@ final class ProposalQueue<R> {
               .formatted(command.size(), MAX_COMMAND_BYTES));
     }
     int weightBytes = command.size() + OVERHEAD_BYTES;
-    if (!capacityBytes.tryAcquire(weightBytes)) {
-      throw new RpcException(
-          Status.UNAVAILABLE,
-          "the log's limit of " + MAX_PENDING_BYTES + " pending bytes is reached");
+    if (!MemoryBudget.PROCESS.tryAddUsage(MemoryPool.PROPOSALS, weightBytes)) {
+      throw new RpcException(Status.UNAVAILABLE, "the memory for pending commands is exhausted");
     }
     CompletableFuture<R> result = new CompletableFuture<>();
     queued.add(new Proposal<>(command, urgent, result));
-    return result.whenComplete((_, _) -> capacityBytes.release(weightBytes));
+    return result.whenComplete(
+        (_, _) -> MemoryBudget.PROCESS.addUsage(MemoryPool.PROPOSALS, -weightBytes));
   }
 
   /** Appends the queued commands, or refuses them on a follower. Called on the Raft thread. */

@@ -97,6 +97,12 @@ public final class FairQueue<T> {
     return runningCount;
   }
 
+  /** Returns whether another item of {@code key} would have to wait for a running one. */
+  public boolean isAtLimit(String key) {
+    KeyState<T> state = statesByKey.get(key);
+    return state != null && state.runningCount >= maxRunningCountPerKey;
+  }
+
   public int getQueuedCount() {
     return queuedCount;
   }

@@ -1,8 +1,9 @@
 package dev.mover.rpc;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import dev.mover.runtime.WorkerThreads;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.runtime.memory.MemoryReservation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,18 +15,22 @@ public final class HandlerPool {
   private static final int KEY_SHARE_DIVISOR = 4;
 
   /** {@code threadCountPerKey} must be positive. */
-  public record Limits(
-      int threadCount, int threadCountPerKey, int queuedTaskCount, long queuedBytes) {}
+  public record Limits(int threadCount, int threadCountPerKey, int queuedTaskCount) {}
 
-  private record Task(String key, int sizeBytes, Runnable action) {}
+  private record Task(String key, @Nullable MemoryReservation memory, Runnable action) {}
 
   private final Limits limits;
+  private final MemoryBudget budget;
 
-  // The monitor guards these fields.
+  /** Guarded by the monitor. */
   private final FairQueue<Task> tasks;
-  private final Multiset<String> queuedBytesByKey = HashMultiset.create();
 
   public HandlerPool(Limits limits) {
+    this(limits, MemoryBudget.PROCESS);
+  }
+
+  HandlerPool(Limits limits, MemoryBudget budget) {
+    this.budget = budget;
     this.limits = limits;
     tasks = new FairQueue<>(limits.threadCountPerKey());
   }
@@ -35,13 +40,17 @@ public final class HandlerPool {
     Task next;
     synchronized (this) {
       if (tasks.getQueuedCount() >= limits.queuedTaskCount()
-          || queuedBytesByKey.size() >= limits.queuedBytes()
-          || tasks.getQueuedCount(key) >= limits.queuedTaskCount() / KEY_SHARE_DIVISOR
-          || queuedBytesByKey.count(key) >= limits.queuedBytes() / KEY_SHARE_DIVISOR) {
+          || tasks.getQueuedCount(key) >= limits.queuedTaskCount() / KEY_SHARE_DIVISOR) {
         return false;
       }
-      tasks.addLast(key, new Task(key, sizeBytes, action));
-      queuedBytesByKey.add(key, sizeBytes);
+      MemoryReservation memory = null;
+      if (tasks.getRunningCount() >= limits.threadCount() || tasks.isAtLimit(key)) {
+        memory = budget.getAccount(MemoryPool.RPC_QUEUES, key).tryReserve(sizeBytes);
+        if (memory == null) {
+          return false;
+        }
+      }
+      tasks.addLast(key, new Task(key, memory, action));
       next = takeTask();
     }
     startThread(next);
@@ -58,6 +67,9 @@ public final class HandlerPool {
     Task task = firstTask;
     try {
       while (task != null) {
+        if (task.memory() != null) {
+          task.memory().close();
+        }
         task.action().run();
         task = finishTask(task);
       }
@@ -79,8 +91,6 @@ public final class HandlerPool {
     if (tasks.getRunningCount() >= limits.threadCount() || !tasks.hasReadyItem()) {
       return null;
     }
-    Task task = tasks.startFirst();
-    queuedBytesByKey.remove(task.key(), task.sizeBytes());
-    return task;
+    return tasks.startFirst();
   }
 }

@@ -1,8 +1,11 @@
 package dev.mover.rpc;
 
+import com.google.common.base.Ascii;
 import com.google.protobuf.Empty;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.mover.protocol.MetricSamples;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
@@ -32,6 +35,7 @@ public final class NodeMetrics {
   public static MetricSamples collectSamples(Source source) throws IOException {
     NodeMetrics metrics = new NodeMetrics();
     metrics.addProcessMetrics();
+    metrics.addBudgetMetrics(MemoryBudget.PROCESS);
     source.addMetrics(metrics);
     return metrics.samples.build();
   }
@@ -43,6 +47,22 @@ public final class NodeMetrics {
         .setName(name)
         .setDescription(description)
         .setValue(value.doubleValue());
+  }
+
+  private void addBudgetMetrics(MemoryBudget budget) {
+    addSample("memory.capacity.bytes", "What all pools may use", budget.getCapacityBytes());
+    for (MemoryPool pool : MemoryPool.values()) {
+      int firstIndex = samples.getSamplesCount();
+      addSample("memory.used.bytes", "Memory that the pool holds", budget.getUsedBytes(pool));
+      addSample("memory.waiters", "Requests that wait for the pool", budget.getWaiterCount(pool));
+      addSample(
+          "memory.refusals.total",
+          "Requests that timed out or did not fit",
+          budget.getRefusalCount(pool));
+      for (int index = firstIndex; index < samples.getSamplesCount(); index++) {
+        samples.getSamplesBuilder(index).setPool(Ascii.toLowerCase(pool.name()));
+      }
+    }
   }
 
   private void addProcessMetrics() throws IOException {

@@ -2,6 +2,7 @@ package dev.mover.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mover.runtime.memory.MemoryBudget;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -11,7 +12,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class HandlerPoolTest {
-  private final HandlerPool pool = new HandlerPool(new HandlerPool.Limits(4, 1, 8, 4000));
+  /** Its pool for queued calls grants 7,000 bytes. */
+  private final MemoryBudget budget = new MemoryBudget(100_000);
+
+  private final HandlerPool pool = new HandlerPool(new HandlerPool.Limits(4, 1, 8), budget);
   private final Semaphore completions = new Semaphore(0);
   private final BlockingQueue<String> startedKeys = new LinkedBlockingQueue<>();
 
@@ -40,10 +44,10 @@ class HandlerPoolTest {
 
   @Test
   void queuedBytesAreLimitedPerKeyAndInTotal() {
-    assertThat(submitTask("a", 1000)).isTrue();
+    assertThat(submitTask("a", 5250)).isTrue();
     assertThat(submitTask("a", 1)).isFalse();
-    assertThat(submitTask("b", 3000)).isTrue();
-    assertThat(submitTask("c", 1)).isFalse();
+    assertThat(submitTask("b", 1750)).isTrue();
+    assertThat(submitTask("c", 100)).isFalse();
   }
 
   private boolean submitTask(String key, int sizeBytes) {

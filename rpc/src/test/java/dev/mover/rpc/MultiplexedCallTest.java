@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Timeout;
 class MultiplexedCallTest extends RpcFixture {
   private static final Duration ONE_HOUR = Duration.ofHours(1);
 
-  private final HandlerPool.Limits limits = new HandlerPool.Limits(32, 8, 4000, 1L << 30);
+  private final HandlerPool.Limits limits = new HandlerPool.Limits(32, 8, 4000);
   private final HandlerPool pool = new HandlerPool(limits);
   private final CountDownLatch handlersReleased = new CountDownLatch(1);
   private final Semaphore startedHandlers = new Semaphore(0);

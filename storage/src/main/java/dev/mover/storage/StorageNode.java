@@ -19,6 +19,7 @@ import dev.mover.runtime.IdleBackoff;
 import dev.mover.runtime.NodeConfig;
 import dev.mover.runtime.PeriodicTask;
 import dev.mover.runtime.Settings;
+import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.storage.access.ReadBatcher;
 import dev.mover.storage.access.ReadService;
 import dev.mover.storage.access.WriteService;
@@ -61,12 +62,10 @@ import java.util.function.Consumer;
  */
 public final class StorageNode implements Closeable {
   /** A write occupies its thread until it commits, so most of these threads only wait. */
-  private static final HandlerPool.Limits WRITE_LIMITS =
-      new HandlerPool.Limits(512, 64, 8192, 64 << 20);
+  private static final HandlerPool.Limits WRITE_LIMITS = new HandlerPool.Limits(512, 64, 8192);
 
   private static final Duration WATCHDOG_INTERVAL = Duration.ofMillis(200);
   private static final Duration HOUSEKEEPING_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration RECEIPT_EVICTION_INTERVAL = Duration.ofMinutes(1);
 
   /** A node that restarts more often than scrub.interval would otherwise never scrub. */
   private static final Duration MAX_FIRST_SCRUB_DELAY = Duration.ofHours(1);
@@ -226,7 +225,9 @@ public final class StorageNode implements Closeable {
     CutoverWatchdog watchdog =
         new CutoverWatchdog(group, state, namespaces, settings.get(Settings.MOVE_MAX_PAUSE));
     ReplicaMaintenance maintenance =
-        new ReplicaMaintenance(replicas, settings.get(Settings.STORAGE_MAX_OPEN_REPLICAS));
+        new ReplicaMaintenance(
+            replicas, settings.get(Settings.STORAGE_MAX_OPEN_REPLICAS), MemoryBudget.PROCESS);
+    ReceiptEvictor receiptEvictor = new ReceiptEvictor(MemoryBudget.PROCESS, System.nanoTime());
     Scrubber scrubber = new Scrubber(group, replicas, settings.get(Settings.SCRUB_MAX_BANDWIDTH));
     startTask("cutover-watchdog", WATCHDOG_INTERVAL, watchdog::checkCutovers);
     tasks.add(PeriodicTask.start("disk-space", WATCHDOG_INTERVAL, diskSpace::refresh));
@@ -255,7 +256,9 @@ public final class StorageNode implements Closeable {
             scrubInterval,
             scrubber::scrubReplicas));
     startTask(
-        "receipt-eviction", RECEIPT_EVICTION_INTERVAL, () -> state.getRecords().evictOldReceipts());
+        "receipt-eviction",
+        HOUSEKEEPING_INTERVAL,
+        () -> receiptEvictor.evictIfDue(state.getRecords(), System.nanoTime()));
     tasks.add(
         PeriodicTask.start(
             "report",

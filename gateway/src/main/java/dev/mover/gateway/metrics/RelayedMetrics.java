@@ -104,7 +104,8 @@ public final class RelayedMetrics {
 
   private void addSamples(MetricSamples samples, Tags tags) {
     for (MetricSamples.Sample sample : samples.getSamplesList()) {
-      addSample(sample.getName(), sample.getDescription(), tags, sample.getValue());
+      Tags sampleTags = sample.getPool().isEmpty() ? tags : tags.and("pool", sample.getPool());
+      addSample(sample.getName(), sample.getDescription(), sampleTags, sample.getValue());
     }
   }
 

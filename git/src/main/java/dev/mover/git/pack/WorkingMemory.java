@@ -65,7 +65,10 @@ public final class WorkingMemory implements AutoCloseable {
     if (requiredBytes >= grantedBytes + GRANULE_BYTES) {
       long newBytes = requiredBytes - requiredBytes % GRANULE_BYTES;
       checkFits(newBytes);
-      grow(newBytes, Math.min(2 * requiredBytes, account.getMaxReservationBytes()));
+      long obtainableBytes =
+          Math.min(
+              account.budget().getLimitBytes(account.pool()), account.getMaxReservationBytes());
+      grow(newBytes, Math.max(newBytes, Math.min(2 * requiredBytes, obtainableBytes)));
     }
   }
 

@@ -14,6 +14,7 @@ import dev.mover.storage.spi.BufferingCopyStore;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.FlushException;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.PreparedWrite;
@@ -94,7 +95,7 @@ final class GitCopyStore implements BufferingCopyStore {
     try (MemoryReservation _ = reserveIfLarge(size, () -> {})) {
       applied.applyChange(change, decoded);
       if (size.isLarge()) {
-        flush();
+        flushAfterApply();
       }
     } catch (UncheckedIOException e) {
       throw e.getCause();
@@ -237,6 +238,16 @@ final class GitCopyStore implements BufferingCopyStore {
   /** See {@link Flusher#pageRefs}. */
   void pageRefs() throws IOException {
     flusher.pageRefs();
+  }
+
+  private void flushAfterApply() throws IOException {
+    try {
+      flush();
+    } catch (CorruptCopyException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new FlushException(e);
+    }
   }
 
   private @Nullable MemoryReservation reserveIfLarge(

@@ -125,6 +125,11 @@ public final class NamespaceStateMachine {
     receiptLogs.values().forEach(ReceiptLog::evictOldReceipts);
   }
 
+  /** Returns the heap that all receipts take. */
+  public long estimateReceiptBytes() {
+    return receiptLogs.values().stream().mapToLong(ReceiptLog::estimateHeapBytes).sum();
+  }
+
   public List<CopyCheckpoint> createCheckpoint() {
     return captureCheckpoint().get();
   }

@@ -14,6 +14,7 @@ import java.util.Optional;
  */
 public final class ReceiptLog {
   private static final int MAX_BYTES = 2 << 20;
+  private static final int OBJECT_BYTES_PER_RECEIPT = 140;
 
   private final LinkedHashMap<ByteString, Receipt> receiptsByRequestId = new LinkedHashMap<>();
   private long evictedVersion;
@@ -45,6 +46,10 @@ public final class ReceiptLog {
       }
     }
     return history.build();
+  }
+
+  synchronized long estimateHeapBytes() {
+    return sizeBytes + (long) receiptsByRequestId.size() * OBJECT_BYTES_PER_RECEIPT;
   }
 
   synchronized void addReceipt(Receipt receipt) {

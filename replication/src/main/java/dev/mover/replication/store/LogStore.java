@@ -7,6 +7,9 @@ import dev.mover.replication.proto.MemberState;
 import dev.mover.replication.proto.Membership;
 import dev.mover.replication.proto.SnapshotMarker;
 import dev.mover.replication.proto.WireEntry;
+import dev.mover.runtime.memory.MeasuredUsage;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,6 +38,7 @@ public final class LogStore implements Closeable {
   private List<PendingRecord> pendingRecords = new ArrayList<>();
   private MemberState state = MemberState.getDefaultInstance();
   private long pendingBytes;
+  private final MeasuredUsage cacheUsage = new MeasuredUsage(MemoryBudget.PROCESS, MemoryPool.LOG);
   private long evictedIndex;
   private volatile long commitIndex;
   private volatile long firstRetainedIndex;
@@ -225,15 +229,17 @@ public final class LogStore implements Closeable {
 
   /** Drops cached bodies up to {@code index}, and further ones while the cache is too large. */
   public synchronized void evictThrough(long index) {
+    long maxBytes = Math.min(MAX_CACHED_BYTES, cacheUsage.getLimitBytes());
     for (StoredEntry entry : entries.getRange(evictedIndex, Long.MAX_VALUE)) {
       if (entry.location == null
           || (entry.getIndex() > index
-              && entries.getSizeBytes(evictedIndex, Long.MAX_VALUE) <= MAX_CACHED_BYTES)) {
-        return;
+              && entries.getSizeBytes(evictedIndex, Long.MAX_VALUE) <= maxBytes)) {
+        break;
       }
       entry.cachedBody = null;
       evictedIndex = entry.getIndex();
     }
+    cacheUsage.setBytes(entries.getSizeBytes(evictedIndex, Long.MAX_VALUE));
   }
 
   /** Preallocates or frees spare segment files. A failure leaves the log usable. */
@@ -243,6 +249,7 @@ public final class LogStore implements Closeable {
 
   @Override
   public void close() throws IOException {
+    cacheUsage.setBytes(0);
     segments.close();
   }
 

@@ -21,14 +21,15 @@ public enum MemoryPool {
   PREPARED_WRITES(2, 16, "validated writes that wait for their commit"),
   /** Its holders wait for no client and no other node, so its queue always advances. */
   WORK(4, 54, "validation of pushes, enumeration of fetches, large ref updates and pack merges"),
-  LOG(4, 20, "log entries"),
+  PROPOSALS(2, 12, "commands that wait for their commit"),
+  LOG(3, 10, "cached log entries and messages between members"),
   PENDING_CHANGES(2, 12, "committed changes that replicas have not applied"),
   MOVE_JOURNALS(1, 12, "recent changes of copies that are moving"),
-  UNFLUSHED_CHANGES(5, 36, "applied changes that wait for a checkpoint"),
+  UNFLUSHED_CHANGES(5, 40, "applied changes that wait for a checkpoint"),
   VOLUME_WRITEBACK(1, 7, "volume data that is being written to disk"),
   VOLUME_IO_BUFFERS(0, 8, "native buffers for the files of volumes"),
   OPEN_REPLICAS(2, 12, "open replicas"),
-  RECEIPTS(1, 8, "receipts of recent writes"),
+  RECEIPTS(2, 12, "receipts of recent writes"),
   BLOCK_CACHE(6, 6, "cached blocks of pack files"),
   /** The entries of {@link MemoryCache}, which are evicted when another pool needs the space. */
   CACHE(3, 30, "cached refs and pack indexes");

@@ -124,9 +124,14 @@ final class PoolState {
   }
 
   private boolean admitOrBlock(OwnerNode owner, Waiter waiter, long availableBytes) {
+    if (waiter.sizeBytes() > availableBytes) {
+      // Emptying this pool would not help, so later requests need not wait for the other pools too.
+      demandBytes = Math.max(demandBytes, waiter.sizeBytes());
+      return false;
+    }
     OwnerNode exceeded = findExceededNode(owner, 0, waiter.sizeBytes());
     if (exceeded == null && usedBytes.get() + waiter.sizeBytes() > availableBytes) {
-      demandBytes = waiter.sizeBytes();
+      demandBytes = Math.max(demandBytes, waiter.sizeBytes());
       exceeded = root;
     }
     if (exceeded != null) {

@@ -128,6 +128,13 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void requestThatWaitsForAnotherPoolHoldsUpNoOther() throws IOException {
+    budget.addUsage(UNFLUSHED_CHANGES, 300 * MIB);
+    assertThat(budget.getAccount(WORK, "a").reserveAsync(400 * MIB)).isNotDone();
+    assertThat(budget.getAccount(WORK, "b").reserveAsync(100 * MIB)).isCompleted();
+  }
+
+  @Test
   void reservationEvictsUnreferencedCacheEntries() {
     List<TestEntry> entries = new ArrayList<>();
     for (int index = 0; index < 300; index++) {

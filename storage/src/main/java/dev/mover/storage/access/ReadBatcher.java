@@ -49,7 +49,7 @@ public final class ReadBatcher implements Closeable {
   private final ReadService reads;
   private final ReplicaSet replicas;
   private final HandlerPool pool =
-      new HandlerPool(new HandlerPool.Limits(THREAD_COUNT, THREAD_COUNT / 2, 4096, 16 << 20));
+      new HandlerPool(new HandlerPool.Limits(THREAD_COUNT, THREAD_COUNT / 2, 4096));
   private final BlockingQueue<QueuedRead> queue = new ArrayBlockingQueue<>(MAX_QUEUED_READS);
   private final Thread thread;
   private volatile boolean idle;

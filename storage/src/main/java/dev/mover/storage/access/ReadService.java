@@ -19,6 +19,7 @@ import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.ReplicaUnavailableException;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
+import dev.mover.storage.spi.RetryableException;
 import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
 import java.io.InputStream;
@@ -106,7 +107,10 @@ public final class ReadService {
       try {
         streamCount.incrementAndGet();
         streamResponse(response, exchange);
-      } catch (InvalidRequestException | ReplicaUnavailableException | CorruptCopyException e) {
+      } catch (InvalidRequestException
+          | ReplicaUnavailableException
+          | CorruptCopyException
+          | RetryableException e) {
         if (exchange.hasResponded()) {
           throw e;
         }

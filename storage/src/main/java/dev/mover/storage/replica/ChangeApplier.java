@@ -5,8 +5,11 @@ import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.replica.ReplicaFault;
 import dev.mover.runtime.Failpoints;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.FlushException;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.VersionedDigest;
@@ -45,8 +48,8 @@ final class ChangeApplier {
     log = context.log();
     diskSpace = context.diskSpace();
     payloads = context.payloads();
-    pendingChanges = new ChangeBuffer(context.pendingBudget());
-    journal = new ChangeBuffer(context.journalBudget());
+    pendingChanges = new ChangeBuffer(MemoryBudget.PROCESS, MemoryPool.PENDING_CHANGES);
+    journal = new ChangeBuffer(MemoryBudget.PROCESS, MemoryPool.MOVE_JOURNALS);
   }
 
   ChangeBuffer getJournal() {
@@ -185,6 +188,8 @@ final class ChangeApplier {
         Failpoints.reach("storage.applyContent", getRecord().getId().getResourceId());
       }
       store.apply(change, payloads);
+    } catch (FlushException e) {
+      throw state.handleFlushFailure(e);
     } catch (IOException | RuntimeException e) {
       throw state.handleApplyFailure(e);
     }

@@ -2,15 +2,16 @@ package dev.mover.storage.replica;
 
 import dev.mover.protocol.Change;
 import dev.mover.protocol.Digest;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive changes of one copy in memory. Past its own limit, or the limit that all buffers of
- * one {@link Budget} share, it drops the oldest; a restore then replaces them. Thread-safe.
+ * Consecutive changes of one copy in memory. Past its own limit, or that of its memory pool, it
+ * drops the oldest; a restore then replaces them. Thread-safe.
  */
 public final class ChangeBuffer {
   private static final long MAX_BYTES = 64L << 20;
@@ -23,17 +24,13 @@ public final class ChangeBuffer {
     }
   }
 
-  /** The memory that a set of buffers shares. */
-  static final class Budget {
-    private final long maxBytes = Runtime.getRuntime().maxMemory() / 8;
-    private final AtomicLong usedBytes = new AtomicLong();
-  }
-
-  private final Budget budget;
+  private final MemoryBudget budget;
+  private final MemoryPool pool;
   private final Deque<Entry> entries = new ArrayDeque<>(0);
   private long sizeBytes;
 
-  ChangeBuffer(Budget budget) {
+  ChangeBuffer(MemoryBudget budget, MemoryPool pool) {
+    this.pool = pool;
     this.budget = budget;
   }
 
@@ -78,12 +75,11 @@ public final class ChangeBuffer {
 
   /** Returns whether the producer should consume entries itself before it adds more. */
   synchronized boolean isHalfFull() {
-    return sizeBytes > MAX_BYTES / 2 || budget.usedBytes.get() > budget.maxBytes / 2;
+    return sizeBytes > MAX_BYTES / 2 || budget.getUsedBytes(pool) > budget.getLimitBytes(pool) / 2;
   }
 
   synchronized void dropExcess() {
-    while (sizeBytes > MAX_BYTES
-        || (sizeBytes > GUARANTEED_BYTES && budget.usedBytes.get() > budget.maxBytes)) {
+    while (sizeBytes > MAX_BYTES || (sizeBytes > GUARANTEED_BYTES && budget.isOverLimit(pool))) {
       removeOldest();
     }
   }
@@ -100,6 +96,6 @@ public final class ChangeBuffer {
 
   private void addBytes(long byteCount) {
     sizeBytes += byteCount;
-    budget.usedBytes.addAndGet(byteCount);
+    budget.addUsage(pool, byteCount);
   }
 }

@@ -363,6 +363,12 @@ public final class Replica {
     return getState().flushedVersion();
   }
 
+  /** Returns the heap of the open store, or 0. */
+  long getHeapBytes() {
+    CopyStore store = files.findOpenStore();
+    return store == null ? 0 : store.getHeapBytes();
+  }
+
   long getLastUseNanos() {
     return lastUseNanos;
   }

@@ -27,8 +27,6 @@ record ReplicaContext(
     PayloadFiles payloads,
     DiskSpace diskSpace,
     BooleanSupplier memberReadiness,
-    ChangeBuffer.Budget pendingBudget,
-    ChangeBuffer.Budget journalBudget,
     RateLimiter oldCopyFlushLimiter,
     Set<Replica> openReplicas,
     Set<Replica> faultyReplicas) {

@@ -5,6 +5,9 @@ import dev.mover.protocol.namespace.Copies;
 import dev.mover.runtime.Failpoints;
 import dev.mover.runtime.ParallelTasks;
 import dev.mover.runtime.WorkerThreads;
+import dev.mover.runtime.memory.MeasuredUsage;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.time.Duration;
@@ -33,11 +36,13 @@ public final class ReplicaMaintenance {
 
   private final ReplicaSet replicas;
   private final int maxOpenReplicas;
+  private final MeasuredUsage heapUsage;
   private final Semaphore compactionPermits = new Semaphore(COMPACTION_CONCURRENCY);
   private final Set<Replica> compactingReplicas = ConcurrentHashMap.newKeySet();
   private final Map<Replica, Long> compactedVersions = new WeakHashMap<>();
 
-  public ReplicaMaintenance(ReplicaSet replicas, int maxOpenReplicas) {
+  public ReplicaMaintenance(ReplicaSet replicas, int maxOpenReplicas, MemoryBudget budget) {
+    this.heapUsage = new MeasuredUsage(budget, MemoryPool.OPEN_REPLICAS);
     this.replicas = replicas;
     this.maxOpenReplicas = maxOpenReplicas;
   }
@@ -72,7 +77,7 @@ public final class ReplicaMaintenance {
         });
   }
 
-  /** Closes the stores that are idle, and the least recently used ones past the limit. */
+  /** Closes the stores that are idle, and the least recently used ones past either limit. */
   public void closeIdleReplicas() throws IOException {
     record Usage(Replica replica, long idleNanos) {}
     long nowNanos = System.nanoTime();
@@ -81,10 +86,20 @@ public final class ReplicaMaintenance {
             .map(replica -> new Usage(replica, nowNanos - replica.getLastUseNanos()))
             .sorted(Comparator.comparingLong(Usage::idleNanos))
             .toList();
-    long recentCount =
-        usages.stream().filter(usage -> usage.idleNanos() < IDLE_TIMEOUT_NANOS).count();
+    long maxBytes = heapUsage.getLimitBytes();
+    long totalBytes = 0;
+    int keptCount = 0;
+    for (Usage usage : usages) {
+      totalBytes += usage.replica().getHeapBytes();
+      if (usage.idleNanos() < IDLE_TIMEOUT_NANOS
+          && keptCount < maxOpenReplicas
+          && totalBytes <= maxBytes) {
+        keptCount++;
+      }
+    }
+    heapUsage.setBytes(totalBytes);
     ParallelTasks.runAll(
-        usages.subList((int) Math.min(recentCount, maxOpenReplicas), usages.size()),
+        usages.subList(keptCount, usages.size()),
         CLOSE_CONCURRENCY,
         usage -> usage.replica().closeIfIdle(nowNanos - usage.idleNanos()));
   }

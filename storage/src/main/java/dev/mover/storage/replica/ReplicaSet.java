@@ -42,8 +42,6 @@ public final class ReplicaSet {
             payloads,
             diskSpace,
             memberReadiness,
-            new ChangeBuffer.Budget(),
-            new ChangeBuffer.Budget(),
             RateLimiter.create(OLD_COPY_FLUSHES_PER_SECOND),
             ConcurrentHashMap.newKeySet(),
             ConcurrentHashMap.newKeySet());

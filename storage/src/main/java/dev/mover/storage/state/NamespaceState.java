@@ -24,6 +24,7 @@ import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcServer;
 import dev.mover.runtime.Failpoints;
 import dev.mover.runtime.Fatal;
+import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.storage.payload.PayloadCollector;
 import dev.mover.storage.payload.PayloadReplicator;
 import dev.mover.storage.payload.PayloadStore;
@@ -90,7 +91,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     this.diskSpace = diskSpace;
     this.repairer = repairer;
     this.missingReplicas = new MissingReplicas(replicas);
-    this.unflushedReplicas = new UnflushedReplicas(group, Runtime.getRuntime().maxMemory() / 5);
+    this.unflushedReplicas = new UnflushedReplicas(group, MemoryBudget.PROCESS);
     records.setTombstoneLookup(getTombstones()::findTombstone);
     checkpoints.loadCheckpoint().ifPresent(this::installCheckpoint);
   }

@@ -9,6 +9,8 @@ import dev.mover.protocol.replica.ReplicaState;
 import dev.mover.protocol.replica.ReplicaState.TruncationRequirement;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.ParallelTasks;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaUnavailableException;
@@ -26,9 +28,10 @@ import org.slf4j.LoggerFactory;
 /**
  * The replicas whose latest changes are durable only in the log, which must therefore be kept.
  *
- * <p>A buffering store also keeps those changes on the heap. To bound that memory, a checkpoint
- * stops spreading its flushes once half of {@code maxBufferedBytes} has been applied since it
- * began, and at {@code maxBufferedBytes} the apply thread waits for them.
+ * <p>A buffering store also keeps those changes on the heap. They may take half of their pool's
+ * limit between the start of one checkpoint and the next. A checkpoint stops spreading its flushes
+ * once half of that has been applied since it began, and when all has, the apply thread waits for
+ * them.
  */
 final class UnflushedReplicas {
   private static final Logger LOG = LoggerFactory.getLogger(UnflushedReplicas.class);
@@ -52,26 +55,33 @@ final class UnflushedReplicas {
 
   private final NamespaceGroup group;
   private final Map<Replica, Long> requiredVersions = new ConcurrentHashMap<>();
-  private final long maxBufferedBytes;
+  private final MemoryBudget budget;
   private final AtomicLong bufferedBytes = new AtomicLong();
+
+  /** What was buffered when the running checkpoint began. */
+  private final AtomicLong capturedBytes = new AtomicLong();
+
   private volatile int pinningCount;
   private volatile CompletableFuture<Void> runningFlush = CompletableFuture.completedFuture(null);
 
-  UnflushedReplicas(NamespaceGroup group, long maxBufferedBytes) {
+  UnflushedReplicas(NamespaceGroup group, MemoryBudget budget) {
     this.group = group;
-    this.maxBufferedBytes = maxBufferedBytes;
+    this.budget = budget;
   }
 
   void addReplica(Replica replica, long changeBytes) {
     requiredVersions.put(replica, replica.getRecord().getVersion());
-    if (replica.mayBufferChanges() && bufferedBytes.addAndGet(changeBytes) > maxBufferedBytes) {
-      runningFlush.join();
+    if (replica.mayBufferChanges()) {
+      budget.addUsage(MemoryPool.UNFLUSHED_CHANGES, changeBytes);
+      if (bufferedBytes.addAndGet(changeBytes) > getMaxBufferedBytes()) {
+        runningFlush.join();
+      }
     }
   }
 
   /** Begins a checkpoint, whose thread passes the result to {@link #flushReplicas}. */
   Map<Replica, Long> captureVersions() {
-    bufferedBytes.set(0);
+    capturedBytes.addAndGet(bufferedBytes.getAndSet(0));
     runningFlush = new CompletableFuture<>();
     return Map.copyOf(requiredVersions);
   }
@@ -93,6 +103,7 @@ final class UnflushedReplicas {
             }
           });
     } finally {
+      budget.addUsage(MemoryPool.UNFLUSHED_CHANGES, -capturedBytes.getAndSet(0));
       runningFlush.complete(null);
     }
     pinningCount = failureCount.get();
@@ -103,6 +114,10 @@ final class UnflushedReplicas {
     return pinningCount;
   }
 
+  private long getMaxBufferedBytes() {
+    return budget.getLimitBytes(MemoryPool.UNFLUSHED_CHANGES) / 2;
+  }
+
   private static int computeFlushConcurrency(int replicaCount) {
     return Math.clamp(
         replicaCount / REPLICAS_PER_FLUSH_THREAD, MIN_FLUSH_CONCURRENCY, MAX_FLUSH_CONCURRENCY);
@@ -111,7 +126,8 @@ final class UnflushedReplicas {
   private boolean flushReplica(Replica replica, long version, RateLimiter pace) {
     try {
       if (replica.getState().decideTruncation(version) != TruncationRequirement.NONE) {
-        if (bufferedBytes.get() <= maxBufferedBytes / 2) {
+        if (bufferedBytes.get() <= getMaxBufferedBytes() / 2
+            && !budget.isOverLimit(MemoryPool.UNFLUSHED_CHANGES)) {
           pace.acquire();
         }
         replica.flush();

@@ -5,14 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.Receipt;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class ChangeBufferTest {
   private static final ByteString LARGE_BODY = ByteString.copyFrom(new byte[4 << 20]);
 
-  private final ChangeBuffer.Budget budget = new ChangeBuffer.Budget();
-  private final ChangeBuffer buffer = new ChangeBuffer(budget);
+  private final MemoryBudget budget = new MemoryBudget(1L << 30);
+  private final ChangeBuffer buffer = new ChangeBuffer(budget, MemoryPool.PENDING_CHANGES);
 
   @Test
   void peekSkipsAppliedChangesAndNeverCrossesGap() {
@@ -49,8 +51,8 @@ final class ChangeBufferTest {
 
   @Test
   void exhaustedBudgetDropsLargeChangesOnlyAndIsReleasedByClear() {
-    ChangeBuffer other = new ChangeBuffer(budget);
-    addChanges(other, 1, Runtime.getRuntime().maxMemory() / LARGE_BODY.size(), LARGE_BODY);
+    ChangeBuffer other = new ChangeBuffer(budget, MemoryPool.PENDING_CHANGES);
+    addChanges(other, 1, budget.getHeapBytes() / LARGE_BODY.size(), LARGE_BODY);
     addChanges(buffer, 1, 1, LARGE_BODY);
     addChanges(buffer, 2, 3, ByteString.EMPTY);
 

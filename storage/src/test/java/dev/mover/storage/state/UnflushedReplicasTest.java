@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.runtime.Conditions;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.TestReplicas;
@@ -23,7 +25,9 @@ final class UnflushedReplicasTest {
   void applyWaitsForTheRunningCheckpointOnlyPastTheLimit()
       throws IOException, InterruptedException {
     Replica replica = createReplica();
-    UnflushedReplicas unflushed = new UnflushedReplicas(new NamespaceGroup("node", null), 100);
+    // A fifth of this heap, 100 bytes, may be applied during a checkpoint.
+    MemoryBudget budget = new MemoryBudget(500);
+    UnflushedReplicas unflushed = new UnflushedReplicas(new NamespaceGroup("node", null), budget);
     unflushed.addReplica(replica, 1000);
     var _ = unflushed.captureVersions();
     unflushed.addReplica(replica, 100);
@@ -34,6 +38,7 @@ final class UnflushedReplicasTest {
     assertThat(applier.isAlive()).isTrue();
     assertThat(unflushed.flushReplicas(Map.of())).isTrue();
     assertThat(applier.join(TIMEOUT)).isTrue();
+    assertThat(budget.getUsedBytes(MemoryPool.UNFLUSHED_CHANGES)).isEqualTo(101);
   }
 
   private Replica createReplica() throws IOException {

@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
       DrainCommand.class,
       SoakCommand.class,
       PushCommand.class,
+      IsolationCommand.class,
       PeersCommand.class,
       MonorepoCommand.class,
       ShardCommands.class

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.security.DigestOutputStream;
+import java.security.MessageDigest;
 import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
 import org.eclipse.jgit.diff.RawText;
 import org.eclipse.jgit.internal.storage.pack.DeltaIndex;
 import org.eclipse.jgit.lib.Constants;
@@ -62,6 +64,23 @@ public final class PackEncoder implements ObjectSink, AutoCloseable {
     return ObjectSink.computeId(type, content);
   }
 
+  /** Adds a blob without holding it in memory. {@code sizeBytes} is a multiple of 1 MiB. */
+  public ObjectId addBlobOfZeros(long sizeBytes) throws IOException {
+    writeEntryHeader(Constants.OBJ_BLOB, sizeBytes);
+    MessageDigest id = Constants.newMessageDigest();
+    id.update(Constants.encodeASCII("blob " + sizeBytes + "\0"));
+    deflater.reset();
+    deflater.setLevel(Deflater.DEFAULT_COMPRESSION);
+    DeflaterOutputStream compressed = new DeflaterOutputStream(output, deflater);
+    byte[] zeros = new byte[1 << 20];
+    for (long offset = 0; offset < sizeBytes; offset += zeros.length) {
+      id.update(zeros);
+      compressed.write(zeros);
+    }
+    compressed.finish();
+    return ObjectId.fromRaw(id.digest());
+  }
+
   /** Returns the offset of the next entry. */
   public long getOffset() {
     return counter.getCount();
@@ -99,12 +118,12 @@ public final class PackEncoder implements ObjectSink, AutoCloseable {
     deflater.end();
   }
 
-  private void writeEntryHeader(int type, int sizeBytes) throws IOException {
+  private void writeEntryHeader(int type, long sizeBytes) throws IOException {
     lastEntryOffset = getOffset();
-    int headerByte = (type << 4) | (sizeBytes & 0x0f);
-    for (int remaining = sizeBytes >>> 4; remaining > 0; remaining >>>= 7) {
+    int headerByte = (type << 4) | (int) (sizeBytes & 0x0f);
+    for (long remaining = sizeBytes >>> 4; remaining > 0; remaining >>>= 7) {
       output.write(headerByte | 0x80);
-      headerByte = remaining & 0x7f;
+      headerByte = (int) (remaining & 0x7f);
     }
     output.write(headerByte);
   }

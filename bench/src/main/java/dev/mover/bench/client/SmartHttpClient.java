@@ -2,7 +2,6 @@ package dev.mover.bench.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
@@ -167,7 +166,12 @@ public final class SmartHttpClient implements Closeable {
 
   /** Downloads and discards a thin pack of what {@code wantId} adds to {@code haveId}. */
   public void fetch(String repository, ObjectId wantId, ObjectId haveId) throws IOException {
-    requestPack(repository, List.of(wantId), haveId, " thin-pack");
+    requestPack(repository, List.of(wantId), haveId, " thin-pack", OutputStream.nullOutputStream());
+  }
+
+  /** Writes the pack of a clone of {@code wantId} to {@code pack} as it arrives. */
+  public void streamPack(String repository, ObjectId wantId, OutputStream pack) throws IOException {
+    requestPack(repository, List.of(wantId), ObjectId.zeroId(), "", pack);
   }
 
   /**
@@ -175,12 +179,17 @@ public final class SmartHttpClient implements Closeable {
    */
   public ByteString fetchPack(String repository, Collection<ObjectId> wantIds, ObjectId haveId)
       throws IOException {
-    return requestPack(repository, wantIds, haveId, "");
+    ByteString.Output pack = ByteString.newOutput();
+    requestPack(repository, wantIds, haveId, "", pack);
+    return pack.toByteString();
   }
 
-  @CanIgnoreReturnValue
-  private ByteString requestPack(
-      String repository, Collection<ObjectId> wantIds, ObjectId haveId, String extraCapabilities)
+  private void requestPack(
+      String repository,
+      Collection<ObjectId> wantIds,
+      ObjectId haveId,
+      String extraCapabilities,
+      OutputStream pack)
       throws IOException {
     ClassicHttpRequest request =
         createPost(
@@ -201,7 +210,9 @@ public final class SmartHttpClient implements Closeable {
               }
               lines.writeString("done\n");
             });
-    return sendRequest(request, SmartHttpClient::readPack);
+    if (sendRequest(request, body -> copyPack(body, pack)) == 0) {
+      throw new IOException("the fetch response has no pack");
+    }
   }
 
   @Override
@@ -308,13 +319,13 @@ public final class SmartHttpClient implements Closeable {
     return rejections;
   }
 
-  private static ByteString readPack(InputStream body) throws IOException {
+  private static long copyPack(InputStream body, OutputStream pack) throws IOException {
     String acknowledgement = new PacketLineIn(body).readString();
     if (!acknowledgement.equals("NAK") && !acknowledgement.startsWith("ACK ")) {
       throw new IOException("expected ACK or NAK, received: " + acknowledgement);
     }
     DataInputStream input = new DataInputStream(body);
-    ByteString.Output pack = ByteString.newOutput();
+    long packBytes = 0;
     for (int length = readPacketLength(input); length > 0; length = readPacketLength(input)) {
       int channel = input.readUnsignedByte();
       int payloadBytes = length - PACKET_LENGTH_BYTES - 1;
@@ -326,12 +337,10 @@ public final class SmartHttpClient implements Closeable {
       input.readFully(payload);
       if (channel == SideBandOutputStream.CH_DATA) {
         pack.write(payload);
+        packBytes += payloadBytes;
       }
     }
-    if (pack.size() == 0) {
-      throw new IOException("the fetch response has no pack");
-    }
-    return pack.toByteString();
+    return packBytes;
   }
 
   private static int readPacketLength(DataInputStream input) throws IOException {

@@ -1,0 +1,63 @@
+package dev.mover.bench.isolation;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/** Repeats an operation at a fixed rate, and measures each from its intended start. */
+public final class LatencyProbe implements AutoCloseable {
+  private static final long INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+
+  interface Operation {
+    void run() throws IOException;
+  }
+
+  public record Summary(long count, double p50Millis, double p99Millis, double maxMillis) {}
+
+  private final Histogram latencyMicros = new Histogram(3);
+  private final Thread thread;
+  private volatile boolean isStopped;
+  private volatile @Nullable IOException failure;
+
+  LatencyProbe(Operation operation) {
+    thread = Thread.ofPlatform().name("probe").daemon().start(() -> repeatOperation(operation));
+  }
+
+  /** Stops the probe, and throws if an operation failed. */
+  Summary finish() throws IOException {
+    close();
+    if (failure != null) {
+      throw new IOException("a neighbour's request failed: " + failure.getMessage(), failure);
+    }
+    return new Summary(
+        latencyMicros.getTotalCount(),
+        latencyMicros.getValueAtPercentile(50) / 1e3,
+        latencyMicros.getValueAtPercentile(99) / 1e3,
+        latencyMicros.getMaxValue() / 1e3);
+  }
+
+  @Override
+  public void close() {
+    isStopped = true;
+    Uninterruptibles.joinUninterruptibly(thread);
+  }
+
+  private void repeatOperation(Operation operation) {
+    try {
+      for (long startNanos = System.nanoTime();
+          !isStopped || startNanos < System.nanoTime();
+          startNanos += INTERVAL_NANOS) {
+        while (System.nanoTime() < startNanos) {
+          LockSupport.parkNanos(startNanos - System.nanoTime());
+        }
+        operation.run();
+        latencyMicros.recordValue((System.nanoTime() - startNanos) / 1000);
+      }
+    } catch (IOException e) {
+      failure = e;
+    }
+  }
+}

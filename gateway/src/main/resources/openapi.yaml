@@ -571,7 +571,7 @@ paths:
   /audit:
     get:
       operationId: auditCopies
-      summary: List leftover copies and unexplained directories
+      summary: List leftover copies, unexplained directories and groups that lack members
       responses:
         '200':
           description: Success
@@ -657,6 +657,46 @@ paths:
       summary: Remove a member from its group
       parameters:
       - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Identifier'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /namespaces/{namespace}/nodes:
+    post:
+      operationId: addStorageNode
+      summary: Add a running, empty node to a namespace
+      parameters:
+      - {name: namespace, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [newNodeId, newAddress]
+              properties:
+                newNodeId: {type: string}
+                newAddress: {type: string}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Identifier'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /directory/nodes:
+    post:
+      operationId: addDirectoryNode
+      summary: Add a running, empty node to the directory
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [newNodeId, newAddress]
+              properties:
+                newNodeId: {type: string}
+                newAddress: {type: string}
       responses:
         '200':
           description: Success
@@ -999,6 +1039,18 @@ components:
         kept: {type: array, items: {$ref: '#/components/schemas/SweptCopy'}}
         unexplained: {type: array, items: {$ref: '#/components/schemas/UnexplainedPath'}}
         errors: {type: array, items: {type: string}}
+        underReplicated:
+          description: Only in an audit
+          type: array
+          items: {$ref: '#/components/schemas/UnderReplicatedGroup'}
+    UnderReplicatedGroup:
+      type: object
+      required: [role, namespace, replicaCount, configuredReplicaCount]
+      properties:
+        role: {type: string}
+        namespace: {oneOf: [{type: string}, {type: 'null'}]}
+        replicaCount: {type: integer}
+        configuredReplicaCount: {type: integer}
     SweptCopy:
       type: object
       required: [name, resourceId, namespace, epoch, state, reason]
@@ -1034,6 +1086,8 @@ components:
         name: {type: string}
         open: {type: boolean}
         available: {type: boolean}
+        replicaCount: {type: integer}
+        configuredReplicaCount: {type: integer}
         resourceCount: {type: integer, format: int64}
         copyCount: {type: integer, format: int64}
         freeBytes: {type: integer, format: int64}

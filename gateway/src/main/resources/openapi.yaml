@@ -634,13 +634,34 @@ paths:
   /namespaces/{namespace}/remove:
     post:
       operationId: removeNamespace
-      summary: Remove an empty namespace
+      summary: Remove an empty namespace and erase its logs
       parameters:
       - {name: namespace, in: path, required: true, schema: {type: string}}
       responses:
         '200':
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /namespaces/{namespace}/declare-lost:
+    post:
+      operationId: declareNamespaceLost
+      summary: Give up a namespace whose disks are gone, and recover what others hold
+      parameters:
+      - {name: namespace, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                dryRun: {type: boolean}
+                acceptDataLoss: {type: boolean}
+                skipUnreadableCopies: {type: boolean}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/NamespaceLoss'}}}
         default: {$ref: '#/components/responses/Error'}
   /nodes:
     get:
@@ -968,7 +989,7 @@ components:
       type: object
       required: [namespace, state, to, concurrency, maxBytesPerSecond, totalCount, remainingCount, activeCount,
         movedCount, failedCount, movedBytes, activeBytes, plannedBytes, estimatedRemainingMillis,
-        startedAtMillis, finishedAtMillis, failures]
+        startedAtMillis, finishedAtMillis, failureReason, failures]
       properties:
         namespace: {type: string}
         state: {type: string, enum: [RUNNING, PAUSED, CANCELLED, COMPLETED, FAILED]}
@@ -986,6 +1007,7 @@ components:
         estimatedRemainingMillis: {oneOf: [{type: integer, format: int64}, {type: 'null'}]}
         startedAtMillis: {type: integer, format: int64}
         finishedAtMillis: {type: integer, format: int64}
+        failureReason: {oneOf: [{type: string}, {type: 'null'}]}
         failures: {type: array, items: {$ref: '#/components/schemas/DrainFailure'}}
     DrainFailure:
       type: object
@@ -1080,10 +1102,11 @@ components:
         detail: {type: string}
     Namespace:
       type: object
-      required: [name, open, available, resourceCount, copyCount, freeBytes, capacityBytes, writesPerSecond,
-        members]
+      required: [name, state, open, available, resourceCount, copyCount, freeBytes, capacityBytes,
+        writesPerSecond, members]
       properties:
         name: {type: string}
+        state: {type: string, enum: [OPEN, CLOSED, REMOVING, LOST]}
         open: {type: boolean}
         available: {type: boolean}
         replicaCount: {type: integer}
@@ -1094,6 +1117,27 @@ components:
         capacityBytes: {type: integer, format: int64}
         writesPerSecond: {type: number}
         members: {type: array, items: {$ref: '#/components/schemas/Node'}}
+    NamespaceLoss:
+      type: object
+      required: [namespace, dryRun, lostCount, recoveredCount, intactCount, pendingCount, resources]
+      properties:
+        namespace: {type: string}
+        dryRun: {type: boolean}
+        lostCount: {type: integer, format: int64}
+        recoveredCount: {type: integer, format: int64}
+        intactCount: {type: integer, format: int64}
+        pendingCount: {type: integer, format: int64}
+        resources: {type: array, items: {$ref: '#/components/schemas/ResourceLoss'}}
+    ResourceLoss:
+      type: object
+      required: [name, kind, outcome, copiedAtMillis, ageMillis, detail]
+      properties:
+        name: {type: string}
+        kind: {type: string}
+        outcome: {type: string, enum: [PENDING, LOST, RECOVERED, INTACT]}
+        copiedAtMillis: {oneOf: [{type: integer, format: int64}, {type: 'null'}]}
+        ageMillis: {oneOf: [{type: integer, format: int64}, {type: 'null'}]}
+        detail: {type: string}
     Node:
       type: object
       required: [id, role, namespace, address, leader, ready, repairBacklog]

@@ -104,14 +104,6 @@ final class CommandLineTest {
   }
 
   @Test
-  void nameOfARemovedNamespaceIsRefused() throws IOException {
-    LocalCluster cluster = LocalCluster.create(directory, ClusterSpec.DEFAULT);
-    cluster.removeNodes(cluster.getNamespaceNodes("ns-1"));
-    new CommandRunner(directory).assertFailure("namespace add ns-1", 1, "cannot be reused");
-    assertThat(LocalCluster.open(directory).getNamespaceNodes("ns-1")).isEmpty();
-  }
-
-  @Test
   void emptyClusterOptionIsAUsageError() {
     new CommandRunner(Path.of("")).assertFailure("cluster status", 2, "must not be empty");
   }

@@ -6,12 +6,17 @@ import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.DrainRecord;
+import dev.mover.protocol.ListCopiesRequest;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.ReconcileRequest;
+import dev.mover.protocol.directory.Drains;
 import dev.mover.protocol.plan.DrainScheduler;
 import dev.mover.protocol.plan.DrainScheduler.Candidate;
+import dev.mover.protocol.plan.NamespaceContents;
 import dev.mover.protocol.plan.Reply;
 import dev.mover.protocol.plan.Step;
+import dev.mover.rpc.StorageMethods;
 import dev.mover.runtime.RandomIds;
 import java.io.IOException;
 import java.time.Duration;
@@ -25,8 +30,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs one {@link DrainScheduler}. A move that ends begins the next at once; a periodic task lists
- * the remaining resources whenever the queue is empty. The scheduler is guarded by this object's
- * monitor, which is never held during I/O.
+ * the remaining resources whenever the queue is empty, and asks the namespace itself once none
+ * remains. The scheduler is guarded by this object's monitor, which is never held during I/O.
  */
 final class DrainDriver {
   private static final Logger LOG = LoggerFactory.getLogger(DrainDriver.class);
@@ -41,6 +46,7 @@ final class DrainDriver {
   private final MoveRegistry moves;
   private final Map<String, Long> sizesBytes = new HashMap<>();
   private final Stopwatch sinceStart = Stopwatch.createStarted();
+  private final Wakeup wakeup = new Wakeup();
   private volatile DrainRecord drain;
   private volatile boolean stopRequested;
   private int pendingCommandCount;
@@ -57,6 +63,9 @@ final class DrainDriver {
     boolean failing = false;
     while (!stopRequested) {
       try {
+        if (isIdle()) {
+          confirmIfEmpty();
+        }
         if (needsCandidates()) {
           refillQueue();
         }
@@ -68,7 +77,7 @@ final class DrainDriver {
         failing = true;
       }
       beginMoves();
-      Uninterruptibles.sleepUninterruptibly(LISTING_INTERVAL);
+      wakeup.awaitSignal(LISTING_INTERVAL);
     }
   }
 
@@ -89,6 +98,32 @@ final class DrainDriver {
 
   private synchronized boolean needsCandidates() {
     return drain.getState() == DrainRecord.State.RUNNING && !scheduler.hasCandidates();
+  }
+
+  private synchronized boolean isIdle() {
+    return scheduler.getMoveCount() == 0 && !scheduler.hasCandidates();
+  }
+
+  /** The evidence is read after the counts, since only then can no further copy arrive. */
+  private void confirmIfEmpty() throws IOException {
+    String namespace = drain.getNamespace();
+    DrainRecord current = cluster.directory().findDrain(namespace).orElseThrow();
+    if (!Drains.awaitsConfirmation(current)) {
+      return;
+    }
+    NamespaceContents contents = NamespaceContents.forDrain();
+    cluster.storage().listCopies(namespace, ListCopiesRequest.newBuilder(), contents::addRecords);
+    ReconcileRequest scan =
+        ReconcileRequest.newBuilder().setScanDirectories(true).setSkipDeletions(true).build();
+    contents.addScan(cluster.storage().callBulkMethod(namespace, StorageMethods.RECONCILE, scan));
+    DirectoryCommand.ConfirmDrain.Builder confirmation =
+        DirectoryCommand.ConfirmDrain.newBuilder()
+            .setNamespace(namespace)
+            .setDrainId(current.getId())
+            .setFailureReason(contents.findObstacle().orElse(""));
+    cluster
+        .directory()
+        .execute(DirectoryCommand.newBuilder().setConfirmDrain(confirmation).build());
   }
 
   private void refillQueue() throws IOException {
@@ -160,6 +195,9 @@ final class DrainDriver {
     scheduler.finishMove(moveId);
     finishedMoveCount++;
     beginMoves();
+    if (isIdle()) {
+      wakeup.sendSignal();
+    }
   }
 
   private synchronized long getBytesPerSecond() {

@@ -167,7 +167,8 @@ final class BackupSurvey {
       if (responses.containsKey(name)) {
         throw new IOException("namespace " + name + " answers, so it is not lost");
       }
-      namespaces.put(name, Namespaces.declareLost(namespace));
+      namespaces.put(
+          name, Namespaces.fenceIncarnation(namespace, NamespaceRecord.Condition.DECLARED_LOST));
     }
   }
 

@@ -10,6 +10,7 @@ import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResults;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.RouteChanges;
@@ -100,6 +101,7 @@ final class DirectoryService implements Closeable {
       incarnations.checkServing();
     }
     validateBatch(batch);
+    checkFeatureLevel(batch);
     DirectoryResults results =
         new RedundancyCheck(store, heartbeats).executePermitted(batch, this::executeBatch);
     backups.recordBatch(batch, results);
@@ -111,6 +113,10 @@ final class DirectoryService implements Closeable {
     long timeMillis = clock.millis();
     entry.getCommandsBuilderList().forEach(command -> command.setTimeMillis(timeMillis));
     assignNamespaces(entry);
+    entry.getCommandsBuilderList().stream()
+        .filter(DirectoryCommand.Builder::hasStartDrain)
+        .forEach(
+            command -> command.getStartDrainBuilder().setNeedsConfirmation(canConfirmDrains()));
     reachFailpoints("directory.beforePropose.", batch);
     DirectoryResults results = log.propose(entry.build().toByteString());
     reachFailpoints("directory.afterCommit.", batch);
@@ -118,6 +124,31 @@ final class DirectoryService implements Closeable {
       throw new IOException("a state transfer applied the batch, so its results are unknown");
     }
     return results;
+  }
+
+  private void checkFeatureLevel(DirectoryBatch batch) throws RpcException {
+    for (DirectoryCommand command : batch.getCommandsList()) {
+      if (!isUpgraded() && !DirectoryCommands.isBaseline(command)) {
+        throw new RpcException(
+            Status.INVALID,
+            command.getOperationCase() + " needs every member of the directory to be upgraded");
+      }
+      if (isUpgraded()
+          && command.getSetNamespaceState().getState() == NamespaceRecord.State.REMOVED) {
+        throw new RpcException(
+            Status.INVALID, "removing a namespace needs the gateway to be upgraded");
+      }
+    }
+  }
+
+  private boolean isUpgraded() {
+    return log.getStatus().featureLevel() > FeatureLevel.BASELINE;
+  }
+
+  private boolean canConfirmDrains() {
+    return isUpgraded()
+        && heartbeats.listNodes(NodeRole.COORDINATOR).stream()
+            .allMatch(coordinator -> coordinator.getFeatureLevel() > FeatureLevel.BASELINE);
   }
 
   private static void reachFailpoints(String prefix, DirectoryBatch batch) throws IOException {

@@ -1,6 +1,7 @@
 package dev.mover.rpc;
 
 import com.google.protobuf.Empty;
+import com.google.protobuf.StringValue;
 import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.CatchUpRequest;
 import dev.mover.protocol.CatchUpResponse;
@@ -51,6 +52,13 @@ public final class StorageMethods {
   /** Served by any member. */
   public static final RpcMethod<Empty, StorageReport> GET_STATUS =
       new RpcMethod<>("storage.getStatus", Empty.parser(), StorageReport.parser());
+
+  /**
+   * Served by any member. If it belongs to the given incarnation, which the directory is removing,
+   * it stops and deletes its log, payloads and checkpoint.
+   */
+  public static final RpcMethod<StringValue, Empty> ERASE_LOG =
+      new RpcMethod<>("storage.eraseLog", StringValue.parser(), Empty.parser());
 
   /** Has a request body. */
   public static final RpcMethod<WriteRequest, AccessResponse> WRITE =

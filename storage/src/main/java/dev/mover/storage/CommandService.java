@@ -66,7 +66,7 @@ final class CommandService {
               .getResolveBuilder()
               .clearCurrentReports()
               .addAllCurrentReports(inspectCopy(id).getReportsList());
-      case SET_NAME, STORE_BACKUP ->
+      case SET_NAME, STORE_BACKUP, RECOVER ->
           checkValid(
               featureLevel > FeatureLevel.BASELINE,
               request.getOperationCase() + " needs every member of the namespace to be upgraded");

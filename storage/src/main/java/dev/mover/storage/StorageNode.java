@@ -2,6 +2,7 @@ package dev.mover.storage;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
+import com.google.protobuf.Empty;
 import dev.mover.protocol.IncarnationVerdict;
 import dev.mover.protocol.StorageReport;
 import dev.mover.replication.RaftLog;
@@ -96,6 +97,7 @@ public final class StorageNode implements Closeable {
   private final ReadBatcher readBatcher;
   private final List<PeriodicTask> tasks = new ArrayList<>();
   private final IdleBackoff idleBackoff = new IdleBackoff();
+  private boolean isClosed;
 
   private StorageNode(
       NodeConfig config, List<ResourceStore> stores, RpcClient client, NamespaceLocator namespaces)
@@ -134,7 +136,7 @@ public final class StorageNode implements Closeable {
   }
 
   /** Starts the node. The caller holds the lock on the data directory and owns the RPC objects. */
-  public static StorageNode start(
+  public static Closeable start(
       NodeConfig config,
       List<ResourceStore> stores,
       ClusterSecret secret,
@@ -143,6 +145,12 @@ public final class StorageNode implements Closeable {
       NamespaceLocator namespaces,
       ReportSink reportSink)
       throws IOException {
+    LogEraser eraser = new LogEraser(config.dataDirectory());
+    if (eraser.hasBegun()) {
+      eraser.eraseFiles();
+      server.register(StorageMethods.ERASE_LOG, _ -> Empty.getDefaultInstance());
+      return () -> {};
+    }
     DurableFiles.enableGroupSync(config.dataDirectory());
     BulkIo.LOG_PRIORITY.setTarget(config.settings().get(Settings.STORAGE_LOG_SYNC_TARGET));
     StorageNode node = new StorageNode(config, stores, client, namespaces);
@@ -150,16 +158,31 @@ public final class StorageNode implements Closeable {
     server.setCallGuard(node.gate::checkCall);
     node.registerMethods(server, secret);
     node.startTasks(reportSink);
+    server.register(StorageMethods.ERASE_LOG, id -> node.eraseLog(id.getValue(), eraser));
     return node;
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
     // Leadership moves first, so that no new read starts here.
     group.getLog().close();
     readBatcher.close();
     reads.awaitStreams(settings.get(Settings.STORAGE_SHUTDOWN_TIMEOUT));
     tasks.forEach(PeriodicTask::close);
+  }
+
+  private synchronized Empty eraseLog(String incarnationId, LogEraser eraser) throws IOException {
+    if (group.getStatus().incarnationId().equals(incarnationId)) {
+      eraser.begin(layout.listEntries());
+      gate.acceptVerdict(IncarnationVerdict.FENCED);
+      close();
+      eraser.eraseFiles();
+    }
+    return Empty.getDefaultInstance();
   }
 
   private void registerMethods(RpcServer server, ClusterSecret secret) {

@@ -253,11 +253,6 @@ public final class LocalCluster {
                 throw new IOException("namespace " + namespace + " already exists");
               }
               NodeFactory factory = new NodeFactory(files, getSettings(), usesTls());
-              // The directory keeps a removed namespace's members, so new nodes cannot register.
-              if (factory.hasNodeDirectories(namespace)) {
-                throw new IOException(
-                    "namespace " + namespace + " was removed, and its name cannot be reused");
-              }
               return factory.createNamespace(namespace, getReplicaCount(), getDirectoryAddresses());
             }));
   }

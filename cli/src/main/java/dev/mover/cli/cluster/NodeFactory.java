@@ -68,11 +68,6 @@ final class NodeFactory {
         directoryAddresses);
   }
 
-  /** Returns whether nodes were ever allocated for {@code namespace}. */
-  boolean hasNodeDirectories(String namespace) {
-    return Files.exists(files.getNodeDirectory(getIdPrefix(NodeRole.STORAGE, namespace) + "-1"));
-  }
-
   private static String getIdPrefix(NodeRole role, String namespace) {
     return role == NodeRole.STORAGE ? namespace + "-storage" : role.toString();
   }

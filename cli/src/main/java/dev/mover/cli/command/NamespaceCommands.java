@@ -2,13 +2,18 @@ package dev.mover.cli.command;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.cli.CommandSupport;
+import dev.mover.cli.UsageException;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.cluster.LocalCluster;
+import dev.mover.cli.cluster.LocalNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -71,15 +76,74 @@ final class NamespaceCommands extends CommandSupport {
 
   @Command(
       name = "remove",
-      description = "Remove an empty namespace. In a local cluster, also stop its nodes.")
+      description =
+          "Remove an empty namespace and erase its logs. In a local cluster, also stop its nodes.")
   void removeNamespace(@Parameters(paramLabel = "NS") String namespace) throws IOException {
     JsonNode result = connect().post(getPath(namespace) + "/remove");
+    removeLocalNodes(namespace, _ -> true);
+    getOutput().printResult(result, "Removed namespace " + namespace + ".");
+  }
+
+  @Command(
+      name = "declare-lost",
+      description =
+          "Give up a namespace whose disks are all gone: recover what other namespaces still hold, and free the other names.")
+  void declareLost(
+      @Parameters(paramLabel = "NS") String namespace,
+      @Option(names = "--dry-run", description = "Only list what would be recovered and lost.")
+          boolean dryRun,
+      @Option(
+              names = "--accept-data-loss",
+              description =
+                  "Confirm that the namespace never serves again, even if its disks return.")
+          boolean acceptDataLoss,
+      @Option(
+              names = "--skip-unreadable-copies",
+              description =
+                  "If an old copy cannot be read, take an older one or give the resource up.")
+          boolean skipUnreadableCopies)
+      throws IOException {
+    if (!dryRun && !acceptDataLoss) {
+      throw new UsageException(
+          "declare-lost permanently gives up the data of namespace "
+              + namespace
+              + ", even if its disks return; --dry-run lists what is lost, and --accept-data-loss proceeds");
+    }
+    JsonNode report =
+        connect()
+            .post(
+                getPath(namespace) + "/declare-lost",
+                Map.of(
+                    "dryRun",
+                    dryRun,
+                    "acceptDataLoss",
+                    acceptDataLoss,
+                    "skipUnreadableCopies",
+                    skipUnreadableCopies));
+    getOutput().printDetails(report);
+    long pendingCount = report.path("pendingCount").asLong();
+    if (pendingCount > 0) {
+      throw new IOException(
+          "%d resources of namespace %s are PENDING; correct the cause in their detail and repeat the command"
+              .formatted(pendingCount, namespace));
+    }
+    if (!dryRun) {
+      // Running nodes are a new incarnation, which takes the name.
+      removeLocalNodes(namespace, node -> node.findProcess().isEmpty());
+    }
+  }
+
+  /** In a local cluster, removes the namespace's nodes if all of them match {@code condition}. */
+  private void removeLocalNodes(String namespace, Predicate<LocalNode> condition)
+      throws IOException {
     Optional<Path> directory = getGlobalOptions().findClusterDirectory();
     if (directory.isPresent()) {
       LocalCluster cluster = LocalCluster.open(directory.get());
-      cluster.removeNodes(cluster.getNamespaceNodes(namespace));
+      List<LocalNode> nodes = cluster.getNamespaceNodes(namespace);
+      if (nodes.stream().allMatch(condition)) {
+        cluster.removeNodes(nodes);
+      }
     }
-    getOutput().printResult(result, "Removed namespace " + namespace + ".");
   }
 
   private static String getPath(String namespace) {

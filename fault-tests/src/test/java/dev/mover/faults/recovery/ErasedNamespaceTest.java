@@ -3,14 +3,19 @@ package dev.mover.faults.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.mover.faults.fixture.TestCluster;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 
-/** All members of a namespace start with empty disks. */
+/** All members of a namespace start with empty disks. The last test leaves it fenced. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class ErasedNamespaceTest extends RecoveryTestBase {
   @Test
+  @Order(1)
   void erasedNamespaceIsLostUntilItsDisksReturn() throws IOException {
     List<TestResource> resources = createResources(source, 4096);
     TestResource other = createResource(TestResource.Kind.REPOSITORY, destination, 4096);
@@ -32,6 +37,76 @@ final class ErasedNamespaceTest extends RecoveryTestBase {
     for (TestResource resource : resources) {
       resource.completeWrite();
       resource.assertContent();
+    }
+  }
+
+  @Test
+  @Order(2)
+  void declarationRecoversWhatOtherNamespacesHoldAndFreesTheOtherNames() throws IOException {
+    List<TestResource> movedIn = createResources(destination, 4096);
+    for (TestResource resource : movedIn) {
+      awaitMove(startMove(resource, source), "SWITCHED");
+    }
+    TestResource movedOut = createResource(TestResource.Kind.REPOSITORY, source, 4096);
+    moveResource(movedOut);
+    TestResource leaving = createResource(TestResource.Kind.REPOSITORY, source, 4096);
+    String outboundMove = holdMove(leaving);
+    TestResource arriving = createResource(TestResource.Kind.VOLUME, destination, 4096);
+    JsonNode inboundMove =
+        runMover("move start " + arriving.getName() + " --to ns-1 --hold --wait");
+    TestResource lost = createResource(TestResource.Kind.REPOSITORY, source, MEBIBYTE);
+    // A partial drain, which waits for the held move and so moves nothing.
+    gateway.postJson("/drains", Map.of("namespace", "ns-1", "names", List.of(leaving.getName())));
+    assertRefused("namespace declare-lost ns-1 --accept-data-loss", "ns-1 is not lost");
+
+    eraseDisks(source);
+
+    assertThat(runMover("drain show ns-1").get("failureReason").asText()).contains("ns-1 is LOST");
+    assertRefused("namespace declare-lost ns-1", "--accept-data-loss");
+    for (String option : List.of("--dry-run", "--accept-data-loss")) {
+      JsonNode report = runMover("namespace declare-lost ns-1 " + option);
+      assertOutcome(report, "RECOVERED", movedIn.getFirst(), movedIn.getLast(), leaving);
+      assertOutcome(report, "INTACT", movedOut, arriving);
+      assertOutcome(report, "LOST", lost);
+    }
+    assertThat(runMover("drain show ns-1").get("state").asText()).isEqualTo("CANCELLED");
+    assertMoveState(outboundMove, "COMPLETED");
+    assertMoveState("/moves/" + inboundMove.get("id").asText(), "ABORTED");
+    TestVolume volume = (TestVolume) movedIn.getLast();
+    assertThat(volume.tryWrite()).as("a write through the attachment of the lost copy").isFalse();
+    volume.attachAgain(gateway);
+    for (TestResource resource : List.of(movedIn.getFirst(), volume, movedOut, leaving, arriving)) {
+      resource.assertContent();
+      resource.completeWrite();
+    }
+    awaitState(source, "CLOSED");
+    runMover("namespace open ns-1");
+    runMover("repo create " + lost.getName() + " --namespace ns-1");
+    assertThat(runMover("sweep run").get("errors")).isEmpty();
+    assertThat(runMover("audit").get("kept")).isEmpty();
+    volume.assertContent();
+
+    restoreDisks(source);
+
+    for (String nodeId : source.getMemberIds()) {
+      awaitLogMessage(nodeId, "never serves again");
+    }
+    assertRefused("repo create test/fenced --namespace ns-1", "ns-1");
+    movedIn.getFirst().assertContent();
+  }
+
+  private static void assertOutcome(
+      JsonNode report, String expectedOutcome, TestResource... resources) {
+    for (TestResource resource : resources) {
+      assertThat(report.get("resources"))
+          .filteredOn(item -> item.get("name").asText().equals(resource.getName()))
+          .singleElement()
+          .satisfies(
+              item -> {
+                assertThat(item.get("outcome").asText()).as("%s", item).isEqualTo(expectedOutcome);
+                assertThat(item.hasNonNull("ageMillis"))
+                    .isEqualTo(expectedOutcome.equals("RECOVERED"));
+              });
     }
   }
 
@@ -62,19 +137,5 @@ final class ErasedNamespaceTest extends RecoveryTestBase {
                 .valueStream()
                 .filter(item -> item.get("name").asText().equals(namespace.name()))
                 .anyMatch(item -> item.get("state").asText().equals(expectedState)));
-  }
-
-  private JsonNode runMover(String command) {
-    return getCommands().runMover(command.split(" ", -1));
-  }
-
-  private void assertRefused(String command, String expectedMessage) {
-    assertThat(getCommands().tryMover(command.split(" ", -1)).assertFailure())
-        .as(command)
-        .contains(expectedMessage);
-  }
-
-  private TestCluster getCommands() {
-    return TestCluster.attach(cluster.getCluster().getDirectory());
   }
 }

@@ -196,6 +196,17 @@ abstract class RecoveryTestBase {
     assertMoveState(movePath, expectedState);
   }
 
+  @CanIgnoreReturnValue
+  JsonNode runMover(String command) {
+    return TestCluster.attach(cluster.getCluster().getDirectory()).runMover(command.split(" ", -1));
+  }
+
+  void assertRefused(String command, String expectedMessage) throws IOException {
+    assertThat(tryMover(command.split(" ", -1)).assertFailure())
+        .as(command)
+        .contains(expectedMessage);
+  }
+
   Path getDataDirectory(String nodeId) throws IOException {
     return cluster.getDisk(nodeId).dataDirectory();
   }

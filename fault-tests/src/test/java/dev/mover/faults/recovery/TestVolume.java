@@ -20,7 +20,7 @@ final class TestVolume implements TestResource {
   private static final int MAX_EXTENT_BYTES = 4 << 20;
 
   private final String name;
-  private final URI uri;
+  private URI uri;
   private final Map<Long, byte[]> acknowledgedExtents = new TreeMap<>();
   private long nextOffset;
 
@@ -28,6 +28,10 @@ final class TestVolume implements TestResource {
     this.name = name;
     gateway.postJson(
         "/volumes", Map.of("name", name, "namespace", namespace, "sizeBytes", SIZE_BYTES));
+    uri = URI.create(gateway.attachVolume(name).nbdUri());
+  }
+
+  synchronized void attachAgain(GatewayClient gateway) {
     uri = URI.create(gateway.attachVolume(name).nbdUri());
   }
 

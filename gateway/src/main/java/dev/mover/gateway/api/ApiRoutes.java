@@ -37,7 +37,7 @@ public record ApiRoutes(
             new RebalanceRoutes(directory, topology).getRoutes(),
             new SweepRoutes(directory, coordinators).getRoutes(),
             new MonitoringRoutes(client, directory, topology, metrics).getRoutes(),
-            new NamespaceRoutes(directory, topology).getRoutes(),
+            new NamespaceRoutes(directory, topology, coordinators).getRoutes(),
             new NodeRoutes(client, directory, topology, directoryAddresses).getRoutes(),
             new DirectoryRoutes(directory, cache).getRoutes(),
             new TokenRoutes(directory, cache, tokens, clock).getRoutes())

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** The capacity, health and placement state of namespaces. */
+/** The capacity, health and placement state of namespaces, and their removal. */
 final class NamespaceRoutes {
   record NamespaceView(
       String name,
@@ -54,15 +54,18 @@ final class NamespaceRoutes {
 
   private final DirectoryClient directory;
   private final Topology topology;
+  private final Coordinators coordinators;
 
-  NamespaceRoutes(DirectoryClient directory, Topology topology) {
+  NamespaceRoutes(DirectoryClient directory, Topology topology, Coordinators coordinators) {
+    this.coordinators = coordinators;
     this.directory = directory;
     this.topology = topology;
   }
 
   List<ApiRoute> getRoutes() {
     return List.of(
-        ApiRoute.forGet("/namespaces", request -> Page.ofAll(listNamespaces())),
+        ApiRoute.forGet(
+            "/namespaces", request -> Page.ofAll(listStatuses().map(NamespaceView::from))),
         ApiRoute.forGet("/namespaces/{namespace}", this::showNamespace),
         ApiRoute.forPost(
             "/namespaces/{namespace}/open",
@@ -70,21 +73,52 @@ final class NamespaceRoutes {
         ApiRoute.forPost(
             "/namespaces/{namespace}/close",
             request -> setState(request, NamespaceRecord.State.CLOSED)),
+        ApiRoute.forPost("/namespaces/{namespace}/remove", this::removeNamespace),
         ApiRoute.forPost(
-            "/namespaces/{namespace}/remove",
-            request -> setState(request, NamespaceRecord.State.REMOVED)));
+            "/namespaces/{namespace}/declare-lost",
+            this::declareLost,
+            "dryRun",
+            "acceptDataLoss",
+            "skipUnreadableCopies"));
   }
 
   /** This gateway can reach every namespace that it has listed, even without the directory. */
-  private Stream<NamespaceView> listNamespaces() throws IOException {
-    return DirectoryCalls.checkNotLost(topology.refresh()).getNamespacesList().stream()
-        .map(NamespaceView::from);
+  private Stream<NamespaceStatus> listStatuses() throws IOException {
+    return DirectoryCalls.checkNotLost(topology.refresh()).getNamespacesList().stream();
   }
 
   private NamespaceView showNamespace(ApiRequest request) throws IOException {
-    String name = request.pathVariable();
-    return listNamespaces()
-        .filter(namespace -> namespace.name().equals(name))
+    return NamespaceView.from(getStatus(request.pathVariable()));
+  }
+
+  private Object removeNamespace(ApiRequest request) throws IOException {
+    new NamespaceRemoval(directory, topology, request, getStatus(request.pathVariable()))
+        .removeNamespace();
+    return Map.of();
+  }
+
+  private LossView declareLost(ApiRequest request) throws IOException {
+    Parameters parameters = request.parameters();
+    boolean dryRun = parameters.getBooleanOrDefault("dryRun", false);
+    if (!dryRun && !parameters.getBooleanOrDefault("acceptDataLoss", false)) {
+      throw HttpError.invalidArgument(
+          "field 'acceptDataLoss' must be true: the namespace's data is given up even if its disks return; 'dryRun' lists what is lost");
+    }
+    LossDeclaration declaration =
+        new LossDeclaration(
+            directory,
+            topology,
+            coordinators,
+            request,
+            getStatus(request.pathVariable()).getRecord());
+    return dryRun
+        ? declaration.previewLoss()
+        : declaration.declareLoss(parameters.getBooleanOrDefault("skipUnreadableCopies", false));
+  }
+
+  private NamespaceStatus getStatus(String name) throws IOException {
+    return listStatuses()
+        .filter(namespace -> namespace.getRecord().getName().equals(name))
         .findFirst()
         .orElseThrow(() -> HttpError.notFound("namespace '" + name + "' does not exist"));
   }
@@ -95,6 +129,6 @@ final class NamespaceRoutes {
             .setNamespace(request.pathVariable())
             .setState(state);
     DirectoryCalls.executeOrThrow(directory, request.createCommand().setSetNamespaceState(change));
-    return state == NamespaceRecord.State.REMOVED ? Map.of() : showNamespace(request);
+    return showNamespace(request);
   }
 }

@@ -19,6 +19,10 @@ public final class DirectoryCommands {
           UPDATE_DRAIN,
           FAIL_DRAIN_RESOURCE,
           SET_NAMESPACE_STATE,
+          CONFIRM_DRAIN,
+          BEGIN_REMOVAL,
+          DECLARE_LOST,
+          FINISH_REMOVAL,
           RECORD_EVENT,
           RECORD_SWEEP ->
           true;
@@ -35,6 +39,8 @@ public final class DirectoryCommands {
           RECORD_DELETED,
           RECORD_DIVERGED,
           REGISTER_NAMESPACE,
+          RECOVER_RESOURCE,
+          DROP_LOST_COPIES,
           REVOKE_TOKEN,
           INITIALIZE,
           BEGIN_REBUILD,
@@ -45,11 +51,18 @@ public final class DirectoryCommands {
     };
   }
 
+  /** Returns whether a member of feature level 1 can apply {@code command}. */
+  public static boolean isBaseline(DirectoryCommand command) {
+    return command.getOperationCase().getNumber() <= DirectoryCommand.INITIALIZE_FIELD_NUMBER;
+  }
+
   /** Returns whether {@code command} is an operator's request that a coordinator must act on. */
   public static boolean changesCoordinatorWork(DirectoryCommand command) {
     return (command.hasBeginMove() && command.getBeginMove().getDrainId().isEmpty())
         || command.hasReleaseMove()
         || command.hasCancelMove()
+        || command.hasDeclareLost()
+        || command.hasRecoverResource()
         || command.hasStartDrain()
         || command.hasUpdateDrain()
         || command.hasFinishRebuild()

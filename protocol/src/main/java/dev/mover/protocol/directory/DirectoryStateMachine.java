@@ -23,8 +23,9 @@ import java.util.Optional;
  * KeyValueStore}; an instance is cheap and not thread-safe.
  *
  * <p>The guards are in {@link ResourceTransitions}, {@link MoveTransitions}, {@link
- * DrainTransitions}, {@link NamespaceTransitions} and {@link IncarnationTransitions}. Each checks
- * all of its guards before its first write, so a rejected command changes no record.
+ * DrainTransitions}, {@link NamespaceTransitions}, {@link RemovalTransitions} and {@link
+ * IncarnationTransitions}. Each checks all of its guards before its first write, so a rejected
+ * command changes no record.
  */
 public final class DirectoryStateMachine {
   /** Applies separately to ended moves, to events about old copies, and to all other events. */
@@ -41,6 +42,7 @@ public final class DirectoryStateMachine {
   private final ResourceTransitions resources;
   private final DrainTransitions drains;
   private final RebuildTransitions rebuilds;
+  private final RemovalTransitions removals;
   private final DirectoryQueries queries;
 
   public DirectoryStateMachine(KeyValueStore store) {
@@ -56,6 +58,7 @@ public final class DirectoryStateMachine {
     resources = new ResourceTransitions(tables, namespaces, moves, drainProgress);
     drains = new DrainTransitions(tables, namespaces, moves, drainProgress);
     rebuilds = new RebuildTransitions(tables, incarnations, moves, drainProgress);
+    removals = new RemovalTransitions(tables, moves, resources);
     queries = new DirectoryQueries(tables, drainProgress);
   }
 
@@ -162,6 +165,12 @@ public final class DirectoryStateMachine {
       case FAIL_DRAIN_RESOURCE -> drains.failResource(command.getFailDrainResource());
       case REGISTER_NAMESPACE -> incarnations.registerNamespace(command);
       case SET_NAMESPACE_STATE -> namespaces.setState(command);
+      case CONFIRM_DRAIN -> drains.confirmDrain(command.getConfirmDrain(), command.getTimeMillis());
+      case BEGIN_REMOVAL -> removals.beginRemoval(command);
+      case DECLARE_LOST -> removals.declareLost(command);
+      case RECOVER_RESOURCE -> removals.recoverResource(command);
+      case DROP_LOST_COPIES -> removals.dropLostCopies(command);
+      case FINISH_REMOVAL -> removals.finishRemoval(command);
       case REVOKE_TOKEN -> revokeToken(command);
       case RECORD_EVENT -> {
         AuditEvent event = command.getRecordEvent();

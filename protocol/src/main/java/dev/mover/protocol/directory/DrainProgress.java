@@ -23,7 +23,8 @@ import java.util.function.Consumer;
  *
  * <p>A drain closes its namespace in the command that starts it. After that, only a reservation or
  * an inbound move that began earlier can add a resource, and both count as remaining. So a drain
- * that is COMPLETED has left nothing behind.
+ * with none remaining has left nothing that the directory knows of. It is COMPLETED once the
+ * namespace's own log and disks confirm that.
  */
 final class DrainProgress {
   static final int MAX_ATTEMPT_COUNT = 3;
@@ -182,7 +183,11 @@ final class DrainProgress {
         && drain.getActiveCount() == 0
         && drain.getRemainingCount() == drain.getFailedCount()) {
       State state = drain.getFailedCount() == 0 ? State.COMPLETED : State.FAILED;
-      if (state != drain.getState()) {
+      if (state == State.COMPLETED && drain.getNeedsConfirmation()) {
+        if (drain.getState() == State.FAILED) {
+          drain.setState(State.RUNNING).clearFinishedAtMillis();
+        }
+      } else if (state != drain.getState()) {
         drain.setState(state).setFinishedAtMillis(timeMillis);
       }
     }

@@ -6,6 +6,7 @@ import static dev.mover.protocol.directory.GuardException.requireIdentifier;
 import static dev.mover.protocol.directory.Table.joinKey;
 
 import dev.mover.protocol.DirectoryCommand;
+import dev.mover.protocol.DirectoryCommand.ConfirmDrain;
 import dev.mover.protocol.DirectoryCommand.FailDrainResource;
 import dev.mover.protocol.DirectoryCommand.StartDrain;
 import dev.mover.protocol.DirectoryCommand.UpdateDrain;
@@ -74,6 +75,7 @@ final class DrainTransitions {
                     : start.getConcurrency())
             .setMaxBytesPerSecond(start.getMaxBytesPerSecond())
             .setPlannedBytes(start.getPlannedBytes())
+            .setNeedsConfirmation(start.getNeedsConfirmation() && start.getResourceIdsCount() == 0)
             .setPartial(start.getResourceIdsCount() > 0)
             .setStartedAtMillis(command.getTimeMillis());
     requireValidLimits(drain);
@@ -121,6 +123,22 @@ final class DrainTransitions {
             ? "drain.update"
             : "drain." + action.name().toLowerCase(Locale.ROOT),
         drain);
+  }
+
+  void confirmDrain(ConfirmDrain confirmation, long timeMillis) throws GuardException {
+    String namespace = confirmation.getNamespace();
+    DrainRecord drain = requireFound(tables.drains.find(namespace), "a drain of", namespace);
+    require(
+        drain.getId().equals(confirmation.getDrainId()) && Drains.awaitsConfirmation(drain),
+        "drain %s awaits no confirmation",
+        confirmation.getDrainId());
+    if (confirmation.getFailureReason().isEmpty()) {
+      tables.drains.put(
+          namespace,
+          drain.toBuilder().setState(State.COMPLETED).setFinishedAtMillis(timeMillis).build());
+    } else {
+      progress.failDrain(namespace, confirmation.getFailureReason(), timeMillis);
+    }
   }
 
   void failResource(FailDrainResource failure) throws GuardException {

@@ -132,8 +132,7 @@ final class IncarnationTransitions {
     if (report.getIncarnationId().isEmpty()) {
       return true; // The reporter, or the leader that proposed the report, is at feature level 1.
     }
-    if (namespace.getCondition() == Condition.DECLARED_LOST
-        || namespace.getCondition() == Condition.REMOVING) {
+    if (Namespaces.isFenced(namespace)) {
       return false;
     }
     if (!namespace.getIncarnationId().isEmpty()) {

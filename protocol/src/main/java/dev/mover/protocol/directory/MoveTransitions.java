@@ -220,6 +220,10 @@ final class MoveTransitions {
     if (!Moves.isOpen(move)) {
       return;
     }
+    require(
+        !move.getSourceLost() || abort.getDestinationFenced(),
+        "the source of move %s is lost, so its destination must be discarded first",
+        move.getId());
     ResourceRecord.Builder resource =
         tables.resources.get(move.getResourceId()).toBuilder().clearOpenMoveId();
     Resources.putCopy(resource, move.getDestination(), Role.ABORTED, move.getId());

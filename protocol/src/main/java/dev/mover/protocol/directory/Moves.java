@@ -17,6 +17,18 @@ public final class Moves {
     };
   }
 
+  /** Returns the latest recorded time that does not follow the Seal of {@code move}. */
+  public static long getSealTimeBoundMillis(MoveRecord move) {
+    long firstPauseAtMillis = move.getProgress().getFirstPauseAtMillis();
+    if (firstPauseAtMillis != 0) {
+      return firstPauseAtMillis;
+    }
+    // A move that a directory rebuild has restored is created after its switch.
+    return move.getSwitchedAtMillis() == 0
+        ? move.getCreatedAtMillis()
+        : Math.min(move.getCreatedAtMillis(), move.getSwitchedAtMillis());
+  }
+
   /** Returns whether {@code move} is neither committed nor aborted. */
   public static boolean isOpen(MoveRecord move) {
     return isUnfinished(move) && !move.getCommitted();

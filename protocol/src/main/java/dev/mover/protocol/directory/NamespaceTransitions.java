@@ -36,12 +36,9 @@ final class NamespaceTransitions {
         state != State.OPEN || !draining,
         "namespace %s is being drained; cancel the drain first",
         name);
-    require(
-        state != State.REMOVED || namespace.getCopyCount() == 0,
-        "namespace %s is not empty: it holds %d resources and %d other copies; drain and sweep it first (`audit` says why a copy is kept)",
-        name,
-        namespace.getResourceCount(),
-        namespace.getCopyCount() - namespace.getResourceCount());
+    if (state == State.REMOVED) {
+      requireEmpty(namespace);
+    }
     if (namespace.getState() != state) {
       tables.namespaces.put(name, namespace.toBuilder().setState(state).build());
       tables.appendEvent(command, "namespace.set-state", name, state.name());
@@ -53,6 +50,10 @@ final class NamespaceTransitions {
         tables.namespaces.find(name).filter(namespace -> namespace.getState() != State.REMOVED),
         "namespace",
         name);
+  }
+
+  static void requireEmpty(NamespaceRecord namespace) throws GuardException {
+    require(namespace.getCopyCount() == 0, "%s", Namespaces.describeCopies(namespace));
   }
 
   static void requireNormal(NamespaceRecord namespace) throws GuardException {

@@ -14,6 +14,21 @@ public final class Namespaces {
         || namespace.getCondition() == Condition.DECLARED_LOST;
   }
 
+  /** Returns whether the recorded incarnation never serves again. */
+  public static boolean isFenced(NamespaceRecord namespace) {
+    return namespace.getCondition() == Condition.DECLARED_LOST
+        || namespace.getCondition() == Condition.REMOVING;
+  }
+
+  /** Returns the record with {@code condition}, which is DECLARED_LOST or REMOVING. */
+  public static NamespaceRecord fenceIncarnation(NamespaceRecord namespace, Condition condition) {
+    NamespaceRecord.Builder fenced = namespace.toBuilder().setCondition(condition);
+    if (!namespace.getIncarnationId().isEmpty() && !isFenced(namespace)) {
+      fenced.addFencedIncarnationIds(namespace.getIncarnationId());
+    }
+    return fenced.build();
+  }
+
   /**
    * Returns whether {@code report} may come from the incarnation that {@code namespace} records.
    */
@@ -26,20 +41,20 @@ public final class Namespaces {
         : namespace.getIncarnationId().equals(report.getIncarnationId());
   }
 
-  /** Returns the record after an operator has given up its incarnation, which is then fenced. */
-  public static NamespaceRecord declareLost(NamespaceRecord namespace) {
-    NamespaceRecord.Builder lost = namespace.toBuilder().setCondition(Condition.DECLARED_LOST);
-    if (!namespace.getIncarnationId().isEmpty()) {
-      lost.addFencedIncarnationIds(namespace.getIncarnationId());
-    }
-    return lost.build();
-  }
-
   /** Returns the message for operators about a namespace whose disks are not the recorded ones. */
   public static String describeLoss(String name) {
     return ("namespace %s is LOST: its members run without the data that the directory records."
             + " Restore their disks, or run `mover namespace declare-lost %s`")
         .formatted(name, name);
+  }
+
+  /** Returns why a namespace with copies cannot be removed. */
+  public static String describeCopies(NamespaceRecord namespace) {
+    return "namespace %s is not empty: it holds %d resources and %d other copies; drain and sweep it first (`audit` says why a copy is kept)"
+        .formatted(
+            namespace.getName(),
+            namespace.getResourceCount(),
+            namespace.getCopyCount() - namespace.getResourceCount());
   }
 
   /** Returns why a namespace whose condition is not NORMAL refuses, and what to do. */

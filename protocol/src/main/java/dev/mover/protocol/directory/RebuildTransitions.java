@@ -148,6 +148,7 @@ final class RebuildTransitions {
         drain.getNamespace(),
         drain.toBuilder()
             .setState(isCancelled ? DrainRecord.State.CANCELLED : DrainRecord.State.PAUSED)
+            .setNeedsConfirmation(true)
             .setActiveCount(unfinishedMoves.size())
             .build());
     if (isCancelled) {

@@ -6,7 +6,9 @@ import dev.mover.protocol.DirectoryCommand.SetClosed;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.ResourceRoute;
 import dev.mover.protocol.Route;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Functions on resource records. */
 public final class Resources {
@@ -26,6 +28,21 @@ public final class Resources {
 
   static boolean isLeftByMove(CopyLocation copy) {
     return isLeftover(copy) && copy.getRole() != Role.PURGED;
+  }
+
+  public static List<CopyLocation> listCopiesIn(ResourceRecord resource, String namespace) {
+    return resource.getCopiesList().stream()
+        .filter(copy -> copy.getRoute().getNamespace().equals(namespace))
+        .toList();
+  }
+
+  /** Returns the copies in the selected namespaces that were once current, newest first. */
+  public static List<CopyLocation> listOldCopies(
+      ResourceRecord resource, Predicate<String> namespaceFilter) {
+    return resource.getCopiesList().reversed().stream()
+        .filter(copy -> copy.getRole() == Role.OLD || copy.getRole() == Role.DIVERGED)
+        .filter(copy -> namespaceFilter.test(copy.getRoute().getNamespace()))
+        .toList();
   }
 
   /** Returns the fields that a gateway caches. Only a LIVE resource has a usable route. */

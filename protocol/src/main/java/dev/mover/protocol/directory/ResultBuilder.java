@@ -36,6 +36,12 @@ final class ResultBuilder {
       case UPDATE_DRAIN -> addNamespace(command.getUpdateDrain().getNamespace());
       case FAIL_DRAIN_RESOURCE -> addDrain(command.getFailDrainResource().getDrainId());
       case REGISTER_NAMESPACE -> addNamespace(command.getRegisterNamespace().getNamespace());
+      case CONFIRM_DRAIN -> addNamespace(command.getConfirmDrain().getNamespace());
+      case BEGIN_REMOVAL -> addNamespace(command.getBeginRemoval().getNamespace());
+      case DECLARE_LOST -> addNamespace(command.getDeclareLost().getNamespace());
+      case FINISH_REMOVAL -> addNamespace(command.getFinishRemoval().getNamespace());
+      case RECOVER_RESOURCE -> addMove(command.getRecoverResource().getMoveId());
+      case DROP_LOST_COPIES -> addResource(command.getDropLostCopies().getResourceId());
       case SET_NAMESPACE_STATE -> addNamespace(command.getSetNamespaceState().getNamespace());
       case RESTORE_RESOURCE -> addResource(command.getRestoreResource().getResource().getId());
       case BEGIN_REBUILD,

@@ -78,6 +78,13 @@ public final class Copies {
     return source.getAbortedEpoch() >= moveEpoch && !isSealedFor(source, moveEpoch);
   }
 
+  /** Returns whether a move that is later than its successor may copy this old copy. */
+  public static boolean canRecoverFrom(CopyRecord oldCopy, long moveEpoch) {
+    return oldCopy.hasSuccessor()
+        && oldCopy.getSuccessor().getEpoch() < moveEpoch
+        && oldCopy.getState() != CopyState.DELETED;
+  }
+
   public static boolean isPinnedBy(CopyRecord source, long moveEpoch) {
     return isCurrent(source)
         && source.getPinEpoch() == moveEpoch

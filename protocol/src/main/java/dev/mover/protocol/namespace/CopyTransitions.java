@@ -19,6 +19,8 @@ import dev.mover.protocol.CopyState;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.ReplicaReport;
+import dev.mover.protocol.ResourceKind;
+import dev.mover.protocol.WriterFence;
 import java.util.List;
 import java.util.Set;
 
@@ -30,6 +32,7 @@ import java.util.Set;
  *              QUARANTINED ─Reclaim→ DELETED | DIVERGED        DIVERGED ─Resolve→ DELETED
  * destination  ABSENT ─Stage→ STAGING ─Activate→ ACTIVE        ABSENT | STAGING ─Discard→ DELETED
  *              while STAGING: unverified ─Verify→ verified ─Restage→ unverified
+ *              verified ─Recover→ ACTIVE, once the source's namespace is declared lost
  * lifetime     ABSENT ─Create→ ACTIVE ─Purge→ DELETED
  * </pre>
  *
@@ -39,6 +42,8 @@ import java.util.Set;
  * nothing undoes it.
  */
 final class CopyTransitions {
+  private static final long MAX_ATTACH_COUNT_PER_EPOCH = 1L << 24;
+
   private final CopyRecord copy;
 
   CopyTransitions(CopyRecord copy) {
@@ -58,6 +63,7 @@ final class CopyTransitions {
       case RESUME -> applyResume(command.getResume().getPauseNumber());
       case SEAL -> applySeal(command.getSeal());
       case ACTIVATE -> applyActivate(command.getActivate());
+      case RECOVER -> applyRecover(command.getRecover().getClosed(), command.getTimeMillis());
       case RETIRE -> applyRetire(command.getRetire().getMoveEpoch(), command.getTimeMillis());
       case ABORT -> applyAbort(command.getAbort().getMoveEpoch());
       case DISCARD -> applyDiscard();
@@ -199,7 +205,25 @@ final class CopyTransitions {
             && copy.getVersion() == activate.getVersion()
             && copy.getDigest().equals(activate.getDigest()),
         "Activate needs a STAGING copy with the sealed version and digest",
-        enterState(ACTIVE).clearDigest().clearVerifiedMembers().clearMinimumReplicaVersion());
+        activateCopy());
+  }
+
+  /** A client of the lost copy must not continue on older blocks, whichever attachment it has. */
+  private CommandResult applyRecover(boolean closed, long timeMillis) {
+    CopyRecord.Builder next = activateCopy().setRecovered(true);
+    Attributes.Builder attributes =
+        next.getAttributesBuilder().setClosed(closed).setClosedAtMillis(closed ? timeMillis : 0);
+    if (copy.getSpec().getKind() == ResourceKind.VOLUME) {
+      WriterFence.Builder fence = attributes.getFenceBuilder();
+      // Epochs increase, so this also passes the numbers of an earlier recovery that was lost.
+      long epochDistance = copy.getId().getEpoch() - copy.getPredecessor().getEpoch();
+      fence.setAttachment(fence.getAttachment() + epochDistance * MAX_ATTACH_COUNT_PER_EPOCH);
+    }
+    return applyIf(Copies.isVerified(copy), "Recover needs a verified STAGING copy", next);
+  }
+
+  private CopyRecord.Builder activateCopy() {
+    return enterState(ACTIVE).clearDigest().clearVerifiedMembers().clearMinimumReplicaVersion();
   }
 
   private CommandResult applyRetire(long moveEpoch, long timeMillis) {

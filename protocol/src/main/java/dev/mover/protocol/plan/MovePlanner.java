@@ -1,5 +1,6 @@
 package dev.mover.protocol.plan;
 
+import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryCommand.AbortMove;
@@ -11,6 +12,7 @@ import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceCommand.Abort;
 import dev.mover.protocol.NamespaceCommand.Pause;
 import dev.mover.protocol.NamespaceCommand.Pin;
+import dev.mover.protocol.NamespaceCommand.Recover;
 import dev.mover.protocol.NamespaceCommand.Resume;
 import dev.mover.protocol.NamespaceCommand.Retire;
 import dev.mover.protocol.NamespaceCommand.Seal;
@@ -28,6 +30,8 @@ import java.util.List;
  * Pin + Stage → CatchUp… → Seal → Activate → CommitMove → Retire → RecordRetired
  *                          └ rejected: Pause → AppendRemainder → Seal | Resume → CatchUp…
  * before Seal: Abort → Discard → AbortMove
+ * lost source:      [Stage → CatchUp… from an old copy →] Recover → CommitMove | Discard → AbortMove
+ * lost destination: Abort → AbortMove | already sealed: CommitMove
  * </pre>
  *
  * <p>A stale view is harmless. A step is either guarded by the log that receives it, or depends on
@@ -61,6 +65,9 @@ final class MovePlanner {
     if (move.getCommitted()) {
       return planRetirement();
     }
+    if (move.getSourceLost()) {
+      return planRecovery();
+    }
     if (Copies.isSealedFor(view.source(), epoch)) {
       return planActivation();
     }
@@ -83,6 +90,32 @@ final class MovePlanner {
     return view.source().getState() == CopyState.PAUSED ? planInsidePause() : planTransfer();
   }
 
+  /** With the source gone, the destination's log decides between Recover and Discard. */
+  private Plan planRecovery() {
+    CopyRecord copy = view.destination();
+    if (isDiscarded()) {
+      return planAbortMove();
+    }
+    if (!copy.hasId()) {
+      return destination.planRead();
+    }
+    if (Copies.wasActivated(copy)) {
+      return planCommitMove();
+    }
+    if (Copies.isVerified(copy)) {
+      // No other copy is as recent, so neither a hold nor a cancellation discards this one.
+      Recover.Builder recover = Recover.newBuilder().setClosed(move.getResourceClosed());
+      return destination.planCommand(command -> command.setRecover(recover));
+    }
+    if (!getAbortReason().isEmpty()) {
+      return destination.planDiscard();
+    }
+    return Plan.runStep(
+        copy.getState() == CopyState.ABSENT
+            ? createStage(move.getRecoverySource())
+            : new Step.CatchUp(destination.namespace(), destination.id(), 0));
+  }
+
   private Plan planPreparation() {
     if (view.source().getState() == CopyState.PAUSED) {
       // A previous coordinator paused the source, and the destination does not answer.
@@ -93,17 +126,7 @@ final class MovePlanner {
       steps.add(source.createStep(command -> command.setPin(Pin.newBuilder().setMoveEpoch(epoch))));
     }
     if (view.destination().getState() == CopyState.ABSENT) {
-      Stage.Builder stage =
-          Stage.newBuilder()
-              .setSpec(move.getSpec())
-              .setSource(move.getSource())
-              .setName(move.getResourceName())
-              .setOrigin(
-                  MoveOrigin.newBuilder()
-                      .setMoveId(move.getId())
-                      .setHold(move.getHold())
-                      .setDrainId(move.getDrainId()));
-      steps.add(destination.createStep(command -> command.setStage(stage)));
+      steps.add(createStage(move.getSource()));
     }
     if (move.getState() == MoveRecord.State.QUEUED) {
       steps.add(createStateUpdate(MoveRecord.State.COPYING));
@@ -168,10 +191,14 @@ final class MovePlanner {
           "the directory is stale: epoch %d is already sealed for %s"
               .formatted(epoch, successor.getNamespace()));
     }
-    if (!Copies.wasActivated(view.destination())) {
+    if (!move.getDestinationLost() && !Copies.wasActivated(view.destination())) {
       return Plan.runStep(
           new Step.Execute(destination.namespace(), Copies.createActivation(view.source())));
     }
+    return planCommitMove();
+  }
+
+  private Plan planCommitMove() {
     return Plan.updateDirectory(
         DirectoryCommand.newBuilder()
             .setCommitMove(
@@ -179,7 +206,9 @@ final class MovePlanner {
   }
 
   private Plan planRetirement() {
-    if (!Copies.isSealedFor(view.source(), epoch) || view.source().getState() == CopyState.SEALED) {
+    boolean isRetired =
+        Copies.isSealedFor(view.source(), epoch) && view.source().getState() != CopyState.SEALED;
+    if (!isRetired && !move.getSourceLost()) {
       return source.planCommand(
           command -> command.setRetire(Retire.newBuilder().setMoveEpoch(epoch)));
     }
@@ -196,15 +225,22 @@ final class MovePlanner {
                 AbortMove.newBuilder()
                     .setMoveId(move.getId())
                     .setReason(reason.isEmpty() ? "aborted by a previous coordinator" : reason)
+                    .setDestinationFenced(move.getSourceLost() && isDiscarded())
                     .setPermanent(view.permanentFailure())
                     .setProgress(view.progress())));
   }
 
   private boolean isDiscarded() {
-    return view.destination().getState() == CopyState.DELETED;
+    return move.getDestinationLost() || view.destination().getState() == CopyState.DELETED;
   }
 
   private String getAbortReason() {
+    if (move.getDestinationLost()) {
+      return "namespace " + destination.namespace() + " is lost";
+    }
+    if (move.getSourceLost() && !move.hasRecoverySource()) {
+      return "namespace " + source.namespace() + " is lost";
+    }
     if (view.source().getPurged()) {
       return "the resource was purged";
     }
@@ -212,6 +248,20 @@ final class MovePlanner {
       return "the source has already moved to " + view.source().getSuccessor().getNamespace();
     }
     return move.getCancelRequested() ? "cancelled" : view.abortReason();
+  }
+
+  private Step createStage(Route predecessor) {
+    Stage.Builder stage =
+        Stage.newBuilder()
+            .setSpec(move.getSpec())
+            .setSource(predecessor)
+            .setName(move.getResourceName())
+            .setOrigin(
+                MoveOrigin.newBuilder()
+                    .setMoveId(move.getId())
+                    .setHold(move.getHold())
+                    .setDrainId(move.getDrainId()));
+    return destination.createStep(command -> command.setStage(stage));
   }
 
   private Step createStateUpdate(MoveRecord.State state) {

@@ -104,7 +104,14 @@ public final class MoveProcedure {
               .setHold(move.getHold() && record.getHold())
               .setCancelRequested(move.getCancelRequested() || record.getCancelRequested())
               .setCommitted(move.getCommitted() || record.getCommitted())
+              .setSourceLost(move.getSourceLost() || record.getSourceLost())
+              .setDestinationLost(move.getDestinationLost() || record.getDestinationLost())
+              .setResourceClosed(move.getResourceClosed() || record.getResourceClosed())
               .build();
+    }
+    if (move.getSourceLost() && !previous.getSourceLost()) {
+      // A Verify whose reply was lost decides between Recover and Discard, so it is read again.
+      destination = CopyRecord.getDefaultInstance();
     }
     return !move.equals(previous);
   }
@@ -213,12 +220,12 @@ public final class MoveProcedure {
     }
   }
 
-  /** A drain's stalled move is aborted, so that the drain can select another destination. */
+  /** A stalled move of a drain or a recovery is aborted, so that another route can be selected. */
   private void acceptTransferFailure(long nowMillis) {
     caughtUp = false;
     transferFailed = true;
     remainingAppendCount = 0;
-    if (!move.getDrainId().isEmpty()
+    if ((!move.getDrainId().isEmpty() || move.hasRecoverySource())
         && nowMillis - lastTransferAtMillis > policy.stallTimeout().toMillis()) {
       abortReason =
           "no progress for %d s: %s".formatted(policy.stallTimeout().toSeconds(), failure);

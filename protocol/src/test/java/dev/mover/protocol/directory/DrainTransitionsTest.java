@@ -16,6 +16,7 @@ import static dev.mover.protocol.directory.DirectoryScript.startDrain;
 import static dev.mover.protocol.directory.DirectoryScript.updateDrain;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryCommand.UpdateDrain;
 import dev.mover.protocol.DirectoryCommand.UpdateDrain.Action;
 import dev.mover.protocol.DrainFailure;
@@ -148,5 +149,33 @@ class DrainTransitionsTest {
   private void assertDrain(State expectedState, long expectedRemainingCount) {
     assertThat(directory.getDrain("ns-1").getState()).isEqualTo(expectedState);
     assertThat(directory.getDrain("ns-1").getRemainingCount()).isEqualTo(expectedRemainingCount);
+  }
+
+  @Test
+  void drainCompletesOnlyWithTheEvidenceOfItsNamespace() {
+    directory.createResource(formatId(1), "acme/web", "ns-1");
+    DirectoryCommand.Builder start = startDrain("drain-1", "ns-1", 1);
+    start.getStartDrainBuilder().setNeedsConfirmation(true);
+    directory.assertAccepted(start);
+    directory.assertRejected(confirmDrain(""), "awaits no confirmation");
+    directory.assertAccepted(beginDrainMove("drain-1", "move-1", formatId(1), "ns-2"));
+    directory.switchMove("move-1");
+    assertThat(directory.getDrain("ns-1").getState()).isEqualTo(State.RUNNING);
+
+    directory.assertAccepted(confirmDrain("an unlisted copy"));
+    assertThat(directory.getDrain("ns-1").getState()).isEqualTo(State.FAILED);
+
+    directory.assertAccepted(updateDrain("ns-1", DirectoryCommand.UpdateDrain.Action.RESUME));
+    directory.assertAccepted(confirmDrain(""));
+    assertThat(directory.getDrain("ns-1").getState()).isEqualTo(State.COMPLETED);
+  }
+
+  private static DirectoryCommand.Builder confirmDrain(String failureReason) {
+    return DirectoryCommand.newBuilder()
+        .setConfirmDrain(
+            DirectoryCommand.ConfirmDrain.newBuilder()
+                .setNamespace("ns-1")
+                .setDrainId("drain-1")
+                .setFailureReason(failureReason));
   }
 }

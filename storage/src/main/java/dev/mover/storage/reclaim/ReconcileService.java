@@ -61,8 +61,10 @@ public final class ReconcileService {
   public ReconcileResponse reconcileMember(ReconcileMemberRequest request) throws IOException {
     group.checkReady();
     group.getLog().awaitApplied(request.getMinimumIndex(), NamespaceGroup.CALL_TIMEOUT);
-    reclaimer.finishAllDeletions();
-    payloadCollector.awaitCollection();
+    if (!request.getRequest().getSkipDeletions()) {
+      reclaimer.finishAllDeletions();
+      payloadCollector.awaitCollection();
+    }
     ReconcileResponse.Builder response = ReconcileResponse.newBuilder();
     if (request.getRequest().getScanDirectories()) {
       List<Path> entries = layout.listEntries();

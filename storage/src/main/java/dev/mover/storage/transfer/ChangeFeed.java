@@ -4,6 +4,8 @@ import dev.mover.protocol.Change;
 import dev.mover.protocol.ChangeRange;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.ReceiptHistory;
+import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.RpcException;
 import dev.mover.storage.access.WriterThrottle;
 import dev.mover.storage.peer.GetChangesRequest;
@@ -51,6 +53,9 @@ public final class ChangeFeed {
     group.checkLeader();
     Replica replica = replicas.findReplica(request.getCopy()).orElse(null);
     CopyRecord record = replica == null ? CopyRecord.getDefaultInstance() : replica.getRecord();
+    if (replica != null && Copies.canRecoverFrom(record, request.getMoveEpoch())) {
+      return describeOldCopy(record, replica.getSizeBytes());
+    }
     if (replica == null || record.getPinEpoch() != request.getMoveEpoch()) {
       group.getLog().awaitReadIndex();
       throw new RpcException(
@@ -88,6 +93,20 @@ public final class ChangeFeed {
     return isComplete(changes)
         && changes.getSerializedSize() <= SMALL_REMAINDER_BYTES
         && changes.getRange().getChangesCount() <= SMALL_REMAINDER_CHANGE_COUNT;
+  }
+
+  /** An old copy has no further change and no receipt, and must arrive with its sealed digest. */
+  private static GetChangesResponse describeOldCopy(CopyRecord record, long sizeBytes) {
+    return GetChangesResponse.newBuilder()
+        .setVersion(record.getVersion())
+        .setSizeBytes(sizeBytes)
+        .setRange(
+            ChangeRange.newBuilder()
+                .setBaseVersion(record.getVersion())
+                .setDigest(record.getDigest())
+                .setAttributes(record.getAttributes()))
+        .setReceipts(ReceiptHistory.newBuilder().setEvictedVersion(record.getVersion()))
+        .build();
   }
 
   private GetChangesResponse readChanges(GetChangesRequest request, Replica replica)

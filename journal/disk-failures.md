@@ -28,7 +28,7 @@ failed again: the apply thread waited for space, and with it a committed request
 Marking the replica as damaged is not enough, because a repair rereads the files that it reuses and meets the same sector.
 The repair then discards the directory, but only after another member has verified every byte of its own replica.
 `EIO` in an old copy stays an unanswered inspection: as divergence it could never be resolved, since the fingerprint reads
-the same sector. `EIO` while applying a change still halts the node, since it may come from a write. The tests inject the
+the same sector. `EIO` while applying a change first halted the node, and now [faults the replica](replica-repair.md). The tests inject the
 error at failpoints, not in a device.
 
 ## A lost majority

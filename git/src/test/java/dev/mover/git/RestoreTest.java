@@ -15,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RestoreTest extends RepositoryFixture {
   private Path destination;
@@ -145,6 +147,53 @@ class RestoreTest extends RepositoryFixture {
     repository.store.flush();
     assertThat(pack).doesNotExist();
     assertThat(source.restoreTo(destination, false).getVersionedDigest()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "true",
+        "git update-ref refs/heads/foreign refs/heads/main",
+        "git update-ref refs/tags/first refs/heads/main",
+        "git tag --delete first second"
+      })
+  void rebaseAddsLaterWritesAndLeavesOlderDamageBehind(String refDamage) throws IOException {
+    pushChange();
+    client.runScript("git tag first && git tag second && git push origin --tags");
+    repository.store.flush();
+    restoreAndVerify(false);
+    flipBit(repository.listPackFiles().getFirst(), 40);
+    client.runScript(
+        "git checkout --orphan later && git rm -rf . && git commit --allow-empty -m later");
+    client.runScript("git push --force origin HEAD:main");
+    repository.store.flush();
+    var expectedRefs = client.listRefs("origin");
+    new GitClient(repository.directory).runScript(refDamage);
+
+    rebaseRepository();
+
+    try (CopyStore rebased =
+        TestRepository.RESOURCE_STORE.open(destination, TestRepository.SPEC).orElseThrow()) {
+      rebased.verify(true);
+      assertThat(rebased.getVersionedDigest()).isEqualTo(repository.store.getVersionedDigest());
+    }
+    new GitClient(destination).runScript("git fsck --full");
+    assertThat(client.listRefs(destination)).isEqualTo(expectedRefs);
+  }
+
+  @Test
+  void rebaseFailsIfALaterWriteIsDamaged() throws IOException {
+    pushChange();
+    restoreAndVerify(false);
+    pushChange();
+    repository.store.flush();
+    flipBit(repository.listPackFiles().getFirst(), 40);
+    assertThatThrownBy(this::rebaseRepository).isInstanceOf(CorruptCopyException.class);
+  }
+
+  private void rebaseRepository() throws IOException {
+    TestRepository.RESOURCE_STORE.rebaseReplica(
+        repository.directory, destination, TestRepository.SPEC);
   }
 
   private void assertDestinationIncomplete() throws IOException {

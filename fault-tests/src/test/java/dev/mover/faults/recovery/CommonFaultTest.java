@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,6 +105,34 @@ final class CommonFaultTest extends RecoveryTestBase {
     resource.assertContent();
     awaitCompleteReplicas(resource, source);
     source.awaitTruncation();
+    source.forEachMember(id -> assertThat(readLog(id)).doesNotContain("Halting"));
+  }
+
+  @Test
+  void changeThatNoMemberCanFlushIsRedoneOnceItsPathIsUsable() throws IOException {
+    TestResource repository = createResource(Kind.REPOSITORY, source, 4096);
+    awaitCompleteReplicas(repository, source);
+    source.setFailpoint("storage.flush", Action.BLOCK);
+    List<Path> packDirectories = new ArrayList<>();
+    for (String nodeId : source.getMemberIds()) {
+      packDirectories.add(locateReplica(repository, nodeId).resolve("objects/pack"));
+    }
+    repository.writeData(100);
+    for (Path packs : packDirectories) {
+      Files.move(packs, packs.resolveSibling("moved"));
+      Files.createFile(packs);
+    }
+    source.clearFailpoint("storage.flush");
+
+    source.forEachMember(id -> awaitLogMessage(id, "The log is not truncated"));
+    createResource(Kind.REPOSITORY, source, 4096).assertContent();
+    for (Path packs : packDirectories) {
+      Files.delete(packs);
+      Files.move(packs.resolveSibling("moved"), packs);
+    }
+
+    repository.assertContent();
+    awaitCompleteReplicas(repository, source);
     source.forEachMember(id -> assertThat(readLog(id)).doesNotContain("Halting"));
   }
 }

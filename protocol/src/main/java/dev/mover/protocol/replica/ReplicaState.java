@@ -48,7 +48,7 @@ public record ReplicaState(
     long failedRebaseVersion) {
   public static final long NO_VERSION = -1;
 
-  /** Where a repair gets its data, in the order of preference. */
+  /** Where a repair gets its data. */
   public enum RepairSource {
     /** The intact parts of the other members' replicas, written while the store serves requests. */
     PEER_PATCHES,
@@ -200,31 +200,30 @@ public record ReplicaState(
     return fault != null && !isDiverged(record) && needsData(record, hasDirectory);
   }
 
-  /** Returns the sources that a repair tries, in order. */
+  /** Returns the sources that a repair tries. Those that keep the files complete come first. */
   public List<RepairSource> listRepairSources(boolean hasDirectory) {
-    List<RepairSource> sources = new ArrayList<>();
-    if (needsRepair(hasDirectory)) {
-      if (isUsable()) {
-        sources.add(RepairSource.PEER_PATCHES);
-      }
-      sources.add(RepairSource.PEERS);
-      if (mayRedo()) {
-        sources.add(RepairSource.LOG);
-      }
-      if (hasOldCopy()) {
-        sources.add(RepairSource.OLD_COPY);
-      }
+    if (!needsRepair(hasDirectory)) {
+      return List.of();
+    }
+    List<RepairSource> sources = new ArrayList<>(List.of(RepairSource.PEERS));
+    if (isUsable()) {
+      sources.addFirst(RepairSource.PEER_PATCHES);
+    } else if (mayRedo()) {
+      sources.add(flushedVersion == NO_VERSION ? 1 : 0, RepairSource.LOG);
+    }
+    if (hasOldCopy()) {
+      sources.add(RepairSource.OLD_COPY);
     }
     return sources;
   }
 
   /**
    * Returns whether another member must pass a check of all its bytes before its replica replaces
-   * this one. A restore that meets damage leaves the files incomplete, and these may be the last
-   * that hold some write.
+   * this one. The files are incomplete until the restore ends, and may be the last that hold some
+   * write intact.
    */
   public boolean needsVerifiedSource() {
-    return isCorrupt() && flushedVersion != NO_VERSION && Copies.isCurrent(record);
+    return flushedVersion != NO_VERSION && Copies.isCurrent(record);
   }
 
   /** Returns whether the files may be reopened and the log applied again, as after a restart. */

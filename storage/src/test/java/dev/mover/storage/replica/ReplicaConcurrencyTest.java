@@ -1,6 +1,7 @@
 package dev.mover.storage.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyRecord;
@@ -9,6 +10,8 @@ import dev.mover.protocol.Receipt;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.replica.ReplicaState;
+import dev.mover.runtime.FileSystemUsage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,10 +33,13 @@ final class ReplicaConcurrencyTest {
   private final CompletableFuture<Boolean> diskResumed = new CompletableFuture<>();
   private final Set<Thread> ioThreads = ConcurrentHashMap.newKeySet();
   private final Semaphore startedOperations = new Semaphore(0);
+  private final DiskSpace diskSpace;
   private final ReplicaSet replicas;
+  private volatile long usableBytes = Long.MAX_VALUE;
 
   ReplicaConcurrencyTest(@TempDir Path directory) throws IOException {
-    replicas = TestReplicas.createReplicaSet(directory, format);
+    diskSpace = new DiskSpace(() -> new FileSystemUsage(usableBytes, 0, 0, 0), 1 << 30);
+    replicas = TestReplicas.createReplicaSet(directory, diskSpace, format);
   }
 
   @AfterEach
@@ -107,6 +113,41 @@ final class ReplicaConcurrencyTest {
     assertThat(ioThreads).hasSize(2);
     resumeDisk();
     startedOperations.acquire(199);
+  }
+
+  @Test
+  void handleIsRefusedIfTheDiskFillsBetweenTwoChanges() throws Exception {
+    Replica replica = openReplica(0);
+    format.applyHook =
+        () -> {
+          usableBytes = 0;
+          diskSpace.refresh();
+        };
+    advanceVersion(0, 1);
+    advanceVersion(0, 2);
+
+    assertThatThrownBy(replica::acquireHandle).hasMessageContaining("out of disk space");
+
+    usableBytes = Long.MAX_VALUE;
+    diskSpace.refresh();
+    try (ReplicaHandle handle = replica.acquireHandle()) {
+      assertThat(handle.getStore().getVersionedDigest().version()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void exceptionInApplyFaultsTheReplicaAndKeepsItsLog() throws Exception {
+    Replica replica = openReplica(0);
+    format.applyHook =
+        () -> {
+          throw new IllegalStateException("injected apply failure");
+        };
+
+    advanceVersion(0, 1);
+
+    assertThatThrownBy(replica::acquireHandle).hasMessageContaining("injected apply failure");
+    assertThat(replica.getState().decideTruncation(1))
+        .isEqualTo(ReplicaState.TruncationRequirement.PEER_REPORTS);
   }
 
   private void waitForDisk() {

@@ -10,6 +10,7 @@ import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,21 @@ final class ReplicaRestoreTest {
     assertThat(format.storedVersion).isEqualTo(20);
     restoreVersion(restarted, 20);
     assertThat(restarted.getFault()).isEmpty();
+  }
+
+  @Test
+  void restartCompletesARebaseOnlyIfTheDamagedReplicaHasLeft() throws IOException {
+    String unfinished = "0".repeat(32) + "-2";
+    String finished = "1".repeat(32) + "-2";
+    Files.createDirectories(directory.resolve("copies", unfinished, "damaged"));
+    Files.createDirectories(directory.resolve("rebase", unfinished, "partial"));
+    Files.createDirectories(directory.resolve("rebase", finished, "complete"));
+
+    var _ = loadReplica();
+
+    assertThat(directory.resolve("copies", unfinished, "damaged")).exists();
+    assertThat(directory.resolve("copies", finished, "complete")).exists();
+    assertThat(directory.resolve("rebase")).isEmptyDirectory();
   }
 
   private void restoreVersion(Replica replica, long version) throws IOException {

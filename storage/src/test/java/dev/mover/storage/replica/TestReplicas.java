@@ -13,12 +13,17 @@ public final class TestReplicas {
   /** Returns the empty replica set of a ready member with no reserved disk space. */
   public static ReplicaSet createReplicaSet(Path directory, ResourceStore... stores)
       throws IOException {
+    return createReplicaSet(directory, new DiskSpace(directory, 0), stores);
+  }
+
+  static ReplicaSet createReplicaSet(Path directory, DiskSpace diskSpace, ResourceStore... stores)
+      throws IOException {
     return new ReplicaSet(
         new ReplicaLayout(directory),
         List.of(stores),
         (_, _) -> {},
         new PayloadStore(directory),
-        new DiskSpace(directory, 0),
+        diskSpace,
         () -> true);
   }
 }

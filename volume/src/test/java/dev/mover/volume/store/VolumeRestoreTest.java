@@ -224,6 +224,47 @@ class VolumeRestoreTest extends TemporaryDirectoryTest {
     }
   }
 
+  @Property
+  void rebaseAddsLaterWritesAndLeavesOlderDamageBehind(@ForAll boolean damagesHashes)
+      throws IOException {
+    try (TestVolume source = createFilledSource(new VolumeResourceStore())) {
+      assertRestores(new LocalSource(source), source, false);
+      source.write(createWrite(CHUNK_BYTES, 100, 50), createWrite(8 * MIB, MIB, 0));
+      source.getStore().flush();
+      byte[] expected = source.read(0, SIZE_BYTES);
+      overwriteBytes(
+          directory.resolve(damagesHashes ? "source/hashes" : "source/data"),
+          0,
+          createBytes(8, 99));
+
+      rebaseSource();
+
+      try (TestVolume rebased = TestVolume.open(getDestination(), SIZE_BYTES)) {
+        assertThat(rebased.getStore().getVersionedDigest())
+            .isEqualTo(source.getStore().getVersionedDigest());
+        assertThat(Arrays.mismatch(rebased.read(0, SIZE_BYTES), expected)).isEqualTo(-1);
+      }
+    }
+  }
+
+  @Example
+  void rebaseFailsIfALaterWriteIsDamaged() throws IOException {
+    try (TestVolume source = createFilledSource(new VolumeResourceStore())) {
+      assertRestores(new LocalSource(source), source, false);
+      source.write(createWrite(0, CHUNK_BYTES, 50));
+      source.getStore().flush();
+      overwriteBytes(directory.resolve("source/data"), 0, createBytes(8, 99));
+
+      assertThatThrownBy(this::rebaseSource).isInstanceOf(CorruptCopyException.class);
+    }
+  }
+
+  private void rebaseSource() throws IOException {
+    new VolumeResourceStore()
+        .rebaseReplica(
+            directory.resolve("source"), getDestination(), TestVolume.createSpec(SIZE_BYTES));
+  }
+
   private TestVolume createFilledSource(VolumeResourceStore store) throws IOException {
     return createFilledVolume(store, "source");
   }

@@ -17,7 +17,8 @@ The third was built. `MoveProcedure`, `SweepProcedure` and `DrainScheduler` retu
 coordinator sends them over RPC, and `dev.mover.faults.simulator` through a seeded event queue. The namespace
 and directory state machines, write admission and receipts are production code too. Each replicated group is
 one log whose entries are applied after a delay, and a copy's files are its list of changes. Replication,
-fsync, reader holds and the gateway's own replay code are left to the tests on real processes.
+fsync, reader holds and the gateway's own replay code are left to the tests on real processes. Each seed also runs
+[a simulation of one copy's three replicas](replica-repair.md#what-the-simulator-found).
 
 A seed selects the rates of all operations and faults, and runs 20 simulated seconds of them: message loss,
 delay and duplication, outages, leader crashes, coordinator crashes and freezes, clock steps, receipt

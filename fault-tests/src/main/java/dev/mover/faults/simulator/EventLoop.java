@@ -15,13 +15,14 @@ final class EventLoop {
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(
           Comparator.comparingLong(Event::timeMillis).thenComparingLong(Event::sequence));
-  private final Trace trace = new Trace();
+  private final Trace trace;
   private final SplittableRandom random;
   private long nowMillis;
   private long nextSequence;
   private long nextId = 1;
 
-  EventLoop(long seed) {
+  EventLoop(long seed, Trace trace) {
+    this.trace = trace;
     random = new SplittableRandom(seed);
   }
 
@@ -80,9 +81,5 @@ final class EventLoop {
 
   void recordEvent(String node, String kind, Object detail) {
     trace.addEvent(nowMillis, node, kind, detail);
-  }
-
-  Trace getTrace() {
-    return trace;
   }
 }

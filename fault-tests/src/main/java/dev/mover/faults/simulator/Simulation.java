@@ -10,7 +10,8 @@ import java.util.stream.Stream;
 /**
  * One run, determined by its seed: operations under faults, then convergence without faults, then
  * the deletion of every resource. The state machines, write admission and planners are production
- * code; replication, files and threads are simulated.
+ * code; replication, files and threads are simulated. A {@link ReplicaSimulation} follows with the
+ * same seed.
  */
 final class Simulation {
   private static final int FAULT_PHASE_MILLIS = 20_000;
@@ -29,12 +30,13 @@ final class Simulation {
   }
 
   static Result runSeed(long seed) {
-    EventLoop loop = new EventLoop(seed);
+    Trace trace = new Trace();
     try {
-      new Simulation(loop).runPhases();
-      return new Result(seed, Optional.empty(), loop.getTrace());
+      new Simulation(new EventLoop(seed, trace)).runPhases();
+      new ReplicaSimulation(new EventLoop(seed, trace)).runPhases();
+      return new Result(seed, Optional.empty(), trace);
     } catch (RuntimeException e) {
-      return new Result(seed, Optional.of(e), loop.getTrace());
+      return new Result(seed, Optional.of(e), trace);
     }
   }
 

@@ -14,7 +14,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Runs a range of seeds, or replays one and prints its trace. */
-@Command(name = "simulate", description = "Simulates moves, drains and sweeps under faults.")
+@Command(
+    name = "simulate",
+    description = "Simulates moves, drains, sweeps and repairs under faults.")
 public final class Simulator implements Callable<Integer> {
   private static final int MAX_REPORTED_FAILURES = 10;
 

@@ -190,6 +190,15 @@ class GitServiceTest extends GitServiceFixture {
   }
 
   @Test
+  void reportsAnInvalidPackAsAnUnpackError() throws Exception {
+    cluster.source.setReplies(replyWith(AccessResponse.Status.INVALID, 1));
+
+    assertThat(sendRequest(createPush(createPushBody(200))).body())
+        .contains("unpack ", "ng refs/heads/main")
+        .doesNotContain("unpack ok");
+  }
+
+  @Test
   void sendsKeepalivesOnAHeldPushAndServesOtherRepositories() throws Exception {
     startListener(8 << 20, 0, Duration.ofSeconds(60), 4);
     cluster.addResource("b".repeat(32), "acme/other", ResourceKind.REPOSITORY);

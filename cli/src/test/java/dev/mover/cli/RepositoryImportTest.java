@@ -258,6 +258,9 @@ final class RepositoryImportTest {
 
     assertThat(runner.runJson("repo import " + work + " --name acme/lfs").toString())
         .contains("LFS pointers, such as model.bin");
+    runGit(work, "gc");
+    assertThat(runner.runJson("repo import " + work + " --name acme/packed-lfs").toString())
+        .contains("LFS pointers, such as model.bin");
   }
 
   @ParameterizedTest

@@ -2,10 +2,16 @@ package dev.mover.cli.importer;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.mover.git.pack.SmallBlobScan;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.eclipse.jgit.errors.MissingObjectException;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
@@ -16,7 +22,6 @@ import org.eclipse.jgit.revwalk.RevObject;
 
 /** Finds Git LFS pointers by their content, because a mirror has no other trace of LFS. */
 final class LfsPointers {
-  private static final int MIN_POINTER_BYTES = 100;
   private static final int MAX_POINTER_BYTES = 1024;
 
   /** The version line of any release, extension lines, and the object id. */
@@ -29,6 +34,9 @@ final class LfsPointers {
   /** Returns the path, or else the id, of one pointer that is reachable from {@code roots}. */
   static Optional<String> findPointer(Repository repository, Collection<ObjectId> roots)
       throws IOException {
+    if (!mayHavePointer(repository)) {
+      return Optional.empty();
+    }
     try (ObjectWalk walk = new ObjectWalk(repository)) {
       for (ObjectId root : roots) {
         walk.markStart(walk.parseAny(root));
@@ -44,17 +52,49 @@ final class LfsPointers {
     return Optional.empty();
   }
 
-  private static boolean isPointer(ObjectId blob, ObjectReader reader) throws IOException {
+  /**
+   * Reads the object files, which is far cheaper than a traversal. A pointer can be a delta, but
+   * then its chain starts at a blob with much the same content, which is another pointer.
+   */
+  private static boolean mayHavePointer(Repository repository) throws IOException {
+    Path objectDirectory = repository.getDirectory().toPath().resolve(Constants.OBJECTS);
+    if (Files.exists(objectDirectory.resolve(Constants.INFO_ALTERNATES))) {
+      return true;
+    }
+    try (Stream<Path> files = Files.walk(objectDirectory, 2, FileVisitOption.FOLLOW_LINKS);
+        ObjectReader reader = repository.newObjectReader()) {
+      for (Path file : files.toList()) {
+        String looseId = objectDirectory.relativize(file).toString().replace("/", "");
+        Path indexFile = Path.of(file.toString().replaceFirst("\\.pack$", ".idx"));
+        if (ObjectId.isId(looseId)
+            ? isPointer(ObjectId.fromString(looseId), reader)
+            : !indexFile.equals(file)
+                && Files.exists(indexFile)
+                && SmallBlobScan.containsMatch(
+                    file, indexFile, MAX_POINTER_BYTES, LfsPointers::matchesPointer)) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException | UncheckedIOException e) {
+      // A file may be damaged without being reachable, or be repacked meanwhile.
+      return true;
+    }
+  }
+
+  private static boolean isPointer(ObjectId id, ObjectReader reader) throws IOException {
     try {
-      long sizeBytes = reader.getObjectSize(blob, Constants.OBJ_BLOB);
-      return sizeBytes >= MIN_POINTER_BYTES
-          && sizeBytes < MAX_POINTER_BYTES
-          && POINTER
-              .matcher(new String(reader.open(blob).getCachedBytes(), ISO_8859_1))
-              .lookingAt();
+      if (reader.getObjectSize(id, ObjectReader.OBJ_ANY) >= MAX_POINTER_BYTES) {
+        return false;
+      }
+      return matchesPointer(reader.open(id).getCachedBytes());
     } catch (MissingObjectException e) {
       // The transfer reports it.
       return false;
     }
+  }
+
+  private static boolean matchesPointer(byte[] content) {
+    return POINTER.matcher(new String(content, ISO_8859_1)).lookingAt();
   }
 }

@@ -71,7 +71,7 @@ record SourceRepository(Repository repository, SourceRefs refs, List<String> war
     }
   }
 
-  /** Returns {@link #warnings} and those that need a traversal of the whole history. */
+  /** Returns {@link #warnings} and those that need a search of the objects. */
   List<String> collectAllWarnings() throws IOException {
     List<String> allWarnings = new ArrayList<>(warnings);
     LfsPointers.findPointer(repository, refs.values().values())

@@ -74,7 +74,7 @@ class RestoreTest extends RepositoryFixture {
     client.commitRandomFile("large", 34 << 20);
     pushChange();
     TestSource interrupted = new TestSource(repository.store);
-    interrupted.maxRequestCount = 4;
+    interrupted.failingRequests = request -> request.getChunk().getChunkIndex() == 2;
     assertThatThrownBy(() -> interrupted.restoreTo(destination, false))
         .hasMessage("connection lost");
     assertDestinationIncomplete();

@@ -1,6 +1,7 @@
 package dev.mover.git;
 
 import com.google.protobuf.ByteString;
+import dev.mover.git.proto.SnapshotRequest;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.SnapshotSource;
@@ -10,12 +11,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A snapshot in the same process, which counts requests and can fail or alter responses. */
 final class TestSource implements SnapshotSource {
   private final CopySnapshot snapshot;
   int requestCount;
-  int maxRequestCount = Integer.MAX_VALUE;
+  Predicate<SnapshotRequest> failingRequests = _ -> false;
   long transferredBytes;
   Consumer<byte[]> mutation = _ -> {};
 
@@ -32,7 +34,8 @@ final class TestSource implements SnapshotSource {
 
   @Override
   public synchronized InputStream fetch(ByteString request) throws IOException {
-    if (++requestCount > maxRequestCount) {
+    requestCount++;
+    if (failingRequests.test(SnapshotRequest.parseFrom(request))) {
       throw new IOException("connection lost");
     }
     ByteArrayOutputStream response = new ByteArrayOutputStream();

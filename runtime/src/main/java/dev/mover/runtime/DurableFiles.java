@@ -1,5 +1,6 @@
 package dev.mover.runtime;
 
+import dev.mover.runtime.background.BackgroundScheduler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -27,6 +28,13 @@ public final class DurableFiles {
 
   private static final Map<Object, FileSystemSync> GROUP_SYNCS_BY_DEVICE =
       new ConcurrentHashMap<>();
+
+  static final int TRUNCATION_STEP_BYTES = 16 << 20;
+  private static final int MAX_TRUNCATION_STEP_COUNT = 32;
+
+  // Each occupies a device for about as long as a transfer of this many bytes.
+  private static final int UNLINK_COST_BYTES = 64 << 10;
+  private static final int TRUNCATION_COST_BYTES = 2 << 20;
 
   private DurableFiles() {}
 
@@ -152,19 +160,19 @@ public final class DurableFiles {
               throws IOException {
             // A pack shares its inode with a payload for as long as the log refers to that.
             if (attributes.isRegularFile()
-                && attributes.size() > BulkIo.TRUNCATION_STEP_BYTES
+                && attributes.size() > TRUNCATION_STEP_BYTES
                 && Files.isWritable(file)
                 && (int) Files.getAttribute(file, "unix:nlink") == 1) {
-              BulkIo.truncateGradually(file);
+              truncateGradually(file);
             }
-            BulkIo.LOG_PRIORITY.yieldToSync();
+            BackgroundScheduler.PROCESS.awaitDisk(UNLINK_COST_BYTES);
             return super.visitFile(file, attributes);
           }
 
           @Override
           public FileVisitResult postVisitDirectory(Path directory, @Nullable IOException failure)
               throws IOException {
-            BulkIo.LOG_PRIORITY.yieldToSync();
+            BackgroundScheduler.PROCESS.awaitDisk(UNLINK_COST_BYTES);
             return super.postVisitDirectory(directory, failure);
           }
         });
@@ -173,6 +181,19 @@ public final class DurableFiles {
   /** Returns the absolute parent directory of {@code path}, which must not be the root. */
   public static Path getParent(Path path) {
     return Objects.requireNonNull(path.toAbsolutePath().getParent(), "path has no parent");
+  }
+
+  /** Where the file system discards freed blocks, freeing a gigabyte at once stalls the device. */
+  private static void truncateGradually(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      // A sparse file's size says nothing about its blocks, so the number of steps is bounded.
+      long stepBytes = Math.max(TRUNCATION_STEP_BYTES, channel.size() / MAX_TRUNCATION_STEP_COUNT);
+      while (channel.size() > stepBytes) {
+        var _ =
+            BackgroundScheduler.PROCESS.runDiskOperation(
+                TRUNCATION_COST_BYTES, () -> channel.truncate(channel.size() - stepBytes));
+      }
+    }
   }
 
   /** Returns false if {@code paths} still need their fsyncs. */

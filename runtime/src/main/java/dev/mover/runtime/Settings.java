@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -83,12 +84,6 @@ public final class Settings {
           "8192",
           SettingParsers::parsePositiveInteger,
           "Replicas that a storage node keeps open.");
-  public static final Setting<Duration> STORAGE_LOG_SYNC_TARGET =
-      define(
-          "storage.logSyncTarget",
-          "10ms",
-          Durations::parse,
-          "Copying, verification and deletion wait while a sync of the log has taken longer than this.");
   public static final Setting<Duration> STORAGE_SHUTDOWN_TIMEOUT =
       define(
           "storage.shutdownTimeout",
@@ -206,6 +201,9 @@ public final class Settings {
 
   // Volumes
 
+  /** Stored configurations may still name these. They have no effect. */
+  private static final Set<String> OBSOLETE_KEYS = Set.of("storage.logSyncTarget");
+
   /** Every setting at its default. Declared after the definitions, which it reads. */
   public static final Settings DEFAULTS = parse(Map.of());
 
@@ -228,7 +226,7 @@ public final class Settings {
    */
   public static Settings parse(Map<String, String> overrides) {
     for (String key : overrides.keySet()) {
-      if (!DEFINITIONS.containsKey(key)) {
+      if (!DEFINITIONS.containsKey(key) && !OBSOLETE_KEYS.contains(key)) {
         throw new IllegalArgumentException(
             "unknown setting '"
                 + key

@@ -45,7 +45,7 @@ final class DurableFilesTest {
   @Test
   void gradualDeletionLeavesAnotherLinkToALargeFileIntact(@TempDir Path parent) throws IOException {
     Path tree = Files.createDirectory(parent.resolve("tree"));
-    byte[] content = new byte[BulkIo.TRUNCATION_STEP_BYTES + 1];
+    byte[] content = new byte[DurableFiles.TRUNCATION_STEP_BYTES + 1];
     Files.write(tree.resolve("unshared"), content);
     Path link =
         Files.createLink(parent.resolve("link"), Files.write(tree.resolve("shared"), content));

@@ -14,7 +14,6 @@ import dev.mover.rpc.NodeMetrics;
 import dev.mover.rpc.RpcClient;
 import dev.mover.rpc.RpcServer;
 import dev.mover.rpc.StorageMethods;
-import dev.mover.runtime.BulkIo;
 import dev.mover.runtime.DurableFiles;
 import dev.mover.runtime.IdleBackoff;
 import dev.mover.runtime.NodeConfig;
@@ -46,6 +45,8 @@ import dev.mover.storage.state.NamespaceState;
 import dev.mover.storage.state.RetainedLog;
 import dev.mover.storage.transfer.CatchUpService;
 import dev.mover.storage.transfer.ChangeFeed;
+import dev.mover.storage.transfer.DelayProbes;
+import dev.mover.storage.transfer.RelayService;
 import dev.mover.storage.transfer.ReplicaRepairer;
 import dev.mover.storage.transfer.RestoreService;
 import dev.mover.storage.transfer.Scrubber;
@@ -85,6 +86,8 @@ public final class StorageNode implements Closeable {
   private final PayloadStore payloads;
   private final PayloadReplicator payloadReplicator;
   private final ReplicaSet replicas;
+  private final DelayProbes probes;
+  private final RelayService relays;
   private final ReplicaRepairer repairer;
   private final SnapshotService snapshots;
   private final NamespaceState state;
@@ -118,8 +121,10 @@ public final class StorageNode implements Closeable {
             payloads,
             diskSpace,
             group::isReady);
-    repairer = new ReplicaRepairer(group, replicas, namespaces, diskSpace);
-    snapshots = new SnapshotService(group, replicas);
+    probes = new DelayProbes(client, dataDirectory);
+    relays = new RelayService(client, config.advertisedAddress(), replicas, stores, probes);
+    repairer = new ReplicaRepairer(group, replicas, relays, namespaces, diskSpace);
+    snapshots = new SnapshotService(group, replicas, probes);
     state =
         new NamespaceState(
             dataDirectory, group, replicas, payloads, payloadReplicator, repairer, diskSpace);
@@ -152,7 +157,6 @@ public final class StorageNode implements Closeable {
       return () -> {};
     }
     DurableFiles.enableGroupSync(config.dataDirectory());
-    BulkIo.LOG_PRIORITY.setTarget(config.settings().get(Settings.STORAGE_LOG_SYNC_TARGET));
     StorageNode node = new StorageNode(config, stores, client, namespaces);
     node.group.attachLog(RaftLog.start(RaftOptions.fromConfig(config), node.state, server, client));
     server.setCallGuard(node.gate::checkCall);
@@ -205,6 +209,8 @@ public final class StorageNode implements Closeable {
 
     state.registerMethods(server);
     snapshots.registerMethods(server);
+    relays.registerMethods(server);
+    probes.registerMethods(server);
     new DivergenceService(replicas).registerMethods(server);
     payloadReplicator.registerMethods(server);
     server.register(
@@ -212,7 +218,7 @@ public final class StorageNode implements Closeable {
         new ChangeFeed(group, state, replicas, throttle)::handleGetChanges);
     server.register(
         PeerMethods.RESTORE_REPLICA,
-        new RestoreService(group, replicas, namespaces, diskSpace)::handleRestore);
+        new RestoreService(group, replicas, relays, namespaces, diskSpace)::handleRestore);
     server.register(PeerMethods.INSPECT_REPLICAS, inspections::inspectReplicas);
     server.register(PeerMethods.RECONCILE_MEMBER, reconciliation::reconcileMember);
 
@@ -236,7 +242,7 @@ public final class StorageNode implements Closeable {
     server.register(StorageMethods.READ_BACKUP, queries::readBackup);
     server.register(
         StorageMethods.CATCH_UP,
-        new CatchUpService(group, state, replicas, namespaces, diskSpace)::handleCatchUp);
+        new CatchUpService(group, state, replicas, relays, namespaces, diskSpace)::handleCatchUp);
     server.register(StorageMethods.INSPECT, reports::inspectCopy);
     server.register(StorageMethods.RECONCILE, reconciliation::reconcileNamespace);
     server.register(StorageMethods.GET_STATUS, request -> reporter.createReport());
@@ -265,12 +271,14 @@ public final class StorageNode implements Closeable {
         HOUSEKEEPING_INTERVAL,
         () -> {
           snapshots.closeExpiredSessions();
+          relays.closeIdleRelays();
           reclaimer.finishAllDeletions();
           payloadCollector.collectPayloads();
         });
     tasks.add(
         PeriodicTask.start("close-idle", HOUSEKEEPING_INTERVAL, maintenance::closeIdleReplicas));
     List<PeriodicTask> frequentTasks = List.copyOf(tasks);
+    tasks.addAll(probes.startTasks());
     Duration scrubInterval = settings.get(Settings.SCRUB_INTERVAL);
     tasks.add(
         PeriodicTask.start(

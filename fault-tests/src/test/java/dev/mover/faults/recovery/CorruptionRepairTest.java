@@ -30,9 +30,8 @@ final class CorruptionRepairTest extends RecoveryTestBase {
     Path replica = corruptReplica(resource, nodeId);
     network.partitionNodes(List.of(nodeId), source.getPeerIds(nodeId));
 
-    String movePath = moveResource(resource);
+    String movePath = moveFromCorruptReplica(resource, nodeId, replica);
 
-    awaitLogMessage(nodeId, replica + " is DAMAGED");
     awaitCompleteReplicas(resource, destination);
     network.healAllLinks();
     awaitLogMessage(nodeId, "Repaired " + replica);
@@ -48,7 +47,7 @@ final class CorruptionRepairTest extends RecoveryTestBase {
     String nodeId = source.awaitLeader();
     Path replica = corruptReplica(resource, nodeId);
     try (var _ = new WriteLoad(List.of(resource))) {
-      String movePath = moveResource(resource);
+      String movePath = moveFromCorruptReplica(resource, nodeId, replica);
       awaitLogMessage(nodeId, "Repaired " + replica);
       sweepOldCopy(movePath, "COMPLETED");
     }
@@ -219,6 +218,21 @@ final class CorruptionRepairTest extends RecoveryTestBase {
     for (TestResource resource : resources) {
       awaitCompleteReplicas(resource, source);
     }
+  }
+
+  /**
+   * A move reads each byte from one member, so the others refuse until the damage has been read.
+   */
+  private String moveFromCorruptReplica(TestResource resource, String nodeId, Path replica)
+      throws IOException {
+    for (String peerId : source.getPeerIds(nodeId)) {
+      cluster.getFailpoints(peerId).setAction("storage.serveSnapshot", Action.THROW);
+    }
+    String movePath = startMove(resource, destination);
+    awaitLogMessage(nodeId, replica + " is DAMAGED");
+    source.clearFailpoint("storage.serveSnapshot");
+    awaitMove(movePath, "SWITCHED");
+    return movePath;
   }
 
   private Path corruptReplica(TestResource resource, String nodeId) throws IOException {

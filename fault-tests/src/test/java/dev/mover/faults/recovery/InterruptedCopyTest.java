@@ -20,10 +20,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A bulk copy is interrupted halfway. */
 final class InterruptedCopyTest extends RecoveryTestBase {
-  /** A repository resumes in chunks of 16 MiB, of which four are in flight at a time. */
+  /** A repository resumes in chunks of 16 MiB, of which two are in flight at a time. */
   private static final int RESOURCE_BYTES = 96 * MEBIBYTE;
 
-  private static final long COPY_BYTES = 3L * RESOURCE_BYTES;
+  /** Each byte passes between the namespaces once. */
+  private static final long COPY_BYTES = RESOURCE_BYTES;
 
   @ParameterizedTest
   @EnumSource

@@ -65,6 +65,11 @@ public final class ByteSource {
     return sizeBytes;
   }
 
+  /** Returns null for an array. The file may have been unlinked. */
+  public @Nullable Path getPath() {
+    return path;
+  }
+
   /** Allows reads until the matching {@link #release}. */
   public synchronized void retain() {
     userCount++;

@@ -5,6 +5,7 @@ import dev.mover.git.proto.FileChecksums;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -44,6 +45,11 @@ record ChunkedFile(String name, FileChecksums checksums, ByteSource content) {
 
     /** Copies a range of the chunk from the retained {@code content}, without verification. */
     void copyRange(int offsetBytes, int lengthBytes, OutputStream output) throws IOException {
+      Path path = file.content.getPath();
+      if (path != null
+          && PackFile.tryCopyRange(path, getOffset() + offsetBytes, lengthBytes, output)) {
+        return;
+      }
       byte[] buffer = allocateCopyBuffer();
       for (int position = 0; position < lengthBytes; position += buffer.length) {
         int length = Math.min(buffer.length, lengthBytes - position);
@@ -60,7 +66,7 @@ record ChunkedFile(String name, FileChecksums checksums, ByteSource content) {
         copier.copyPart(position, length);
         checksum.update(buffer, 0, length);
       }
-      verifyChecksum(checksum);
+      verifyChecksum((int) checksum.getValue());
     }
 
     byte[] allocateCopyBuffer() {
@@ -73,8 +79,8 @@ record ChunkedFile(String name, FileChecksums checksums, ByteSource content) {
       return (int) checksum.getValue() == file.checksums.getChunkCrc32C(index);
     }
 
-    void verifyChecksum(CRC32C actual) throws CorruptCopyException {
-      if ((int) actual.getValue() != file.checksums.getChunkCrc32C(index)) {
+    void verifyChecksum(int actual) throws CorruptCopyException {
+      if (actual != file.checksums.getChunkCrc32C(index)) {
         throw new CorruptCopyException(
             "%s has a checksum mismatch in bytes %d-%d"
                 .formatted(file.name, getOffset(), getOffset() + getSizeBytes() - 1));

@@ -1,7 +1,9 @@
 package dev.mover.git.store;
 
+import com.google.protobuf.ByteString;
 import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.proto.Manifest;
+import dev.mover.git.proto.SnapshotRequest;
 import dev.mover.git.refs.RefTable;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
@@ -12,7 +14,9 @@ import dev.mover.storage.spi.DivergedReplica;
 import dev.mover.storage.spi.ResourceStore;
 import dev.mover.storage.spi.SnapshotSource;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
 
@@ -77,6 +81,20 @@ public final class GitResourceStore implements ResourceStore {
       throws IOException {
     new RepositoryRebase(new RepositoryFiles(damagedDirectory), new RepositoryFiles(baseDirectory))
         .addLaterWrites();
+  }
+
+  @Override
+  public void readStoredPiece(
+      Path directory, ResourceSpec spec, ByteString request, OutputStream response)
+      throws IOException {
+    SnapshotRequest.Chunk range = SnapshotRequest.parseFrom(request).getChunk();
+    if (!PackFile.tryCopyRange(
+        new PackDirectory(directory).getDirectory().resolve(range.getFileName()),
+        (long) range.getChunkIndex() * ChunkedFile.CHUNK_BYTES + range.getOffsetBytes(),
+        range.getLengthBytes(),
+        response)) {
+      throw new NoSuchFileException(range.getFileName());
+    }
   }
 
   @Override

@@ -166,7 +166,7 @@ final class PackDirectory {
     ParallelTasks.runAll(
         listChunks(packs),
         sizeBytes > ChunkedFile.CHUNK_BYTES ? maxConcurrency : 1,
-        chunk -> ChunkChannel.verifyChunk(getPath(chunk.file()), chunk));
+        chunk -> PackFile.verifyChunk(getPath(chunk.file()), chunk));
   }
 
   static List<ChunkedFile> listFiles(List<StoredPack> packs) {

@@ -35,7 +35,7 @@ final class PackPatcher {
     boolean isModified = false;
     for (Chunk chunk : PackDirectory.listChunks(List.of(pack))) {
       Path path = packs.getPath(chunk.file());
-      if (!ChunkChannel.isStored(path, chunk)) {
+      if (!PackFile.isStored(path, chunk)) {
         Optional<byte[]> content = recoverChunk(pack, chunk, path);
         if (content.isPresent()) {
           writeChunk(path, chunk, content.get());
@@ -51,7 +51,9 @@ final class PackPatcher {
     for (SnapshotSource peer : peers) {
       byte[] content = new byte[chunk.getSizeBytes()];
       try (InputStream response =
-          peer.fetch(RepositorySnapshot.encodeRangeRequest(pack, chunk, 0, content.length))) {
+          peer.fetch(
+              RepositorySnapshot.encodeRangeRequest(
+                  pack.computeContentId(chunk.file()), chunk, 0, content.length))) {
         ByteStreams.readFully(response, content);
         ByteStreams.exhaust(response);
       } catch (IOException e) {

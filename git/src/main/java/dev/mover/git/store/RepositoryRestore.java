@@ -10,14 +10,12 @@ import dev.mover.git.pack.Pack;
 import dev.mover.git.proto.Manifest;
 import dev.mover.git.proto.PackRecord;
 import dev.mover.git.proto.SnapshotHeader;
-import dev.mover.git.proto.SnapshotRequest;
 import dev.mover.git.refs.Ref;
 import dev.mover.git.refs.RefTable;
 import dev.mover.git.refs.RefUpdate;
 import dev.mover.git.refs.SpoolingRefPager;
 import dev.mover.git.store.ChunkedFile.Chunk;
 import dev.mover.runtime.Failpoints;
-import dev.mover.runtime.ParallelTasks;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.SnapshotSource;
 import java.io.BufferedInputStream;
@@ -27,8 +25,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -39,10 +35,9 @@ import java.util.function.Predicate;
 /**
  * Copies a {@link RepositorySnapshot} into a directory.
  *
- * <p>The first response has the manifest, the refs and the small packs. Other packs arrive as
- * parallel chunks under their final names. No progress is recorded: after an interruption, a chunk
- * whose checksum already matches is not fetched again. An older replica stays valid until all packs
- * have arrived and passed the connectivity check.
+ * <p>The first response has the manifest, the refs and the small packs. {@link PackDownload}
+ * fetches the other packs. An older replica stays valid until all packs have arrived and passed the
+ * connectivity check.
  */
 final class RepositoryRestore {
   private final RepositoryFiles files;
@@ -80,7 +75,8 @@ final class RepositoryRestore {
     Set<String> verifiedPackIds = recheckExisting ? Set.of() : readVerifiedPackIds();
     completePackIds.addAll(verifiedPackIds);
     RepositoryState state = fetchOverview(heldPackIds);
-    fetchChunks(state.packs(), heldPackIds);
+    new PackDownload(packs, source)
+        .fetchPacks(selectPacks(state.packs(), id -> !completePackIds.contains(id)), heldPackIds);
     packs.verifySizes(state.packs());
     checkConnectivity(state, verifiedPackIds);
     Failpoints.reach("git.restore.packsReceived");
@@ -158,39 +154,6 @@ final class RepositoryRestore {
       refs.addRef(new Ref(ref.name(), ref.newId()));
     }
     return refs.build();
-  }
-
-  private void fetchChunks(List<StoredPack> allPacks, Set<String> heldPackIds) throws IOException {
-    List<StoredPack> missing = selectPacks(allPacks, id -> !completePackIds.contains(id));
-    Set<ChunkedFile> partialFiles =
-        Set.copyOf(PackDirectory.listFiles(selectPacks(missing, heldPackIds::contains)));
-    // The kernel serializes allocating writes to one file, so the files are interleaved.
-    List<Chunk> chunks = new ArrayList<>(PackDirectory.listChunks(missing));
-    chunks.sort(Comparator.comparingInt(Chunk::index));
-    ParallelTasks.runAll(
-        chunks,
-        PackDirectory.CHUNK_CONCURRENCY,
-        chunk -> {
-          if (!partialFiles.contains(chunk.file())
-              || !ChunkChannel.isStored(packs.getPath(chunk.file()), chunk)) {
-            fetchChunk(chunk);
-          }
-        });
-  }
-
-  private void fetchChunk(Chunk chunk) throws IOException {
-    SnapshotRequest request =
-        SnapshotRequest.newBuilder()
-            .setChunk(
-                SnapshotRequest.Chunk.newBuilder()
-                    .setFileName(chunk.file().name())
-                    .setChunkIndex(chunk.index()))
-            .build();
-    try (ChunkChannel channel = ChunkChannel.openForWriting(packs.getPath(chunk.file()), chunk);
-        InputStream input = source.fetch(request.toByteString())) {
-      channel.receiveChunk(input);
-      ByteStreams.exhaust(input);
-    }
   }
 
   private void checkConnectivity(RepositoryState state, Set<String> verifiedPackIds)

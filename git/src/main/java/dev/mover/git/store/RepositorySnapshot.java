@@ -19,7 +19,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,12 +87,12 @@ final class RepositorySnapshot implements CopySnapshot {
   }
 
   static ByteString encodeRangeRequest(
-      StoredPack pack, ChunkedFile.Chunk chunk, int offsetBytes, int lengthBytes) {
+      ByteString contentId, ChunkedFile.Chunk chunk, int offsetBytes, int lengthBytes) {
     return SnapshotRequest.newBuilder()
         .setChunk(
             SnapshotRequest.Chunk.newBuilder()
                 .setFileName(chunk.file().name())
-                .setContentId(pack.computeContentId(chunk.file()))
+                .setContentId(contentId)
                 .setChunkIndex(chunk.index())
                 .setOffsetBytes(offsetBytes)
                 .setLengthBytes(lengthBytes))
@@ -161,16 +160,13 @@ final class RepositorySnapshot implements CopySnapshot {
     }
   }
 
+  /** Returns all missing packs or none, because only pieces are sent once for all receivers. */
   private List<StoredPack> selectInlinePacks(Set<String> heldIds) {
-    List<StoredPack> selected = new ArrayList<>();
-    long remainingBytes = MAX_INLINE_BYTES;
-    for (StoredPack pack : state.packs()) {
-      if (!heldIds.contains(pack.record().getId()) && pack.getSizeBytes() <= remainingBytes) {
-        selected.add(pack);
-        remainingBytes -= pack.getSizeBytes();
-      }
-    }
-    return selected;
+    List<StoredPack> missing =
+        state.packs().stream().filter(pack -> !heldIds.contains(pack.record().getId())).toList();
+    return missing.stream().mapToLong(StoredPack::getSizeBytes).sum() <= MAX_INLINE_BYTES
+        ? missing
+        : List.of();
   }
 
   private void serveChunk(SnapshotRequest.Chunk request, OutputStream response) throws IOException {

@@ -1,8 +1,8 @@
 package dev.mover.replication.store;
 
 import com.google.protobuf.ByteString;
-import dev.mover.runtime.BulkIo;
 import dev.mover.runtime.Failpoints;
+import dev.mover.runtime.background.BackgroundScheduler;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -73,12 +73,12 @@ final class SegmentLog implements Closeable {
   }
 
   synchronized void sync() throws IOException {
-    try (var _ = BulkIo.LOG_PRIORITY.beginSync()) {
-      buffer.drain();
-      segmentSyncCount++;
-      Failpoints.reach("log.sync");
-      segments.getLast().file.sync();
-    }
+    long startNanos = System.nanoTime();
+    buffer.drain();
+    segmentSyncCount++;
+    Failpoints.reach("log.sync");
+    segments.getLast().file.sync();
+    BackgroundScheduler.PROCESS.recordSync(System.nanoTime() - startNanos);
   }
 
   /** Releases the oldest segments that hold no entry above {@code index}. One caller at a time. */

@@ -14,6 +14,7 @@ public enum MemoryPool {
   NBD_PAYLOADS(1, 28, "payloads of NBD requests and replies"),
   RPC_QUEUES(1, 8, "calls that wait for a handler thread"),
   TRANSFER_BUFFERS(2, 12, "buffers of copies between nodes"),
+  SENT_PIECES(1, 10, "pieces of copies that other nodes have yet to receive"),
   FETCH_REQUESTS(0, 24, "the wants and haves of large fetches"),
   RESPONSES(2, 20, "fetch responses that clients are reading"),
   RESPONSE_OBJECTS(0, 10, "objects that are decoded for fetch responses"),

@@ -17,8 +17,10 @@ public final class PeerMethods {
   public static final RpcMethod<OpenSnapshotRequest, OpenSnapshotResponse> OPEN_SNAPSHOT =
       new RpcMethod<>(
           "storage.openSnapshot", OpenSnapshotRequest.parser(), OpenSnapshotResponse.parser());
-  public static final RpcMethod<FetchSnapshotRequest, Empty> FETCH_SNAPSHOT =
-      new RpcMethod<>("storage.fetchSnapshot", FetchSnapshotRequest.parser(), Empty.parser());
+  public static final RpcMethod<FetchSnapshotRequest, PieceHeader> FETCH_SNAPSHOT =
+      new RpcMethod<>("storage.fetchSnapshot", FetchSnapshotRequest.parser(), PieceHeader.parser());
+  public static final RpcMethod<RelayPieceRequest, PieceHeader> RELAY_PIECE =
+      new RpcMethod<>("storage.relayPiece", RelayPieceRequest.parser(), PieceHeader.parser());
   public static final RpcMethod<CloseSnapshotRequest, Empty> CLOSE_SNAPSHOT =
       new RpcMethod<>("storage.closeSnapshot", CloseSnapshotRequest.parser(), Empty.parser());
   public static final RpcMethod<ReadReplicaRequest, Empty> READ_REPLICA =
@@ -35,6 +37,9 @@ public final class PeerMethods {
   public static final RpcMethod<ReconcileMemberRequest, ReconcileResponse> RECONCILE_MEMBER =
       new RpcMethod<>(
           "storage.reconcileMember", ReconcileMemberRequest.parser(), ReconcileResponse.parser());
+
+  public static final RpcMethod<Empty, Empty> ECHO =
+      new RpcMethod<>("storage.echo", Empty.parser(), Empty.parser());
 
   private PeerMethods() {}
 }

@@ -1,6 +1,8 @@
 package dev.mover.storage.replica;
 
 import dev.mover.rpc.NodeMetrics;
+import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.background.PacedQueue;
 import dev.mover.storage.payload.PayloadStore;
 import java.io.IOException;
 import java.util.Collection;
@@ -30,5 +32,19 @@ public record StorageMetrics(
         layout.countTrashEntries());
     metrics.addSample(
         "storage.payload.bytes", "Payload files of the log's entries", payloads.measureFileBytes());
+    addQueueMetrics(metrics, "disk", BackgroundScheduler.PROCESS.getDisk());
+    addQueueMetrics(metrics, "uplink", BackgroundScheduler.PROCESS.getUplink());
+  }
+
+  private static void addQueueMetrics(NodeMetrics metrics, String resource, PacedQueue queue) {
+    String prefix = "storage.background." + resource;
+    metrics.addSample(
+        prefix + ".rate.bytes",
+        "Bytes per second that background work may use of the " + resource,
+        queue.getBytesPerSecond());
+    metrics.addSample(
+        prefix + ".delay.seconds",
+        "Measured queueing delay of the " + resource,
+        queue.getDelayNanos() / 1e9);
   }
 }

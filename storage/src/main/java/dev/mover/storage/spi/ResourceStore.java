@@ -1,8 +1,10 @@
 package dev.mover.storage.spi;
 
+import com.google.protobuf.ByteString;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.Optional;
 
@@ -49,6 +51,13 @@ public interface ResourceStore {
    * @throws CorruptCopyException if data that the older replica lacks is damaged
    */
   void rebaseReplica(Path damagedDirectory, Path baseDirectory, ResourceSpec spec)
+      throws IOException;
+
+  /**
+   * Answers the request of a {@link SnapshotSource.Piece} that a restore has written to {@code
+   * directory}. The restore may be running, and nothing is verified.
+   */
+  void readStoredPiece(Path directory, ResourceSpec spec, ByteString request, OutputStream response)
       throws IOException;
 
   /** Returns a reader of {@code directory} that trusts no file. A store may be open meanwhile. */

@@ -1,16 +1,71 @@
 package dev.mover.storage.spi;
 
 import com.google.protobuf.ByteString;
+import dev.mover.protocol.FeatureLevel;
 import java.io.IOException;
 import java.io.InputStream;
 
-/** A connection to one {@link CopySnapshot} on another node. Thread-safe. */
+/**
+ * The snapshots of one copy on the members of a namespace. One of them, the primary, defines what a
+ * restore copies. The bulk of the data is in pieces, which any member may send and which the
+ * receivers relay to each other. Thread-safe.
+ */
 public interface SnapshotSource {
+  /** The size that a store gives its pieces. */
+  int PIECE_BYTES = 1 << 20;
+
   /**
-   * Streams the snapshot's answer to {@code request}, at most 4 MiB long, within the bandwidth
-   * limit. The stream throws if the source fails, so it is never silently truncated.
+   * A request whose answer from any member is as good as the primary's. Receivers that make equal
+   * requests share one answer.
+   *
+   * @param minimumVersion the version that the sender must have reached
+   * @param stripeId if not empty, the pieces with this id are shared among the members that hold
+   *     them. The others come from the primary unless it fails
+   */
+  record Piece(ByteString request, long minimumVersion, ByteString stripeId) {}
+
+  /** Writes a piece so that {@link ResourceStore#readStoredPiece} can read it. */
+  @FunctionalInterface
+  interface PieceWriter {
+    void writePiece(InputStream content) throws IOException;
+  }
+
+  /** Receives pieces from {@code source} and verifies them. */
+  @FunctionalInterface
+  interface VerifiedTransfer {
+    void runTransfer(SnapshotSource source) throws IOException;
+  }
+
+  /** Returns how many pieces a store requests at a time, out of {@code totalBytes}. */
+  static int computeConcurrency(long totalBytes) {
+    return Math.clamp(Math.ceilDiv(totalBytes, 4 * PIECE_BYTES), 1, 16);
+  }
+
+  /**
+   * Streams the primary's answer to {@code request}, from a version no older than that of any piece
+   * received so far. The stream throws if the source fails, so it is never silently truncated.
    */
   InputStream fetch(ByteString request) throws IOException;
+
+  default void receivePiece(Piece piece, PieceWriter writer) throws IOException {
+    try (InputStream content = fetch(piece.request())) {
+      writer.writePiece(content);
+    }
+  }
+
+  /**
+   * Repeats a transfer that failed verification, with each member as the only sender, until one
+   * succeeds. Throws {@code corruption} if none does.
+   */
+  default void retryWithEachSender(CorruptCopyException corruption, VerifiedTransfer transfer)
+      throws IOException {
+    throw corruption;
+  }
+
+  /** Returns the {@link FeatureLevel} of the requests that senders understand. */
+  default int getFeatureLevel() {
+    return FeatureLevel.CURRENT;
+  }
 
   /**
    * Reports that a pass has ended with {@code remainingBytes} overwritten at the source meanwhile.

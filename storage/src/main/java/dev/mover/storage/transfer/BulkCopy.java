@@ -1,5 +1,6 @@
 package dev.mover.storage.transfer;
 
+import com.google.common.collect.Lists;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.replication.LogStatus;
@@ -10,6 +11,8 @@ import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.peer.RestoreProgress;
 import dev.mover.storage.peer.RestoreRequest;
+import dev.mover.storage.peer.TransferPlan;
+import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,7 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
- * Has every voter of the destination restore its replica from the source, and follows their
+ * Has every voter of the destination restore its replica from one snapshot, and follows their
  * progress. Once the leader and a majority have finished, the others get as long again; a member
  * that is left out repairs its replica from its own namespace later. The leader is never left out,
  * since clients would wait for its replica after the cutover.
@@ -51,31 +54,28 @@ final class BulkCopy {
   }
 
   /** Returns the result of each member that succeeded, by node id. They are a majority. */
-  Map<String, RestoreProgress> run(CopyId copy) throws IOException, InterruptedException {
-    GetChangesResponse source = move.fetchSourceState();
-    if (move.getTransferredBytes() == 0) {
-      move.getConvergence().reset();
-      move.getConvergence().recordRemainder(source.getSizeBytes(), System.nanoTime());
-    }
-    RestoreRequest.Builder request =
-        RestoreRequest.newBuilder()
-            .setCopy(copy)
-            .setMinimumIndex(status.appliedIndex())
-            .setMinimumVersion(source.getVersion())
-            .setSizeBytes(source.getSizeBytes());
+  Map<String, RestoreProgress> run(
+      CopyId copy, GetChangesResponse source, SnapshotSessions sessions)
+      throws IOException, InterruptedException {
     List<NodeAddress> voters =
         status.members().stream()
             .filter(member -> status.voterIds().contains(member.getNodeId()))
             .toList();
+    TransferPlan.Builder plan =
+        sessions.getPlan().toBuilder()
+            .setDestinationCopy(copy)
+            .addAllReceivers(Lists.transform(voters, NodeAddress::getAddress));
+    RestoreRequest request =
+        RestoreRequest.newBuilder()
+            .setCopy(copy)
+            .setMinimumIndex(status.appliedIndex())
+            .setMinimumVersion(source.getVersion())
+            .setSizeBytes(source.getSizeBytes())
+            .setPlan(plan)
+            .setSnapshot(sessions.getSnapshot())
+            .build();
     for (NodeAddress voter : voters) {
-      // A lone move uses every source member's link. A drain's moves do that between them, so each
-      // reads from one member, whose page cache then serves two of the three reads.
-      int sourceOffset =
-          move.getRequest().getBandwidthGroup().isEmpty()
-              ? voters.indexOf(voter)
-              : copy.getResourceId().hashCode();
-      RestoreRequest voterRequest = request.setSourceOffset(sourceOffset).build();
-      WorkerThreads.startTask(() -> pollMember(voter, voterRequest));
+      WorkerThreads.startTask(() -> pollMember(voter, request));
     }
     try {
       awaitMembers(voters.size());
@@ -112,11 +112,14 @@ final class BulkCopy {
       }
     }
     if (successes.size() * 2 <= voterCount) {
-      throw new IOException(
+      String message =
           failures.stream()
               .map(RestoreProgress::getFailure)
               .distinct()
-              .collect(Collectors.joining("; ")));
+              .collect(Collectors.joining("; "));
+      throw failures.stream().allMatch(RestoreProgress::getSourceIsCorrupt)
+          ? new CorruptCopyException(message)
+          : new IOException(message);
     }
   }
 

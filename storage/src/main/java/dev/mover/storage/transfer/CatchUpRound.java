@@ -30,7 +30,15 @@ final class CatchUpRound implements Runnable {
 
   private static final int MAX_PAUSED_APPEND_COUNT = 4;
 
+  /** Returns the result of each member that succeeded, by node id. They are a majority. */
+  @FunctionalInterface
+  interface BulkCopier {
+    Map<String, RestoreProgress> restoreMembers(Replica replica, InboundMove move, LogStatus status)
+        throws IOException, InterruptedException;
+  }
+
   private final NamespaceGroup group;
+  private final BulkCopier copier;
   private final Replica replica;
   private final InboundMove move;
   private final boolean isAppendOnly;
@@ -38,7 +46,13 @@ final class CatchUpRound implements Runnable {
   private volatile CatchUpResponse result =
       CatchUpResponse.newBuilder().setFailure("the round ended unexpectedly").build();
 
-  CatchUpRound(NamespaceGroup group, Replica replica, InboundMove move, boolean isAppendOnly) {
+  CatchUpRound(
+      NamespaceGroup group,
+      BulkCopier copier,
+      Replica replica,
+      InboundMove move,
+      boolean isAppendOnly) {
+    this.copier = copier;
     this.group = group;
     this.replica = replica;
     this.move = move;
@@ -117,7 +131,7 @@ final class CatchUpRound implements Runnable {
     LogStatus status = group.getStatus();
     long startNanos = System.nanoTime();
     long startBytes = move.getTransferredBytes();
-    Map<String, RestoreProgress> members = new BulkCopy(group, move, status).run(replica.getId());
+    Map<String, RestoreProgress> members = copier.restoreMembers(replica, move, status);
     long baseVersion =
         members.values().stream().mapToLong(RestoreProgress::getVersion).min().orElseThrow();
     GetChangesResponse changes = fetchChanges(baseVersion, true);

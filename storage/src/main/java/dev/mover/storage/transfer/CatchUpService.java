@@ -22,6 +22,7 @@ public final class CatchUpService {
   private final NamespaceGroup group;
   private final NamespaceState state;
   private final ReplicaSet replicas;
+  private final BulkCopyService bulkCopies;
   private final NamespaceLocator namespaces;
   private final DiskSpace diskSpace;
   private final SharedJobs<CatchUpRound> rounds = new SharedJobs<>();
@@ -32,11 +33,13 @@ public final class CatchUpService {
       NamespaceGroup group,
       NamespaceState state,
       ReplicaSet replicas,
+      RelayService relays,
       NamespaceLocator namespaces,
       DiskSpace diskSpace) {
     this.group = group;
     this.state = state;
     this.replicas = replicas;
+    bulkCopies = new BulkCopyService(group, namespaces, relays);
     this.diskSpace = diskSpace;
     this.namespaces = namespaces;
   }
@@ -71,7 +74,9 @@ public final class CatchUpService {
     move.setRequest(request);
     SharedJobs.Poll<CatchUpRound> poll =
         rounds.pollJob(
-            id, () -> new CatchUpRound(group, replica, move, request.getAppendOnly()), _ -> {});
+            id,
+            () -> new CatchUpRound(group, bulkCopies, replica, move, request.getAppendOnly()),
+            _ -> {});
     CatchUpResponse.Builder response = move.createResponse().setRecord(replica.getRecord());
     return (poll.finished() ? response.mergeFrom(poll.job().getResult()) : response).build();
   }

@@ -1,16 +1,18 @@
 package dev.mover.storage.transfer;
 
+import com.google.common.collect.Lists;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.NodeAddress;
-import dev.mover.rpc.RpcClient;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.Failpoints;
 import dev.mover.storage.peer.OpenSnapshotRequest;
 import dev.mover.storage.peer.OpenSnapshotResponse;
+import dev.mover.storage.peer.TransferPlan;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.SnapshotSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -28,23 +30,24 @@ final class RemoteSnapshot {
   static final class NoReplicaException extends IOException {
     private static final long serialVersionUID = 1;
 
-    NoReplicaException(String nodeId) {
-      super("node " + nodeId + " has no complete replica");
+    NoReplicaException(String address) {
+      super("the node at " + address + " has no complete replica");
     }
   }
 
   private RemoteSnapshot() {}
 
   /**
-   * Restores {@code replica} from the replica of {@code sourceCopy} on {@code member}. The local
-   * files are not touched unless that member has an undamaged replica at {@code minimumVersion}.
+   * Restores {@code replica} from the replicas of {@code sourceCopy} on {@code members}. The local
+   * files are not touched unless the first of them has an undamaged replica at {@code
+   * minimumVersion}.
    *
    * @param isSufficient selects the versions at which an undamaged local replica is kept
    */
   static void restoreReplica(
-      RpcClient client,
+      RelayService relays,
       Replica replica,
-      NodeAddress member,
+      List<NodeAddress> members,
       CopyId sourceCopy,
       long minimumVersion,
       LongPredicate isSufficient,
@@ -55,25 +58,36 @@ final class RemoteSnapshot {
             .setCopy(sourceCopy)
             .setMinimumVersion(minimumVersion)
             .setAcceptsInline(!observer.limitsBandwidth() && !Files.exists(replica.getPath()));
-    SnapshotSession session = SnapshotSession.open(client, member, request, observer);
+    try (SnapshotSessions sessions =
+        SnapshotSessions.open(
+            relays.getClient(), Lists.transform(members, NodeAddress::getAddress), request)) {
+      TransferPlan plan = sessions.getPlan();
+      restoreReplica(
+          replica,
+          new RelayedSnapshot(plan, sessions.getSnapshot(), relays.createRelay(plan), observer),
+          isSufficient);
+    }
+  }
+
+  /** Restores {@code replica} from a snapshot that is already open. */
+  static void restoreReplica(Replica replica, RelayedSnapshot source, LongPredicate isSufficient)
+      throws IOException {
+    OpenSnapshotResponse snapshot = source.getSnapshot();
+    boolean isSameCopy = snapshot.getRecord().getId().equals(replica.getId());
+    if (detectDivergence(replica, isSameCopy ? snapshot.getRecord() : replica.getRecord())) {
+      throw new RpcException(
+          RpcException.Status.CORRUPT, "the local replica is a modified old copy");
+    }
+    Failpoints.reach("storage.beforeRestore");
     try {
-      OpenSnapshotResponse response = session.getResponse();
-      boolean isSameCopy = sourceCopy.equals(replica.getId());
-      if (detectDivergence(replica, isSameCopy ? response.getRecord() : replica.getRecord())) {
-        throw new RpcException(
-            RpcException.Status.CORRUPT, "the local replica is a modified old copy");
-      }
-      Failpoints.reach("storage.beforeRestore");
       replica.restore(
           isSufficient,
-          response.getVersion(),
+          snapshot.getVersion(),
           (format, directory, recheckExisting) ->
-              format.restore(directory, replica.getRecord().getSpec(), session, recheckExisting));
+              format.restore(directory, replica.getRecord().getSpec(), source, recheckExisting));
     } catch (CorruptCopyException e) {
-      session.markSuspect();
+      source.reportCorruption();
       throw e;
-    } finally {
-      session.close();
     }
   }
 
@@ -84,31 +98,39 @@ final class RemoteSnapshot {
    * @param isPermitted takes a member's record, which may show that the copy is sealed
    */
   static void patchStore(
-      RpcClient client,
+      RelayService relays,
       CopyStore store,
       CopyId copy,
       List<NodeAddress> members,
       Predicate<CopyRecord> isPermitted,
       TransferObserver observer)
       throws IOException {
-    List<SnapshotSession> sessions = new ArrayList<>();
+    List<SnapshotSessions> peers = new ArrayList<>();
     try {
       for (NodeAddress member : members) {
         OpenSnapshotRequest.Builder request =
             OpenSnapshotRequest.newBuilder().setCopy(copy).setAcceptsDamage(true);
         try {
-          sessions.add(SnapshotSession.open(client, member, request, observer));
+          peers.add(
+              SnapshotSessions.open(relays.getClient(), List.of(member.getAddress()), request));
         } catch (IOException e) {
           LOG.debug("Node {} cannot supply a patch", member.getNodeId(), e);
         }
       }
-      if (!sessions.isEmpty()
-          && sessions.stream()
-              .allMatch(session -> isPermitted.test(session.getResponse().getRecord()))) {
-        store.patchDamage(List.copyOf(sessions));
+      List<SnapshotSource> sources = new ArrayList<>();
+      for (SnapshotSessions peer : peers) {
+        if (!isPermitted.test(peer.getSnapshot().getRecord())) {
+          return;
+        }
+        sources.add(
+            new RelayedSnapshot(
+                peer.getPlan(), peer.getSnapshot(), relays.createRelay(peer.getPlan()), observer));
+      }
+      if (!sources.isEmpty()) {
+        store.patchDamage(sources);
       }
     } finally {
-      sessions.forEach(SnapshotSession::close);
+      peers.forEach(SnapshotSessions::close);
     }
   }
 

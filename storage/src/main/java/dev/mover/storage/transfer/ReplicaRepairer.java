@@ -31,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,6 +56,7 @@ public final class ReplicaRepairer {
 
   private final NamespaceGroup group;
   private final ReplicaSet replicas;
+  private final RelayService relays;
   private final NamespaceLocator namespaces;
   private final DiskSpace diskSpace;
   private final Semaphore permits = new Semaphore(CONCURRENCY);
@@ -63,7 +65,12 @@ public final class ReplicaRepairer {
   private final Queue<CopyId> scheduledChecks = new ConcurrentLinkedQueue<>();
 
   public ReplicaRepairer(
-      NamespaceGroup group, ReplicaSet replicas, NamespaceLocator namespaces, DiskSpace diskSpace) {
+      NamespaceGroup group,
+      ReplicaSet replicas,
+      RelayService relays,
+      NamespaceLocator namespaces,
+      DiskSpace diskSpace) {
+    this.relays = relays;
     this.diskSpace = diskSpace;
     this.namespaces = namespaces;
     this.group = group;
@@ -117,9 +124,9 @@ public final class ReplicaRepairer {
               && !flushUpTo(replica, record.getVersion())) {
             try {
               RemoteSnapshot.restoreReplica(
-                  group.getClient(),
+                  relays,
                   replica,
-                  peer,
+                  preferMember(peer, group.getPeers()),
                   record.getId(),
                   record.getVersion(),
                   version -> version >= record.getVersion(),
@@ -208,7 +215,7 @@ public final class ReplicaRepairer {
     replica.patchStore(
         store ->
             RemoteSnapshot.patchStore(
-                group.getClient(),
+                relays,
                 store,
                 replica.getId(),
                 group.getPeers(),
@@ -230,9 +237,9 @@ public final class ReplicaRepairer {
           }
           long requiredVersion = replica.getRecord().getVersion();
           RemoteSnapshot.restoreReplica(
-              group.getClient(),
+              relays,
               replica,
-              member,
+              preferMember(member, members),
               sourceCopy,
               isPeer ? requiredVersion : 0,
               version -> version >= requiredVersion,
@@ -248,6 +255,11 @@ public final class ReplicaRepairer {
       }
     }
     return false;
+  }
+
+  /** The first member is the primary, and the others share its load. */
+  private static List<NodeAddress> preferMember(NodeAddress primary, List<NodeAddress> members) {
+    return Stream.concat(Stream.of(primary), members.stream()).distinct().toList();
   }
 
   /** A restore reuses files, so it cannot repair an unreadable sector or a path of another type. */

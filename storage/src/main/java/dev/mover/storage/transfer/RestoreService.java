@@ -3,7 +3,6 @@ package dev.mover.storage.transfer;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.RateLimiter;
-import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.NodeAddress;
@@ -36,6 +35,7 @@ public final class RestoreService {
 
   private final NamespaceGroup group;
   private final ReplicaSet replicas;
+  private final RelayService relays;
   private final NamespaceLocator namespaces;
   private final DiskSpace diskSpace;
   private final SharedJobs<RestoreJob> jobs = new SharedJobs<>();
@@ -43,7 +43,12 @@ public final class RestoreService {
       CacheBuilder.newBuilder().expireAfterAccess(Duration.ofMinutes(1)).build();
 
   public RestoreService(
-      NamespaceGroup group, ReplicaSet replicas, NamespaceLocator namespaces, DiskSpace diskSpace) {
+      NamespaceGroup group,
+      ReplicaSet replicas,
+      RelayService relays,
+      NamespaceLocator namespaces,
+      DiskSpace diskSpace) {
+    this.relays = relays;
     this.group = group;
     this.replicas = replicas;
     this.namespaces = namespaces;
@@ -92,8 +97,7 @@ public final class RestoreService {
                 .formatted(group.getNodeId(), diskSpace.getFreeBytes(), request.getSizeBytes()),
             true);
       } else {
-        restoreFromAnyMember(
-            record.getPredecessor().getNamespace(), Copies.getPredecessorId(record));
+        restoreFromSource(record);
       }
     }
 
@@ -143,41 +147,44 @@ public final class RestoreService {
       return progress.setFinished(finished).setTransferredBytes(transferredBytes.get()).build();
     }
 
-    private void restoreFromAnyMember(String sourceNamespace, CopyId sourceCopy) {
-      List<NodeAddress> members = new ArrayList<>(namespaces.getMembers(sourceNamespace));
-      Collections.rotate(members, request.getSourceOffset());
-      List<IOException> failures = new ArrayList<>();
-      for (NodeAddress member : members) {
-        try {
+    private void restoreFromSource(CopyRecord record) {
+      try {
+        if (request.hasPlan()) {
+          relays.useRelay(
+              request.getPlan(),
+              relay ->
+                  RemoteSnapshot.restoreReplica(
+                      replica,
+                      new RelayedSnapshot(request.getPlan(), request.getSnapshot(), relay, this),
+                      this::isRetained));
+        } else {
+          List<NodeAddress> members =
+              new ArrayList<>(namespaces.getMembers(record.getPredecessor().getNamespace()));
+          Collections.shuffle(members);
           RemoteSnapshot.restoreReplica(
-              group.getClient(),
+              relays,
               replica,
-              member,
-              sourceCopy,
+              members,
+              Copies.getPredecessorId(record),
               request.getMinimumVersion(),
               this::isRetained,
               this);
-          Failpoints.reach("storage.afterRestore");
-          if (reportExistingReplica()) {
-            return;
-          }
-        } catch (IOException e) {
-          LOG.info(
-              "Cannot copy {} from node {}: {}",
-              Copies.formatId(sourceCopy),
-              member.getNodeId(),
-              e.getMessage());
-          failures.add(e);
         }
+        Failpoints.reach("storage.afterRestore");
+        if (!reportExistingReplica()) {
+          recordFailure("the restored replica is unavailable or outdated", false);
+        }
+      } catch (IOException e) {
+        LOG.info(
+            "Cannot copy {}: {}", Copies.formatId(Copies.getPredecessorId(record)), e.getMessage());
+        synchronized (this) {
+          progress.setSourceIsCorrupt(RemoteSnapshot.isCorruption(e));
+        }
+        recordFailure(
+            "cannot copy from namespace %s: %s"
+                .formatted(record.getPredecessor().getNamespace(), e.getMessage()),
+            diskSpace.getFreeBytes() == 0 || !diskSpace.hasSpaceFor(0));
       }
-      boolean isSourceLost =
-          !failures.isEmpty() && failures.stream().allMatch(RemoteSnapshot::isCorruption);
-      recordFailure(
-          "cannot copy from namespace "
-              + sourceNamespace
-              + ": "
-              + failures.stream().map(IOException::getMessage).distinct().toList(),
-          isSourceLost || diskSpace.getFreeBytes() == 0 || !diskSpace.hasSpaceFor(0));
     }
 
     /** Records success if the replica is complete, durable and recent enough. */

@@ -1,25 +1,34 @@
 package dev.mover.storage.transfer;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.replica.ReplicaFault;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcExchange;
 import dev.mover.rpc.RpcServer;
 import dev.mover.runtime.Failpoints;
+import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.storage.peer.FetchSnapshotRequest;
 import dev.mover.storage.peer.InlineFetch;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.OpenSnapshotRequest;
 import dev.mover.storage.peer.OpenSnapshotResponse;
 import dev.mover.storage.peer.PeerMethods;
+import dev.mover.storage.peer.PieceHeader;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaHandle;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.ReplicaUnavailableException;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.InvalidRequestException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -27,18 +36,32 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.StampedLock;
 
-/** The source side of restores: snapshot sessions, which expire unless their client renews them. */
+/**
+ * The source side of restores. The receivers of one transfer share a session, which expires unless
+ * it is used or renewed.
+ */
 public final class SnapshotService {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(2);
   private static final long SESSION_TIMEOUT_NANOS = Duration.ofSeconds(15).toNanos();
 
+  /** Other answers, which are mostly short, overtake the pieces that have waited less than this. */
+  private static final long PIECE_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final int PIECE_ADMISSION_BYTES = 16 << 10;
   private static final int MAX_INLINE_BYTES = 448 << 10;
 
   private final NamespaceGroup group;
   private final ReplicaSet replicas;
+  private final DelayProbes probes;
   private final Map<String, Session> sessions = new ConcurrentHashMap<>();
+  private final Striped<Lock> openLocks = Striped.lazyWeakLock(4096);
+
+  /** A late request must not open a session that nobody would close. */
+  private final Cache<String, Boolean> closedSessionIds =
+      CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMinutes(1)).build();
 
   /** Fetches hold the read lock; closing takes the write lock and never releases it. */
   private record Session(
@@ -49,7 +72,8 @@ public final class SnapshotService {
       StampedLock lock,
       AtomicLong renewedNanos) {}
 
-  public SnapshotService(NamespaceGroup group, ReplicaSet replicas) {
+  public SnapshotService(NamespaceGroup group, ReplicaSet replicas, DelayProbes probes) {
+    this.probes = probes;
     this.group = group;
     this.replicas = replicas;
   }
@@ -60,6 +84,7 @@ public final class SnapshotService {
     server.register(
         PeerMethods.CLOSE_SNAPSHOT,
         request -> {
+          closedSessionIds.put(request.getSessionId(), true);
           closeSession(request.getSessionId());
           replicas.findReplica(request.getSuspectCopy()).ifPresent(Scrubber::verifyReplica);
           return Empty.getDefaultInstance();
@@ -69,7 +94,8 @@ public final class SnapshotService {
   public void closeExpiredSessions() {
     sessions.forEach(
         (id, session) -> {
-          if (System.nanoTime() - session.renewedNanos().get() > SESSION_TIMEOUT_NANOS) {
+          if (System.nanoTime() - session.renewedNanos().get() > SESSION_TIMEOUT_NANOS
+              && !session.lock().isReadLocked()) {
             Thread.startVirtualThread(() -> closeSession(id));
           }
         });
@@ -78,7 +104,9 @@ public final class SnapshotService {
   private OpenSnapshotResponse handleOpen(OpenSnapshotRequest request)
       throws IOException, InterruptedException {
     OpenSnapshotResponse.Builder response =
-        OpenSnapshotResponse.newBuilder().setStatus(openSession(request));
+        OpenSnapshotResponse.newBuilder()
+            .setStatus(openSession(request))
+            .setFeatureLevel(FeatureLevel.CURRENT);
     if (response.getStatus() == OpenSnapshotResponse.Status.OPEN) {
       Session session = getSession(request.getSessionId());
       response.setVersion(session.version()).setRecord(session.replica().getRecord());
@@ -97,7 +125,8 @@ public final class SnapshotService {
   private InlineFetch serveInline(String sessionId, ByteString request) throws IOException {
     try {
       ByteString.Output output = ByteString.newOutput();
-      serveRequest(sessionId, request, output);
+      serveRequest(getSession(sessionId), request, output);
+      BackgroundScheduler.PROCESS.awaitUplink(output.size(), System.nanoTime());
       return InlineFetch.newBuilder()
           .setRequest(request)
           .setResponse(output.toByteString())
@@ -170,29 +199,93 @@ public final class SnapshotService {
     }
   }
 
-  private void serveFetch(FetchSnapshotRequest request, RpcExchange<Empty> exchange)
-      throws IOException {
-    exchange.respond(Empty.getDefaultInstance());
-    serveRequest(request.getSessionId(), request.getRequest(), exchange.getResponseBody());
+  private void serveFetch(FetchSnapshotRequest request, RpcExchange<PieceHeader> exchange)
+      throws IOException, InterruptedException {
+    Session session = joinSession(request);
+    awaitVersion(session, request.getMinimumVersion());
+    probes.recordReceiver(request.getReceiverAddress());
+    BackgroundScheduler scheduler = BackgroundScheduler.PROCESS;
+    if (!request.getIsPiece()) {
+      exchange.respond(PieceHeader.getDefaultInstance());
+      serveRequest(
+          session,
+          request.getRequest(),
+          scheduler.paceOutput(exchange.getResponseBody(), System.nanoTime()));
+      return;
+    }
+    long priority = System.nanoTime() + PIECE_DELAY_NANOS;
+    // A piece is read only when its turn has come, so a long queue takes no memory.
+    scheduler.awaitUplink(PIECE_ADMISSION_BYTES, priority);
+    ByteString bytes =
+        PieceContent.collectBytes(output -> serveRequest(session, request.getRequest(), output));
+    MemoryBudget.PROCESS.addUsage(MemoryPool.SENT_PIECES, bytes.size());
+    try {
+      new PieceContent(bytes, getStoreVersion(session)).send(exchange, priority);
+    } finally {
+      MemoryBudget.PROCESS.addUsage(MemoryPool.SENT_PIECES, -bytes.size());
+    }
   }
 
-  private void serveRequest(String sessionId, ByteString request, OutputStream response)
+  private Session joinSession(FetchSnapshotRequest request)
+      throws IOException, InterruptedException {
+    String sessionId = request.getSessionId();
+    Lock lock = openLocks.get(sessionId);
+    lock.lock();
+    try {
+      if (!sessions.containsKey(sessionId)
+          && request.hasCopy()
+          && closedSessionIds.getIfPresent(sessionId) == null) {
+        OpenSnapshotResponse.Status status =
+            openSession(
+                OpenSnapshotRequest.newBuilder()
+                    .setSessionId(sessionId)
+                    .setCopy(request.getCopy())
+                    .build());
+        if (status != OpenSnapshotResponse.Status.OPEN) {
+          throw new RpcException(RpcException.Status.INVALID, "the snapshot's status is " + status);
+        }
+      }
+      return getSession(sessionId);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private static void awaitVersion(Session session, long version)
+      throws RpcException, InterruptedException {
+    if (getStoreVersion(session) < version) {
+      var _ =
+          session.replica().awaitRecord(record -> record.getVersion() >= version, CATCH_UP_TIMEOUT);
+      session.replica().applyPendingChanges();
+    }
+    if (getStoreVersion(session) < version) {
+      throw new RpcException(
+          RpcException.Status.UNAVAILABLE, "the replica has not reached version " + version);
+    }
+  }
+
+  private static long getStoreVersion(Session session) {
+    return session.handle().getStore().getVersionedDigest().version();
+  }
+
+  private static void serveRequest(Session session, ByteString request, OutputStream response)
       throws IOException {
     Failpoints.reach("storage.serveSnapshot");
-    Session session = getSession(sessionId);
     long stamp = session.lock().tryReadLock();
     if (stamp == 0) {
       throw createExpiredException();
     }
     try {
       session.snapshot().serve(request, response);
+    } catch (InvalidRequestException e) {
+      throw new RpcException(RpcException.Status.INVALID, String.valueOf(e.getMessage()), e);
     } catch (IOException e) {
       if (session.replica().reportReadFailure(e) instanceof CorruptCopyException damage) {
         throw new RpcException(RpcException.Status.CORRUPT, String.valueOf(damage.getMessage()), e);
       }
       throw e;
-
     } finally {
+      session.renewedNanos().set(System.nanoTime());
       session.lock().unlockRead(stamp);
     }
   }

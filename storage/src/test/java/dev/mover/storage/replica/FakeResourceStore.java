@@ -1,5 +1,6 @@
 package dev.mover.storage.replica;
 
+import com.google.protobuf.ByteString;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.Digest;
 import dev.mover.protocol.ResourceKind;
@@ -53,6 +54,12 @@ public final class FakeResourceStore implements ResourceStore {
 
   @Override
   public void rebaseReplica(Path damagedDirectory, Path baseDirectory, ResourceSpec spec) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void readStoredPiece(
+      Path directory, ResourceSpec spec, ByteString request, OutputStream response) {
     throw new UnsupportedOperationException();
   }
 

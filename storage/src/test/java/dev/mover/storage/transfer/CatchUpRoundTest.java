@@ -56,7 +56,14 @@ final class CatchUpRoundTest {
               new GroupClient(client, () -> List.of(source.getAddress())),
               CatchUpRequest.getDefaultInstance());
       CatchUpRound round =
-          new CatchUpRound(new NamespaceGroup("node", client), replica, move, false);
+          new CatchUpRound(
+              new NamespaceGroup("node", client),
+              (_, _, _) -> {
+                throw new AssertionError("no bulk copy is expected");
+              },
+              replica,
+              move,
+              false);
       round.run();
       return round.getResult();
     }

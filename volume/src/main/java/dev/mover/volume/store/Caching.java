@@ -1,12 +1,12 @@
 package dev.mover.volume.store;
 
-import dev.mover.runtime.BulkIo;
+import dev.mover.runtime.background.BackgroundScheduler;
 
 /** Whether data passes through the page cache. */
 enum Caching {
   BUFFERED,
   DIRECT,
-  /** Direct, and through {@link BulkIo} so that it does not delay the log. */
+  /** Direct, and through {@link BackgroundScheduler} so that it does not delay the log. */
   BULK;
 
   /** Below this length, a device round trip costs more than the page cache does. */

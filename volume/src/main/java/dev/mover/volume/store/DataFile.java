@@ -2,7 +2,7 @@ package dev.mover.volume.store;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.mover.runtime.BulkIo;
+import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.volume.file.SparseFile;
 import java.io.IOException;
 
@@ -38,11 +38,11 @@ record DataFile(SparseFile buffered, SparseFile direct) {
     return caching == Caching.BUFFERED ? buffered : direct;
   }
 
-  /** A short transfer does not occupy the device, so it need not wait for long ones. */
-  private static <T> T runTransfer(ChunkRange range, Caching caching, BulkIo.Operation<T> operation)
+  private static <T> T runTransfer(
+      ChunkRange range, Caching caching, BackgroundScheduler.DiskOperation<T> operation)
       throws IOException {
-    return caching == Caching.BULK && Caching.forBulkTransfer(range) == Caching.BULK
-        ? BulkIo.runExclusively(operation)
+    return caching == Caching.BULK
+        ? BackgroundScheduler.PROCESS.runDiskOperation(range.getLengthBytes(), operation)
         : operation.runOperation();
   }
 }

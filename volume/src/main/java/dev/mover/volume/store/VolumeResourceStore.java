@@ -1,5 +1,6 @@
 package dev.mover.volume.store;
 
+import com.google.protobuf.ByteString;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.runtime.DurableFiles;
@@ -11,6 +12,7 @@ import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.volume.VolumeGeometry;
 import dev.mover.volume.file.SparseFile;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -96,6 +98,18 @@ public final class VolumeResourceStore implements ResourceStore {
         new VolumeRebase(damaged, base).addLaterWrites();
         store.flush();
         store.verify(true);
+      }
+    }
+  }
+
+  @Override
+  public void readStoredPiece(
+      Path directory, ResourceSpec spec, ByteString request, OutputStream response)
+      throws IOException {
+    try (VolumeFiles files = openFiles(directory, spec, SparseFile.Mode.READ_ONLY)) {
+      for (ChunkRange range :
+          ChunkRange.decodeAll(SnapshotRequest.parseFrom(request).getRanges())) {
+        files.readContent(range, Caching.forBulkTransfer(range)).writeTo(response);
       }
     }
   }

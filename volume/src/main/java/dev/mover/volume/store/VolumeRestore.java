@@ -1,12 +1,15 @@
 package dev.mover.volume.store;
 
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
+import static dev.mover.volume.VolumeGeometry.GROUP_CHUNKS;
 
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Digest;
+import dev.mover.runtime.ParallelTasks;
+import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.SnapshotSource;
-import dev.mover.volume.BulkTasks;
+import dev.mover.storage.spi.SnapshotSource.Piece;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -26,11 +29,15 @@ import java.util.Map;
  * its start can differ. The source captures the last pass at one version, so the result is exact.
  */
 final class VolumeRestore {
-  /** The groups that one request covers, at most 16 MiB of data. */
-  private static final int TASK_GROUPS = 32;
+  private static final int PIECE_CHUNKS = SnapshotSource.PIECE_BYTES / CHUNK_BYTES;
 
-  /** Dirty chunks are usually scattered, so a request for them covers more groups. */
-  private static final int TASK_CHUNKS = 1024;
+  /** A piece of a sparse volume covers more groups, but never more than this. */
+  private static final int MAX_PIECE_GROUPS = 8;
+
+  /** Below this size, opening the replica on other members costs more than it gains. */
+  private static final int MIN_STRIPED_CHUNKS = 8 * PIECE_CHUNKS;
+
+  private static final ByteString STRIPE_ID = ByteString.copyFromUtf8(VolumeFiles.DATA_FILE);
 
   private final VolumeFiles files;
   private final SnapshotSource source;
@@ -47,21 +54,34 @@ final class VolumeRestore {
   VolumeState copyFromSource() throws IOException {
     SnapshotDelta delta = fetchDelta(-1);
     while (delta.getCoverage() != SnapshotDelta.Coverage.CAPTURED) {
-      if (delta.getCoverage() == SnapshotDelta.Coverage.LISTED) {
-        BulkTasks.runAll(
-            partitionRanges(ChunkRange.decodeAll(delta.getWritten())).iterator(),
-            this::fetchChunks);
-      } else {
-        BulkTasks.runAll(
-            Iterators.partition(findDifferentGroups().stream().iterator(), TASK_GROUPS),
-            groups -> fetchChunks(findDifferentChunks(groups)));
-      }
+      copyPass(delta);
       SnapshotDelta previous = delta;
       delta = fetchDelta(previous.getVersion());
       source.reportRemainder(countRemainingChunks(previous, delta) * CHUNK_BYTES);
     }
     return new VolumeState(
         delta.getVersion(), Digest.fromBytes(delta.getDigest()), delta.getAllocatedChunkCount());
+  }
+
+  private void copyPass(SnapshotDelta delta) throws IOException {
+    if (delta.getCoverage() == SnapshotDelta.Coverage.LISTED) {
+      ParallelTasks.runAll(
+          partitionRanges(ChunkRange.decodeAll(delta.getWritten())),
+          SnapshotSource.computeConcurrency(delta.getAllocatedChunkCount() * CHUNK_BYTES),
+          ranges -> fetchChunks(ranges, delta));
+      return;
+    }
+    BitSet groups = findDifferentGroups();
+    long chunkCount = Math.max(delta.getAllocatedChunkCount(), 1);
+    int groupsPerPiece =
+        Math.clamp(
+            (long) PIECE_CHUNKS * groups.cardinality() / chunkCount,
+            PIECE_CHUNKS / GROUP_CHUNKS,
+            MAX_PIECE_GROUPS);
+    ParallelTasks.runAll(
+        Iterators.partition(groups.stream().iterator(), groupsPerPiece),
+        SnapshotSource.computeConcurrency(chunkCount * CHUNK_BYTES),
+        pieceGroups -> fetchChunks(findDifferentChunks(pieceGroups), delta));
   }
 
   /** Fetches a delta, and applies its zeroed ranges and any content that it carries. */
@@ -129,26 +149,35 @@ final class VolumeRestore {
     return ranges;
   }
 
-  private void fetchChunks(List<ChunkRange> ranges) throws IOException {
-    try (DataInputStream response =
-        new DataInputStream(source.fetch(encodeChunksRequest(ranges)))) {
-      receiveChunks(ranges, response);
-      requireEnd(response);
+  /** The content must be no older than {@code delta}, since the next lists only later writes. */
+  private void fetchChunks(List<ChunkRange> ranges, SnapshotDelta delta) throws IOException {
+    Piece piece =
+        new Piece(
+            encodeChunksRequest(ranges),
+            delta.getVersion(),
+            delta.getAllocatedChunkCount() < MIN_STRIPED_CHUNKS ? ByteString.EMPTY : STRIPE_ID);
+    SnapshotSource.VerifiedTransfer transfer =
+        sender ->
+            sender.receivePiece(
+                piece,
+                content -> {
+                  receiveChunks(ranges, new DataInputStream(content));
+                  requireEnd(content);
+                });
+    try {
+      transfer.runTransfer(source);
+    } catch (CorruptCopyException e) {
+      source.retryWithEachSender(e, transfer);
     }
   }
 
-  /** Hashes each chunk once, as read back, which checks the source, the network and the write. */
+  /** The sweep reads the chunks back from the disk before it deletes the source. */
   private void receiveChunks(List<ChunkRange> ranges, DataInputStream response) throws IOException {
     for (ChunkRange range : ranges) {
       ChunkContent received = ChunkContent.readFrom(response, range);
+      var _ = received.getVerifiedData(files.getHasher(), "the source replica");
       for (ChunkRun run : received.toRuns()) {
         files.writeRun(run, Caching.forBulkTransfer(ChunkRange.ofRun(run)));
-      }
-      ByteString stored = files.readData(range, Caching.forBulkTransfer(range));
-      if (!received.withData(stored).findMismatches(files.getHasher()).isEmpty()) {
-        received.getVerifiedData(files.getHasher(), "the source replica");
-        throw new IOException(
-            "%s: %s differ from the data just written".formatted(files.getDirectory(), range));
       }
       files.recomputeSum(range.getFirstGroup());
     }
@@ -177,7 +206,7 @@ final class VolumeRestore {
     long chunkCount = 0;
     for (ChunkRange range : ranges) {
       if (tasks.isEmpty()
-          || (chunkCount >= TASK_CHUNKS
+          || (chunkCount >= PIECE_CHUNKS
               && tasks.getLast().getLast().getFirstGroup() != range.getFirstGroup())) {
         tasks.add(new ArrayList<>());
         chunkCount = 0;

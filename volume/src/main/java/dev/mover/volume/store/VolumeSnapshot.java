@@ -2,6 +2,8 @@ package dev.mover.volume.store;
 
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.InvalidRequestException;
@@ -15,8 +17,8 @@ import java.util.Optional;
 
 /**
  * The source side of {@link VolumeRestore}. It preserves no old data: it serves current content and
- * tells the restore what has changed since. Requests change nothing, so any number of restores may
- * share a snapshot.
+ * tells the restore what has changed since. Restores that share a snapshot get equal deltas, and
+ * therefore request equal pieces.
  */
 final class VolumeSnapshot implements CopySnapshot {
   /** The largest remainder that is read while changes wait: two of the largest changes. */
@@ -25,6 +27,10 @@ final class VolumeSnapshot implements CopySnapshot {
   private final VolumeReplica replica;
   private final VolumeFiles files;
   private final ChangeTracker.Subscription subscription;
+
+  /** The latest deltas without content, by the version that they start from. */
+  private final Cache<Long, SnapshotDelta> deltas =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(4).build();
 
   VolumeSnapshot(VolumeReplica replica) throws IOException {
     this.replica = replica;
@@ -70,6 +76,11 @@ final class VolumeSnapshot implements CopySnapshot {
 
   /** Merges the tracked runs without the lock, and takes it only if the remainder is small. */
   private void writeDelta(long sinceVersion, OutputStream response) throws IOException {
+    SnapshotDelta earlierAnswer = deltas.getIfPresent(sinceVersion);
+    if (earlierAnswer != null) {
+      earlierAnswer.writeDelimitedTo(response);
+      return;
+    }
     SnapshotDelta.Builder delta = SnapshotDelta.newBuilder().setVersion(sinceVersion);
     DirtyChunks dirty = new DirtyChunks();
     List<ChunkContent> captured =
@@ -80,7 +91,11 @@ final class VolumeSnapshot implements CopySnapshot {
       delta.setWritten(ChunkRange.encodeAll(dirty.getWrittenRanges()));
       delta.setZeroed(ChunkRange.encodeAll(dirty.getZeroedRanges()));
     }
-    delta.build().writeDelimitedTo(response);
+    SnapshotDelta answer =
+        delta.getCoverage() == SnapshotDelta.Coverage.CAPTURED
+            ? delta.build()
+            : deltas.asMap().computeIfAbsent(sinceVersion, _ -> delta.build());
+    answer.writeDelimitedTo(response);
     for (ChunkContent content : captured) {
       content.writeTo(response);
     }

@@ -157,7 +157,9 @@ class VolumeRestoreTest extends TemporaryDirectoryTest {
       assertThat(
               new VolumeResourceStore().open(getDestination(), TestVolume.createSpec(SIZE_BYTES)))
           .isEmpty();
-      assertThat(assertRestores(new LocalSource(source), source, false)).isLessThan(17L * MIB);
+      assertThat(
+              failing.fetchedBytes.get() + assertRestores(new LocalSource(source), source, false))
+          .isLessThan(41L * MIB);
     }
   }
 

@@ -1,0 +1,133 @@
+package dev.mover.git.store;
+
+import com.google.protobuf.ByteString;
+import dev.mover.git.store.ChunkedFile.Chunk;
+import dev.mover.protocol.FeatureLevel;
+import dev.mover.runtime.ParallelTasks;
+import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.SnapshotSource;
+import dev.mover.storage.spi.SnapshotSource.Piece;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Fetches packs under their final names, as pieces in file order. No progress is recorded: after an
+ * interruption, a chunk whose checksum already matches is not fetched again, and at most two were
+ * unfinished.
+ */
+final class PackDownload {
+  /** Below this size, opening the replica on other members costs more than it gains. */
+  private static final int MIN_STRIPED_FILE_BYTES = 8 << 20;
+
+  private final PackDirectory packs;
+  private final SnapshotSource source;
+  private final int pieceBytes;
+
+  PackDownload(PackDirectory packs, SnapshotSource source) {
+    this.packs = packs;
+    this.source = source;
+    pieceBytes =
+        source.getFeatureLevel() > FeatureLevel.BASELINE
+            ? SnapshotSource.PIECE_BYTES
+            : ChunkedFile.CHUNK_BYTES;
+  }
+
+  /** The directory may hold parts of the packs in {@code heldPackIds}. */
+  void fetchPacks(List<StoredPack> missing, Set<String> heldPackIds) throws IOException {
+    record ChunkId(String fileName, int index) {}
+    Set<ChunkId> storedChunks = ConcurrentHashMap.newKeySet();
+    ParallelTasks.runAll(
+        PackDirectory.listChunks(
+            missing.stream().filter(pack -> heldPackIds.contains(pack.record().getId())).toList()),
+        PackDirectory.CHUNK_CONCURRENCY,
+        chunk -> {
+          if (PackFile.isStored(packs.getPath(chunk.file()), chunk)) {
+            storedChunks.add(new ChunkId(chunk.file().name(), chunk.index()));
+          }
+        });
+    record PieceTask(ChunkDownload chunk, int index) {}
+    List<PieceTask> tasks = new ArrayList<>();
+    for (StoredPack pack : missing) {
+      for (ChunkedFile file : pack.getFiles()) {
+        ByteString contentId = pack.computeContentId(file);
+        for (Chunk chunk : file.getChunks()) {
+          if (!storedChunks.contains(new ChunkId(file.name(), chunk.index()))) {
+            ChunkDownload download = new ChunkDownload(chunk, contentId);
+            for (int index = 0; index < download.checksums.length; index++) {
+              tasks.add(new PieceTask(download, index));
+            }
+          }
+        }
+      }
+    }
+    ParallelTasks.runAll(
+        tasks,
+        SnapshotSource.computeConcurrency((long) tasks.size() * SnapshotSource.PIECE_BYTES),
+        task -> task.chunk().fetchAndVerify(task.index()));
+  }
+
+  /** The pieces of one chunk arrive in any order, and the last one verifies the whole. */
+  private final class ChunkDownload {
+    private final Chunk chunk;
+    private final ByteString contentId;
+    private final int[] checksums;
+    private final AtomicInteger receivedCount = new AtomicInteger();
+
+    ChunkDownload(Chunk chunk, ByteString contentId) {
+      this.chunk = chunk;
+      this.contentId = contentId;
+      checksums = new int[Math.ceilDiv(chunk.getSizeBytes(), pieceBytes)];
+    }
+
+    void fetchAndVerify(int index) throws IOException {
+      fetchPiece(source, index);
+      if (receivedCount.incrementAndGet() < checksums.length) {
+        return;
+      }
+      try {
+        verifyChunk();
+      } catch (CorruptCopyException e) {
+        source.retryWithEachSender(
+            e,
+            sender -> {
+              for (int retryIndex = 0; retryIndex < checksums.length; retryIndex++) {
+                fetchPiece(sender, retryIndex);
+              }
+              verifyChunk();
+            });
+      }
+    }
+
+    private void fetchPiece(SnapshotSource sender, int index) throws IOException {
+      int position = index * pieceBytes;
+      int length = getPieceLength(index);
+      long fileBytes = chunk.file().getSizeBytes();
+      sender.receivePiece(
+          new Piece(
+              RepositorySnapshot.encodeRangeRequest(contentId, chunk, position, length),
+              0,
+              fileBytes < MIN_STRIPED_FILE_BYTES ? ByteString.EMPTY : contentId),
+          content -> {
+            try (PackFile file = PackFile.openForWriting(packs.getPath(chunk.file()), fileBytes)) {
+              checksums[index] = file.writeRange(chunk.getOffset() + position, length, content);
+            }
+          });
+    }
+
+    private void verifyChunk() throws CorruptCopyException {
+      int checksum = checksums[0];
+      for (int index = 1; index < checksums.length; index++) {
+        checksum = Crc32cMath.concatenate(checksum, checksums[index], getPieceLength(index));
+      }
+      chunk.verifyChecksum(checksum);
+    }
+
+    private int getPieceLength(int index) {
+      return Math.min(pieceBytes, chunk.getSizeBytes() - index * pieceBytes);
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package dev.mover.protocol.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import org.junit.jupiter.api.Test;
+
+class SenderSelectorTest {
+  private static final long MILLISECOND = 1_000_000;
+  private static final List<String> SENDERS = List.of("a", "b", "slow");
+
+  private record Request(String sender, long startNanos, long endNanos) {}
+
+  private final SenderSelector selector = new SenderSelector();
+
+  /** Each sender answers one request at a time; the slow one takes four times as long. */
+  @Test
+  void sharesFollowTheSendersSpeeds() {
+    PriorityQueue<Request> requests =
+        new PriorityQueue<>(Comparator.comparingLong(Request::endNanos));
+    Map<String, Long> idleNanos = new HashMap<>();
+    Map<String, Integer> counts = new HashMap<>();
+    long nowNanos = 0;
+    for (int index = 0; index < 9000; index++) {
+      if (requests.size() == 16) {
+        Request finished = requests.remove();
+        nowNanos = finished.endNanos();
+        selector.endRequest(finished.sender(), finished.startNanos(), nowNanos);
+      }
+      String sender = selector.beginRequest(SENDERS, index, nowNanos);
+      long endNanos =
+          Math.max(nowNanos, idleNanos.getOrDefault(sender, 0L))
+              + (sender.equals("slow") ? 80 : 20) * MILLISECOND;
+      idleNanos.put(sender, endNanos);
+      counts.merge(sender, 1, Integer::sum);
+      requests.add(new Request(sender, nowNanos, endNanos));
+    }
+    assertThat(counts.get("slow")).isBetween(900, 1100);
+    assertThat(counts.get("a")).isBetween(3900, 4100);
+  }
+
+  @Test
+  void failedSenderIsTheLastChoiceUntilItsPenaltyDecays() {
+    selector.recordFailure("a", 0);
+    assertThat(selector.rankSenders(SENDERS, 0, 10_000 * MILLISECOND)).endsWith("a");
+    assertThat(selector.rankSenders(SENDERS, 0, 60_000 * MILLISECOND)).startsWith("a");
+  }
+}

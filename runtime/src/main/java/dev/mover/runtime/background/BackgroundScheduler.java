@@ -1,0 +1,141 @@
+package dev.mover.runtime.background;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Meters a node's background use of its disk and its uplink, so that clients and the log find both
+ * without a queue. Each has a {@link PacedQueue} whose rate follows the measured queueing delay, so
+ * there is nothing to tune, and nodes that share a device or a link adapt to each other.
+ * Thread-safe.
+ */
+public final class BackgroundScheduler {
+  /** The largest disk operation. The log's writes wait behind whatever the device has queued. */
+  public static final int MAX_OPERATION_BYTES = 1 << 20;
+
+  private static final int MAX_DISK_OPERATION_COUNT = Integer.getInteger("mover.diskDepth", 4);
+  private static final Duration DISK_TARGET_DELAY =
+      Duration.ofNanos(Long.getLong("mover.diskTarget", 3000) * 1000);
+  private static final Duration UPLINK_TARGET_DELAY =
+      Duration.ofNanos(Long.getLong("mover.linkTarget", 1000) * 1000);
+  private static final int SYNC_SAMPLE_COUNT = 5;
+
+  /** One write to a socket occupies the link for about this long. */
+  private static final double QUANTUM_SECONDS = 0.0005;
+
+  private static final int MIN_QUANTUM_BYTES = 16 << 10;
+  private static final int MAX_QUANTUM_BYTES = 120 << 10;
+
+  /** Declared after the constants that its construction reads. */
+  public static final BackgroundScheduler PROCESS = new BackgroundScheduler();
+
+  /** A read, a write or a truncation. It must not wait for another background operation. */
+  @FunctionalInterface
+  public interface DiskOperation<T> {
+    T runOperation() throws IOException;
+  }
+
+  private final PacedQueue disk =
+      new PacedQueue(DISK_TARGET_DELAY, 64 << 20, MAX_DISK_OPERATION_COUNT);
+  private final PacedQueue uplink =
+      new PacedQueue(UPLINK_TARGET_DELAY, 16 << 20, Integer.MAX_VALUE);
+
+  // The monitor guards these fields.
+  private final long[] syncSamplesNanos = new long[SYNC_SAMPLE_COUNT];
+  private long syncCount;
+  private long lastSyncNanos;
+  private @Nullable BaseDelay syncBase;
+
+  public PacedQueue getDisk() {
+    return disk;
+  }
+
+  public PacedQueue getUplink() {
+    return uplink;
+  }
+
+  public <T> T runDiskOperation(long costBytes, DiskOperation<T> operation) throws IOException {
+    disk.beginWork(costBytes, System.nanoTime());
+    try {
+      return operation.runOperation();
+    } finally {
+      disk.endWork();
+    }
+  }
+
+  /** Waits before work that the device performs later, such as that of an unlink. */
+  public void awaitDisk(long costBytes) {
+    disk.beginWork(costBytes, System.nanoTime());
+    disk.endWork();
+  }
+
+  /** Takes the duration of a small durable write. The median ignores the log's large batches. */
+  public synchronized void recordSync(long durationNanos) {
+    lastSyncNanos = System.nanoTime();
+    syncSamplesNanos[(int) (syncCount++ % SYNC_SAMPLE_COUNT)] = durationNanos;
+    if (syncCount >= SYNC_SAMPLE_COUNT) {
+      long[] sorted = syncSamplesNanos.clone();
+      Arrays.sort(sorted);
+      long medianNanos = sorted[SYNC_SAMPLE_COUNT / 2];
+      if (syncBase == null) {
+        syncBase = new BaseDelay(medianNanos, lastSyncNanos);
+      }
+      disk.recordDelay(syncBase.addSample(medianNanos, lastSyncNanos));
+    }
+  }
+
+  /** Returns whether no sync has been recorded for {@code age}. */
+  public synchronized boolean needsSyncSample(Duration age) {
+    return syncCount == 0 || System.nanoTime() - lastSyncNanos > age.toNanos();
+  }
+
+  /** Waits before {@code byteCount} bytes are sent at once. */
+  public void awaitUplink(long byteCount, long priority) {
+    uplink.beginWork(byteCount, priority);
+    uplink.endWork();
+  }
+
+  /**
+   * Returns a stream that passes its bytes to {@code socket} in paced quanta. Streams with a lower
+   * {@code priority} go first, so that few are in progress at a time. The caller flushes it.
+   */
+  public OutputStream paceOutput(OutputStream socket, long priority) {
+    return new OutputStream() {
+      private int creditBytes;
+
+      @Override
+      public void write(int value) throws IOException {
+        write(new byte[] {(byte) value}, 0, 1);
+      }
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        Objects.checkFromIndexSize(offset, length, bytes.length);
+        for (int position = 0; position < length; ) {
+          if (creditBytes == 0) {
+            socket.flush();
+            creditBytes =
+                Math.clamp(
+                    (long) (uplink.getBytesPerSecond() * QUANTUM_SECONDS),
+                    MIN_QUANTUM_BYTES,
+                    MAX_QUANTUM_BYTES);
+            awaitUplink(creditBytes, priority);
+          }
+          int partBytes = Math.min(creditBytes, length - position);
+          socket.write(bytes, offset + position, partBytes);
+          creditBytes -= partBytes;
+          position += partBytes;
+        }
+      }
+
+      @Override
+      public void flush() throws IOException {
+        socket.flush();
+      }
+    };
+  }
+}

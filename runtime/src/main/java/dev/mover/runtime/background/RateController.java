@@ -1,0 +1,84 @@
+package dev.mover.runtime.background;
+
+import java.time.Duration;
+
+/**
+ * Finds the rate at which background work keeps a resource's queueing delay at a target, as LEDBAT
+ * (RFC 6817) does with a window. Not thread-safe.
+ *
+ * <p>The estimate of the spare capacity integrates the delay's distance from the target. The rate
+ * is that estimate, less a term that drains an existing queue. The longer there has been no queue
+ * at all, the faster the estimate grows.
+ */
+final class RateController {
+  /** A queue above the target is drained within about this time. */
+  private static final double DRAIN_SECONDS = 0.04;
+
+  /** Twice the square of {@link #DRAIN_SECONDS}, which makes the loop settle without ringing. */
+  private static final double INTEGRATION_SQUARE_SECONDS = 0.0032;
+
+  /** A burst of clients' traffic causes long delays, which say little about the capacity. */
+  private static final double MAX_INTEGRATED_ERROR_SECONDS = 0.01;
+
+  private static final double MIN_RATE_FRACTION = 0.1;
+
+  /** Growth is twice as fast after this time without a queue, and then rises quadratically. */
+  private static final double ACCELERATION_SECONDS = 0.25;
+
+  /** The estimate doubles in 150 ms at most. */
+  private static final double MAX_GROWTH_PER_SECOND = 4.6;
+
+  private static final double MAX_STEP_SECONDS = 0.02;
+  private static final long SAMPLE_EXPIRY_NANOS = Duration.ofMillis(500).toNanos();
+
+  private final double targetSeconds;
+  private final double minBytesPerSecond;
+  private double capacityBytesPerSecond;
+  private double queueFreeSeconds = 1;
+  private long delayNanos;
+  private long sampleNanos;
+  private long updateNanos;
+
+  /** The rate never falls below a quarter of {@code initialBytesPerSecond}. */
+  RateController(Duration target, long initialBytesPerSecond, long nowNanos) {
+    targetSeconds = target.toNanos() / 1e9;
+    capacityBytesPerSecond = (double) initialBytesPerSecond;
+    minBytesPerSecond = initialBytesPerSecond / 4.0;
+    updateNanos = nowNanos;
+  }
+
+  void recordDelay(long queueingDelayNanos, long nowNanos) {
+    delayNanos = queueingDelayNanos;
+    sampleNanos = nowNanos;
+  }
+
+  long getDelayNanos(long nowNanos) {
+    return nowNanos - sampleNanos < SAMPLE_EXPIRY_NANOS ? delayNanos : 0;
+  }
+
+  /**
+   * Returns the rate in bytes per second.
+   *
+   * @param isLimiting work has waited for the rate since the last call; only then may it rise
+   */
+  double updateRate(boolean isLimiting, long nowNanos) {
+    double stepSeconds = Math.min((nowNanos - updateNanos) / 1e9, MAX_STEP_SECONDS);
+    updateNanos = nowNanos;
+    double errorSeconds = getDelayNanos(nowNanos) / 1e9 - targetSeconds;
+    queueFreeSeconds = errorSeconds < -targetSeconds / 2 ? queueFreeSeconds + stepSeconds : 0;
+    double acceleration = 1 + Math.pow(queueFreeSeconds / ACCELERATION_SECONDS, 2);
+    double growth =
+        Math.min(
+            -Math.min(errorSeconds, MAX_INTEGRATED_ERROR_SECONDS)
+                / INTEGRATION_SQUARE_SECONDS
+                * acceleration,
+            MAX_GROWTH_PER_SECOND);
+    if (isLimiting || growth < 0) {
+      capacityBytesPerSecond =
+          Math.max(capacityBytesPerSecond * Math.exp(growth * stepSeconds), minBytesPerSecond);
+    }
+    return Math.max(
+        capacityBytesPerSecond * Math.clamp(1 - errorSeconds / DRAIN_SECONDS, MIN_RATE_FRACTION, 1),
+        minBytesPerSecond);
+  }
+}

@@ -1,0 +1,97 @@
+package dev.mover.runtime.background;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Controllers send into a simulated FIFO link, and learn its delay 10 ms late. */
+class RateControllerTest {
+  private static final long STEP_NANOS = 1_000_000;
+  private static final int FEEDBACK_STEP_COUNT = 10;
+
+  private record Result(double utilization, double maxDelayMillis) {}
+
+  private final Deque<Long> feedbackNanos = new ArrayDeque<>();
+  private long nowNanos;
+  private double queuedBytes;
+
+  @Test
+  void findsTheCapacityOfAnyLink() {
+    for (double capacity : new double[] {12e6, 50e6, 1.25e9}) {
+      List<RateController> controllers = createControllers(1);
+      runLink(controllers, capacity, 0, 3);
+      Result result = runLink(controllers, capacity, 0, 5);
+      assertThat(result.utilization()).as("at %s B/s", capacity).isGreaterThan(0.95);
+      assertThat(result.maxDelayMillis()).as("at %s B/s", capacity).isLessThan(2);
+    }
+  }
+
+  @Test
+  void yieldsToClientsAndTakesTheCapacityBack() {
+    List<RateController> controllers = createControllers(1);
+    runLink(controllers, 100e6, 0, 3);
+    runLink(controllers, 100e6, 70e6, 2);
+    assertThat(runLink(controllers, 100e6, 70e6, 2).maxDelayMillis()).isLessThan(2);
+    runLink(controllers, 100e6, 0, 2);
+    assertThat(runLink(controllers, 100e6, 0, 2).utilization()).isGreaterThan(0.95);
+  }
+
+  @Test
+  void severalNodesShareOneResource() {
+    List<RateController> controllers = createControllers(9);
+    runLink(controllers, 1e9, 0, 3);
+    Result result = runLink(controllers, 1e9, 0, 5);
+    assertThat(result.utilization()).isGreaterThan(0.95);
+    assertThat(result.maxDelayMillis()).isLessThan(2);
+  }
+
+  @Test
+  void rateDoesNotRiseWhileItIsUnused() {
+    RateController controller = createControllers(1).getFirst();
+    for (int step = 0; step < 10_000; step++) {
+      assertThat(controller.updateRate(false, nowNanos += STEP_NANOS)).isEqualTo(16 << 20);
+    }
+  }
+
+  @Test
+  void baseDelayForgetsLatencyThatNoLongerOccurs() {
+    BaseDelay base = new BaseDelay(1000, 0);
+    assertThat(base.addSample(5000, 1)).isEqualTo(4000);
+    assertThat(base.addSample(5000, PacedQueue.PAUSE_PERIOD_NANOS)).isEqualTo(4000);
+    assertThat(base.addSample(5000, 2 * PacedQueue.PAUSE_PERIOD_NANOS)).isZero();
+  }
+
+  private List<RateController> createControllers(int count) {
+    queuedBytes = 0;
+    feedbackNanos.clear();
+    return Stream.generate(() -> new RateController(Duration.ofMillis(1), 16 << 20, nowNanos))
+        .limit(count)
+        .toList();
+  }
+
+  private Result runLink(
+      List<RateController> controllers, double capacity, double clientBytesPerSecond, int seconds) {
+    double sentBytes = 0;
+    double maxDelayMillis = 0;
+    for (int step = 0; step < seconds * 1000; step++) {
+      nowNanos += STEP_NANOS;
+      long delayNanos = feedbackNanos.size() < FEEDBACK_STEP_COUNT ? 0 : feedbackNanos.remove();
+      queuedBytes += clientBytesPerSecond / 1000;
+      for (RateController controller : controllers) {
+        controller.recordDelay(delayNanos, nowNanos);
+        queuedBytes += controller.updateRate(true, nowNanos) / 1000;
+      }
+      double stepBytes = Math.min(queuedBytes, capacity / 1000);
+      queuedBytes -= stepBytes;
+      sentBytes += stepBytes;
+      feedbackNanos.add((long) (queuedBytes / capacity * 1e9));
+      maxDelayMillis = Math.max(maxDelayMillis, queuedBytes / capacity * 1000);
+    }
+    return new Result(sentBytes / seconds / capacity, maxDelayMillis);
+  }
+}

@@ -1,0 +1,177 @@
+package dev.mover.storage.transfer;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.hash.Hashing;
+import dev.mover.protocol.CopyId;
+import dev.mover.protocol.transfer.RelayRouter;
+import dev.mover.rpc.RpcClient;
+import dev.mover.rpc.RpcException;
+import dev.mover.storage.peer.NamespaceGroup;
+import dev.mover.storage.peer.PeerMethods;
+import dev.mover.storage.peer.RelayPieceRequest;
+import dev.mover.storage.peer.TransferPlan;
+import dev.mover.storage.spi.SnapshotSource.Piece;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One receiver's part in a transfer: it gets each piece for the local restore and for the other
+ * receivers so that the source sends it once. Thread-safe.
+ *
+ * <p>A piece comes from the first of: the {@link PieceCache}, the local files, the relay that the
+ * {@link RelayRouter} names, the files of a peer that was given it earlier, the source. Nothing
+ * waits for another receiver's progress, and no receiver trusts another: each verifies the source's
+ * checksums.
+ */
+final class PieceRelay {
+  private static final Logger LOG = LoggerFactory.getLogger(PieceRelay.class);
+
+  /** A receiver that lags by more pieces than this fetches them from the source again. */
+  private static final int MAX_REMEMBERED_PIECE_COUNT = 16_384;
+
+  /** Reads back a piece that the local restore has written. */
+  @FunctionalInterface
+  interface StoredPieceReader {
+    PieceContent readPiece(CopyId copy, Piece piece) throws IOException;
+  }
+
+  private enum Progress {
+    FETCHED,
+    STORED
+  }
+
+  private final RpcClient client;
+  private final TransferPlan plan;
+  private final String localAddress;
+  private final SenderGroup senders;
+  private final PieceCache cache;
+  private final StoredPieceReader storedPieces;
+  private final RelayRouter router;
+  private final Cache<Piece, Progress> history =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_REMEMBERED_PIECE_COUNT).build();
+  private final AtomicLong newestVersion = new AtomicLong();
+
+  PieceRelay(
+      RpcClient client,
+      TransferPlan plan,
+      String localAddress,
+      SenderGroup senders,
+      PieceCache cache,
+      StoredPieceReader storedPieces) {
+    this.client = client;
+    this.plan = plan;
+    this.localAddress = localAddress;
+    this.senders = senders;
+    this.cache = cache;
+    this.storedPieces = storedPieces;
+    router = new RelayRouter(plan.getReceiversList(), localAddress, plan.getSessionId().hashCode());
+  }
+
+  SenderGroup getSenders() {
+    return senders;
+  }
+
+  /** Returns a piece for the local restore. */
+  PieceContent fetchPiece(Piece piece) throws IOException {
+    return getPiece(piece, localAddress);
+  }
+
+  /** Returns a piece for the receiver at the address {@code reader}. */
+  PieceContent getPiece(Piece piece, String reader) throws IOException {
+    List<String> readers = new ArrayList<>();
+    if (history.getIfPresent(piece) == null) {
+      readers.addAll(router.listDependents(hashPiece(piece), System.nanoTime()));
+      readers.add(localAddress);
+    }
+    return cache.getPiece(
+        new PieceCache.Key(plan.getSessionId(), piece), reader, readers, () -> loadPiece(piece));
+  }
+
+  void markStored(Piece piece) {
+    history.put(piece, Progress.STORED);
+  }
+
+  /** The files may since have received newer content for the same range. */
+  Optional<PieceContent> findStoredPiece(Piece piece) {
+    if (history.getIfPresent(piece) != Progress.STORED) {
+      return Optional.empty();
+    }
+    try {
+      PieceContent stored = storedPieces.readPiece(plan.getDestinationCopy(), piece);
+      return Optional.of(
+          new PieceContent(stored.bytes(), Math.max(stored.version(), newestVersion.get())));
+    } catch (IOException e) {
+      LOG.debug("A stored piece of transfer {} is unreadable", plan.getSessionId(), e);
+      return Optional.empty();
+    }
+  }
+
+  /** Must precede the write of content from {@code version}. */
+  void recordVersion(long version) {
+    newestVersion.accumulateAndGet(version, Math::max);
+  }
+
+  /** Returns the newest version that any received piece may reflect. */
+  long getNewestVersion() {
+    return newestVersion.get();
+  }
+
+  private PieceContent loadPiece(Piece piece) throws IOException {
+    Optional<PieceContent> content = findStoredPiece(piece).or(() -> fetchFromRelay(piece));
+    if (history.asMap().putIfAbsent(piece, Progress.FETCHED) != null) {
+      for (String peer : router.listPeers(System.nanoTime())) {
+        content = content.or(() -> requestPiece(peer, piece, /* isStoredOnly= */ true));
+      }
+    }
+    return content.isPresent() ? content.get() : senders.fetchPiece(piece);
+  }
+
+  private Optional<PieceContent> fetchFromRelay(Piece piece) {
+    for (int attempt = 1; attempt < plan.getReceiversCount(); attempt++) {
+      Optional<PieceContent> content =
+          router
+              .findRelay(hashPiece(piece), System.nanoTime())
+              .flatMap(relay -> requestPiece(relay, piece, /* isStoredOnly= */ false));
+      if (content.isPresent()) {
+        return content;
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<PieceContent> requestPiece(String peer, Piece piece, boolean isStoredOnly) {
+    RelayPieceRequest request =
+        RelayPieceRequest.newBuilder()
+            .setPlan(plan)
+            .setReceiverAddress(localAddress)
+            .setRequest(piece.request())
+            .setMinimumVersion(piece.minimumVersion())
+            .setStripeId(piece.stripeId())
+            .setStoredOnly(isStoredOnly)
+            .build();
+    try {
+      return Optional.of(
+          PieceContent.receive(
+              client.open(
+                  peer, PeerMethods.RELAY_PIECE, request, NamespaceGroup.BULK_CALL_TIMEOUT)));
+    } catch (IOException e) {
+      boolean isAbsent =
+          e instanceof RpcException error && error.getStatus() == RpcException.Status.INVALID;
+      if (!isStoredOnly || !isAbsent) {
+        LOG.debug("Transfer {} bypasses the relay {}", plan.getSessionId(), peer, e);
+        router.recordFailure(peer, System.nanoTime());
+      }
+      return Optional.empty();
+    }
+  }
+
+  private static int hashPiece(Piece piece) {
+    return Hashing.murmur3_32_fixed().hashBytes(piece.request().asReadOnlyByteBuffer()).asInt();
+  }
+}

@@ -1,0 +1,146 @@
+package dev.mover.storage.transfer;
+
+import dev.mover.protocol.transfer.SenderSelector;
+import dev.mover.rpc.RpcClient;
+import dev.mover.rpc.RpcException;
+import dev.mover.rpc.RpcExchange;
+import dev.mover.rpc.RpcServer;
+import dev.mover.runtime.Failpoints;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.storage.peer.PeerMethods;
+import dev.mover.storage.peer.PieceHeader;
+import dev.mover.storage.peer.RelayPieceRequest;
+import dev.mover.storage.peer.TransferPlan;
+import dev.mover.storage.replica.ReplicaSet;
+import dev.mover.storage.spi.ResourceStore;
+import dev.mover.storage.spi.SnapshotSource.Piece;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The {@link PieceRelay} of each transfer that this node receives. A relay is created by its first
+ * user, which may be another receiver, and outlives the local restore for those that are slower.
+ */
+public final class RelayService {
+  private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(15).toNanos();
+
+  private record Transfer(PieceRelay relay, int userCount, long lastUseNanos) {}
+
+  @FunctionalInterface
+  interface RelayAction {
+    void run(PieceRelay relay) throws IOException;
+  }
+
+  private final RpcClient client;
+  private final String nodeAddress;
+  private final DelayProbes probes;
+  private final PieceRelay.StoredPieceReader storedPieces;
+  private final SenderSelector selector = new SenderSelector();
+  private final PieceCache cache;
+  private final Map<String, Transfer> transfers = new ConcurrentHashMap<>();
+
+  public RelayService(
+      RpcClient client,
+      String nodeAddress,
+      ReplicaSet replicas,
+      List<ResourceStore> formats,
+      DelayProbes probes) {
+    this(client, nodeAddress, new StoredPieces(replicas, formats), probes, MemoryBudget.PROCESS);
+  }
+
+  RelayService(
+      RpcClient client,
+      String nodeAddress,
+      PieceRelay.StoredPieceReader storedPieces,
+      DelayProbes probes,
+      MemoryBudget budget) {
+    this.nodeAddress = nodeAddress;
+    this.probes = probes;
+    this.client = client;
+    this.storedPieces = storedPieces;
+    cache = new PieceCache(budget);
+  }
+
+  public void registerMethods(RpcServer server) {
+    server.registerStreaming(PeerMethods.RELAY_PIECE, this::servePiece);
+  }
+
+  public void closeIdleRelays() {
+    transfers.forEach(
+        (sessionId, transfer) -> {
+          if (transfer.userCount() == 0
+              && System.nanoTime() - transfer.lastUseNanos() > IDLE_TIMEOUT_NANOS
+              && transfers.remove(sessionId, transfer)) {
+            cache.removeSession(sessionId);
+          }
+        });
+  }
+
+  RpcClient getClient() {
+    return client;
+  }
+
+  SenderSelector getSelector() {
+    return selector;
+  }
+
+  void useRelay(TransferPlan plan, RelayAction action) throws IOException {
+    PieceRelay relay = addUsers(plan, 1);
+    try {
+      action.run(relay);
+    } finally {
+      var _ = addUsers(plan, -1);
+    }
+  }
+
+  private PieceRelay addUsers(TransferPlan plan, int count) {
+    return transfers
+        .compute(
+            plan.getSessionId(),
+            (_, transfer) ->
+                transfer == null
+                    ? new Transfer(createRelay(plan), count, System.nanoTime())
+                    : new Transfer(
+                        transfer.relay(), transfer.userCount() + count, System.nanoTime()))
+        .relay();
+  }
+
+  /** Returns a relay that no other node can reach, for a plan without receivers. */
+  PieceRelay createRelay(TransferPlan plan) {
+    return new PieceRelay(
+        client,
+        plan,
+        nodeAddress,
+        new SenderGroup(client, nodeAddress, selector, plan),
+        cache,
+        storedPieces);
+  }
+
+  private void servePiece(RelayPieceRequest request, RpcExchange<PieceHeader> exchange)
+      throws IOException {
+    Failpoints.reach("storage.relayPiece");
+    probes.recordReceiver(request.getReceiverAddress());
+    Piece piece =
+        new Piece(request.getRequest(), request.getMinimumVersion(), request.getStripeId());
+    useRelay(
+        request.getPlan(),
+        relay -> findPiece(relay, piece, request).send(exchange, System.nanoTime()));
+  }
+
+  private static PieceContent findPiece(PieceRelay relay, Piece piece, RelayPieceRequest request)
+      throws RpcException {
+    if (request.getStoredOnly()) {
+      return relay
+          .findStoredPiece(piece)
+          .orElseThrow(() -> new RpcException(RpcException.Status.INVALID, "the piece is absent"));
+    }
+    try {
+      return relay.getPiece(piece, request.getReceiverAddress());
+    } catch (IOException e) {
+      throw new RpcException(RpcException.Status.UNAVAILABLE, String.valueOf(e.getMessage()), e);
+    }
+  }
+}

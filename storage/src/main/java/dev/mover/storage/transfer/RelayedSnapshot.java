@@ -1,0 +1,135 @@
+package dev.mover.storage.transfer;
+
+import com.google.protobuf.ByteString;
+import dev.mover.rpc.RpcCall;
+import dev.mover.runtime.Deadline;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.storage.peer.InlineFetch;
+import dev.mover.storage.peer.OpenSnapshotResponse;
+import dev.mover.storage.peer.PieceHeader;
+import dev.mover.storage.peer.TransferPlan;
+import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.SnapshotSource;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** The source of one local restore. Its pieces pass through the transfer's {@link PieceRelay}. */
+final class RelayedSnapshot implements SnapshotSource {
+  private final TransferPlan plan;
+  private final OpenSnapshotResponse snapshot;
+  private final PieceRelay relay;
+  private final TransferObserver observer;
+  private final AtomicBoolean hasMetCorruption;
+
+  /** If set, every piece comes straight from this sender. */
+  private final @Nullable String soleSender;
+
+  RelayedSnapshot(
+      TransferPlan plan,
+      OpenSnapshotResponse snapshot,
+      PieceRelay relay,
+      TransferObserver observer) {
+    this(plan, snapshot, relay, observer, new AtomicBoolean(), null);
+  }
+
+  private RelayedSnapshot(
+      TransferPlan plan,
+      OpenSnapshotResponse snapshot,
+      PieceRelay relay,
+      TransferObserver observer,
+      AtomicBoolean hasMetCorruption,
+      @Nullable String soleSender) {
+    this.plan = plan;
+    this.snapshot = snapshot;
+    this.relay = relay;
+    this.observer = observer;
+    this.hasMetCorruption = hasMetCorruption;
+    this.soleSender = soleSender;
+  }
+
+  OpenSnapshotResponse getSnapshot() {
+    return snapshot;
+  }
+
+  /** Has the senders verify their replicas, once. They must do so before the copy is sealed. */
+  void reportCorruption() {
+    if (!hasMetCorruption.getAndSet(true)) {
+      relay.getSenders().reportCorruption();
+    }
+  }
+
+  @Override
+  public InputStream fetch(ByteString request) throws IOException {
+    InlineFetch inline = snapshot.getInline();
+    if (snapshot.hasInline() && inline.getRequest().equals(request)) {
+      observer.recordReceivedBytes(inline.getResponse().size());
+      return inline.getResponse().newInput();
+    }
+    RpcCall<PieceHeader> call =
+        relay.getSenders().openPrimaryCall(request, relay.getNewestVersion());
+    return new FilterInputStream(call.getResponseBody()) {
+      @Override
+      public int read(byte[] target, int offset, int length) throws IOException {
+        int byteCount = in.read(target, offset, length);
+        if (byteCount > 0) {
+          observer.recordReceivedBytes(byteCount);
+        }
+        return byteCount;
+      }
+
+      @Override
+      public void close() {
+        call.close();
+      }
+    };
+  }
+
+  @Override
+  public void receivePiece(Piece piece, PieceWriter writer) throws IOException {
+    int sizeBytes;
+    try (var _ =
+        MemoryBudget.PROCESS
+            .getAccount(MemoryPool.TRANSFER_BUFFERS, plan.getSessionId())
+            .reserve(PIECE_BYTES, Deadline.NONE)) {
+      PieceContent content =
+          soleSender == null
+              ? relay.fetchPiece(piece)
+              : relay.getSenders().fetchPiece(piece, soleSender);
+      relay.recordVersion(content.version());
+      writer.writePiece(content.bytes().newInput());
+      relay.markStored(piece);
+      sizeBytes = content.bytes().size();
+    }
+    observer.recordReceivedBytes(sizeBytes);
+  }
+
+  @Override
+  public void retryWithEachSender(CorruptCopyException corruption, VerifiedTransfer transfer)
+      throws IOException {
+    for (String sender : plan.getSendersList()) {
+      try {
+        transfer.runTransfer(
+            new RelayedSnapshot(plan, snapshot, relay, observer, hasMetCorruption, sender));
+        reportCorruption();
+        return;
+      } catch (IOException e) {
+        corruption.addSuppressed(e);
+      }
+    }
+    throw corruption;
+  }
+
+  @Override
+  public int getFeatureLevel() {
+    return plan.getFeatureLevel();
+  }
+
+  @Override
+  public void reportRemainder(long remainingBytes) {
+    observer.recordRemainder(remainingBytes);
+  }
+}

@@ -1,0 +1,115 @@
+package dev.mover.storage.transfer;
+
+import dev.mover.protocol.FeatureLevel;
+import dev.mover.rpc.RpcClient;
+import dev.mover.rpc.RpcException;
+import dev.mover.runtime.PeriodicTask;
+import dev.mover.runtime.RandomIds;
+import dev.mover.runtime.WorkerThreads;
+import dev.mover.storage.peer.CloseSnapshotRequest;
+import dev.mover.storage.peer.NamespaceGroup;
+import dev.mover.storage.peer.OpenSnapshotRequest;
+import dev.mover.storage.peer.OpenSnapshotResponse;
+import dev.mover.storage.peer.PeerMethods;
+import dev.mover.storage.peer.TransferPlan;
+import dev.mover.storage.spi.CorruptCopyException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Owns the {@link SnapshotService} sessions of one transfer, which all of its receivers share. It
+ * opens and renews the primary's. The other senders open theirs when they are asked for a piece.
+ */
+final class SnapshotSessions implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotSessions.class);
+  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(3);
+
+  private final RpcClient client;
+  private final TransferPlan plan;
+  private final OpenSnapshotResponse snapshot;
+  private final @Nullable PeriodicTask renewal;
+
+  private SnapshotSessions(RpcClient client, TransferPlan plan, OpenSnapshotResponse snapshot) {
+    this.client = client;
+    this.plan = plan;
+    this.snapshot = snapshot;
+    renewal =
+        snapshot.hasInline()
+            ? null
+            : PeriodicTask.start(
+                "snapshot-renewal", RENEWAL_INTERVAL, RENEWAL_INTERVAL, this::renewSession);
+  }
+
+  /** Opens a snapshot on the first of {@code senders}, which are addresses. */
+  static SnapshotSessions open(
+      RpcClient client, List<String> senders, OpenSnapshotRequest.Builder request)
+      throws IOException {
+    String primary = senders.getFirst();
+    String sessionId = RandomIds.generateId();
+    OpenSnapshotResponse snapshot = sendOpen(client, primary, request.setSessionId(sessionId));
+    if (snapshot.getStatus() == OpenSnapshotResponse.Status.DAMAGED) {
+      throw new CorruptCopyException("the replica on " + primary + " is damaged");
+    }
+    if (snapshot.getStatus() != OpenSnapshotResponse.Status.OPEN) {
+      throw new RemoteSnapshot.NoReplicaException(primary);
+    }
+    int featureLevel = FeatureLevel.fromField(snapshot.getFeatureLevel());
+    TransferPlan plan =
+        TransferPlan.newBuilder()
+            .setSessionId(sessionId)
+            .setSourceCopy(request.getCopy())
+            // An older primary does not wait for the version that another sender has served.
+            .addAllSenders(featureLevel > FeatureLevel.BASELINE ? senders : List.of(primary))
+            .setFeatureLevel(featureLevel)
+            .build();
+    return new SnapshotSessions(client, plan, snapshot);
+  }
+
+  /** Returns the plan for a single receiver. */
+  TransferPlan getPlan() {
+    return plan;
+  }
+
+  OpenSnapshotResponse getSnapshot() {
+    return snapshot;
+  }
+
+  /** Does not wait, because a sender that is silent would delay the cutover. */
+  @Override
+  public void close() {
+    if (renewal != null) {
+      renewal.close();
+      CloseSnapshotRequest request =
+          CloseSnapshotRequest.newBuilder().setSessionId(plan.getSessionId()).build();
+      for (String sender : plan.getSendersList()) {
+        WorkerThreads.startTask(() -> sendClose(client, sender, request));
+      }
+    }
+  }
+
+  static void sendClose(RpcClient client, String sender, CloseSnapshotRequest request) {
+    try {
+      client.call(sender, PeerMethods.CLOSE_SNAPSHOT, request, NamespaceGroup.BULK_CALL_TIMEOUT);
+    } catch (RpcException e) {
+      LOG.debug("Snapshot session {} on {} is left to expire", request.getSessionId(), sender, e);
+    }
+  }
+
+  private void renewSession() throws RpcException {
+    var _ =
+        sendOpen(
+            client,
+            plan.getSenders(0),
+            OpenSnapshotRequest.newBuilder().setSessionId(plan.getSessionId()).setRenewal(true));
+  }
+
+  private static OpenSnapshotResponse sendOpen(
+      RpcClient client, String address, OpenSnapshotRequest.Builder request) throws RpcException {
+    return client.call(
+        address, PeerMethods.OPEN_SNAPSHOT, request.build(), NamespaceGroup.BULK_CALL_TIMEOUT);
+  }
+}

@@ -1,0 +1,27 @@
+package dev.mover.storage.transfer;
+
+import com.google.protobuf.ByteString;
+import dev.mover.protocol.CopyId;
+import dev.mover.protocol.ResourceSpec;
+import dev.mover.storage.replica.Replica;
+import dev.mover.storage.replica.ReplicaSet;
+import dev.mover.storage.spi.ResourceStore;
+import dev.mover.storage.spi.SnapshotSource.Piece;
+import java.io.IOException;
+import java.util.List;
+
+/** Reads pieces back from the files of a replica, whose restore may be running. */
+record StoredPieces(ReplicaSet replicas, List<ResourceStore> formats)
+    implements PieceRelay.StoredPieceReader {
+  @Override
+  public PieceContent readPiece(CopyId copy, Piece piece) throws IOException {
+    Replica replica = replicas.getReplica(copy);
+    ResourceSpec spec = replica.getRecord().getSpec();
+    ResourceStore format =
+        formats.stream().filter(store -> store.getKind() == spec.getKind()).findAny().orElseThrow();
+    ByteString bytes =
+        PieceContent.collectBytes(
+            output -> format.readStoredPiece(replica.getPath(), spec, piece.request(), output));
+    return new PieceContent(bytes, replica.getRecord().getVersion());
+  }
+}

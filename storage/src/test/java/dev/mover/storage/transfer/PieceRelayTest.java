@@ -1,0 +1,231 @@
+package dev.mover.storage.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import dev.mover.rpc.ClusterSecret;
+import dev.mover.rpc.RpcClient;
+import dev.mover.rpc.RpcException;
+import dev.mover.rpc.RpcServer;
+import dev.mover.runtime.ParallelTasks;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.storage.peer.OpenSnapshotResponse;
+import dev.mover.storage.peer.PeerMethods;
+import dev.mover.storage.peer.PieceHeader;
+import dev.mover.storage.peer.TransferPlan;
+import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.SnapshotSource;
+import dev.mover.storage.spi.SnapshotSource.Piece;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three senders and three receivers in one process, connected by sockets. */
+class PieceRelayTest {
+  private static final int PIECE_COUNT = 90;
+  private static final int CONCURRENCY = 4;
+  private static final long LARGE_HEAP_BYTES = 1 << 30;
+  private static final long TINY_HEAP_BYTES = 100;
+  private static final List<Piece> PIECES =
+      IntStream.range(0, PIECE_COUNT)
+          .mapToObj(
+              index ->
+                  new Piece(
+                      ByteString.copyFromUtf8("piece " + index),
+                      0,
+                      ByteString.copyFromUtf8("file")))
+          .toList();
+
+  private final ClusterSecret secret = ClusterSecret.generate();
+  private final RpcClient client = new RpcClient(secret);
+  private final List<Sender> senders = new ArrayList<>();
+  private final List<Receiver> receivers = new ArrayList<>();
+  @TempDir Path directory;
+
+  private final class Sender {
+    final RpcServer server = RpcServer.start("127.0.0.1:0", secret);
+    final AtomicInteger sentCount = new AtomicInteger();
+    final AtomicInteger suspicionCount = new AtomicInteger();
+    volatile boolean isCorrupt;
+    volatile boolean lacksFile;
+
+    Sender() throws IOException {
+      server.registerStreaming(
+          PeerMethods.FETCH_SNAPSHOT,
+          (request, exchange) -> {
+            if (lacksFile) {
+              throw new RpcException(RpcException.Status.INVALID, "no such file");
+            }
+            sentCount.incrementAndGet();
+            exchange.respond(PieceHeader.getDefaultInstance());
+            createContent(isCorrupt ? ByteString.EMPTY : request.getRequest())
+                .writeTo(exchange.getResponseBody());
+          });
+      server.register(
+          PeerMethods.CLOSE_SNAPSHOT,
+          _ -> {
+            suspicionCount.incrementAndGet();
+            return Empty.getDefaultInstance();
+          });
+    }
+  }
+
+  private final class Receiver {
+    final RpcServer server = RpcServer.start("127.0.0.1:0", secret);
+    final Map<Piece, ByteString> files = new ConcurrentHashMap<>();
+    final MemoryBudget budget;
+    final RelayService relays;
+
+    Receiver(long heapBytes) throws IOException {
+      budget = new MemoryBudget(heapBytes);
+      relays =
+          new RelayService(
+              client,
+              server.getAddress(),
+              (_, piece) -> new PieceContent(files.get(piece), 0),
+              new DelayProbes(client, directory),
+              budget);
+      relays.registerMethods(server);
+    }
+
+    void restorePieces(List<Piece> pieces) throws IOException {
+      TransferPlan plan = createPlan();
+      relays.useRelay(
+          plan,
+          relay -> {
+            RelayedSnapshot source =
+                new RelayedSnapshot(
+                    plan, OpenSnapshotResponse.getDefaultInstance(), relay, _ -> {});
+            ParallelTasks.runAll(
+                pieces,
+                CONCURRENCY,
+                piece -> {
+                  SnapshotSource.VerifiedTransfer transfer =
+                      sender -> {
+                        sender.receivePiece(
+                            piece, input -> files.put(piece, ByteString.readFrom(input)));
+                        if (!files.get(piece).equals(createContent(piece.request()))) {
+                          throw new CorruptCopyException("checksum mismatch");
+                        }
+                      };
+                  try {
+                    transfer.runTransfer(source);
+                  } catch (CorruptCopyException e) {
+                    source.retryWithEachSender(e, transfer);
+                  }
+                });
+          });
+    }
+  }
+
+  @AfterEach
+  void stopNodes() {
+    senders.forEach(sender -> sender.server.close());
+    receivers.forEach(receiver -> receiver.server.close());
+    client.close();
+  }
+
+  @Test
+  void eachPieceLeavesTheSourceOnce() throws IOException {
+    startNodes(LARGE_HEAP_BYTES);
+    ParallelTasks.runAll(receivers, 3, receiver -> receiver.restorePieces(PIECES));
+    assertComplete(receivers);
+    assertThat(countSentPieces()).isEqualTo(PIECE_COUNT);
+    assertThat(senders).allMatch(sender -> sender.sentCount.get() > 0);
+    assertThat(receivers)
+        .allMatch(receiver -> receiver.budget.getUsedBytes(MemoryPool.SENT_PIECES) == 0);
+  }
+
+  @Test
+  void receiversThatLagBeyondTheCacheReadTheirPeersFiles() throws IOException {
+    startNodes(TINY_HEAP_BYTES);
+    for (Receiver receiver : receivers) {
+      receiver.restorePieces(PIECES);
+    }
+    assertComplete(receivers);
+    assertThat(countSentPieces()).isEqualTo(PIECE_COUNT);
+  }
+
+  @Test
+  void failedRelayIsBypassedWithoutResendingFinishedPieces() throws IOException {
+    startNodes(LARGE_HEAP_BYTES);
+    ParallelTasks.runAll(receivers, 3, receiver -> receiver.restorePieces(PIECES.subList(0, 30)));
+    receivers.getFirst().server.close();
+    List<Receiver> survivors = receivers.subList(1, 3);
+    ParallelTasks.runAll(
+        survivors, 2, receiver -> receiver.restorePieces(PIECES.subList(30, PIECE_COUNT)));
+    assertComplete(survivors);
+    // The pieces in flight when each survivor notices the failure may be fetched by both.
+    assertThat(countSentPieces()).isBetween(PIECE_COUNT, PIECE_COUNT + 2 * CONCURRENCY);
+  }
+
+  @Test
+  void sendersThatAreDownOrLackTheFileAreSkipped() throws IOException {
+    startNodes(LARGE_HEAP_BYTES);
+    senders.get(0).server.close();
+    senders.get(1).lacksFile = true;
+    ParallelTasks.runAll(receivers, 3, receiver -> receiver.restorePieces(PIECES));
+    assertComplete(receivers);
+    assertThat(senders.get(2).sentCount).hasValue(PIECE_COUNT);
+  }
+
+  @Test
+  void corruptSenderIsBypassedAndReported() throws IOException {
+    startNodes(LARGE_HEAP_BYTES);
+    senders.getFirst().isCorrupt = true;
+    ParallelTasks.runAll(receivers, 3, receiver -> receiver.restorePieces(PIECES));
+    assertComplete(receivers);
+    assertThat(senders.getFirst().suspicionCount).hasPositiveValue();
+  }
+
+  @Test
+  void restoreFailsIfEverySenderIsCorrupt() throws IOException {
+    startNodes(LARGE_HEAP_BYTES);
+    senders.forEach(sender -> sender.isCorrupt = true);
+    assertThatThrownBy(() -> receivers.getFirst().restorePieces(PIECES))
+        .isInstanceOf(CorruptCopyException.class);
+  }
+
+  private void startNodes(long heapBytes) throws IOException {
+    for (int index = 0; index < 3; index++) {
+      senders.add(new Sender());
+      receivers.add(new Receiver(heapBytes));
+    }
+  }
+
+  private TransferPlan createPlan() {
+    return TransferPlan.newBuilder()
+        .setSessionId("session")
+        .addAllSenders(Lists.transform(senders, sender -> sender.server.getAddress()))
+        .addAllReceivers(Lists.transform(receivers, receiver -> receiver.server.getAddress()))
+        .build();
+  }
+
+  private int countSentPieces() {
+    return senders.stream().mapToInt(sender -> sender.sentCount.get()).sum();
+  }
+
+  private static void assertComplete(List<Receiver> receivers) {
+    for (Receiver receiver : receivers) {
+      for (Piece piece : PIECES) {
+        assertThat(receiver.files.get(piece)).isEqualTo(createContent(piece.request()));
+      }
+    }
+  }
+
+  private static ByteString createContent(ByteString request) {
+    return ByteString.copyFromUtf8(("content of " + request.toStringUtf8()).repeat(100));
+  }
+}

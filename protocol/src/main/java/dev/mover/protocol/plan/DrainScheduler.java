@@ -78,9 +78,7 @@ public final class DrainScheduler {
     Placement placement = new Placement(permitted.stream().map(this::addAssignedLoad).toList());
     while (!queue.isEmpty()) {
       Candidate candidate =
-          queue.pollNext(
-              assignmentsByMoveId.values().stream().map(Assignment::candidate),
-              drain.getConcurrency());
+          queue.pollNext(assignmentsByMoveId.values().stream().map(Assignment::candidate));
       if (candidate == null) {
         break;
       }

@@ -51,17 +51,17 @@ final class DrainSchedulerTest {
     DrainQueue queue = new DrainQueue();
     LongStream.concat(
             LongStream.of(2, 1),
-            LongStream.range(0, 60).map(index -> DrainQueue.MIN_LARGE_BYTES + index))
+            LongStream.range(0, 60).map(index -> DrainQueue.MAX_CONCURRENT_BYTES / 20 + index))
         .forEach(size -> queue.add(new Candidate(Long.toString(size), 1, size)));
     List<Candidate> moving = new ArrayList<>();
-    for (Candidate next; (next = queue.pollNext(moving.stream(), 100)) != null; ) {
+    for (Candidate next; (next = queue.pollNext(moving.stream())) != null; ) {
       moving.add(next);
     }
 
     assertThat(moving)
-        .hasSize(DrainQueue.MIN_LARGE_CONCURRENCY + 2)
+        .hasSize(20 + 2)
         .extracting(Candidate::sizeBytes)
-        .startsWith(DrainQueue.MIN_LARGE_BYTES + 59)
+        .startsWith(DrainQueue.MAX_CONCURRENT_BYTES / 20 + 59)
         .endsWith(1L, 2L);
     assertThat(queue.isEmpty()).isFalse();
   }

@@ -134,6 +134,59 @@ class RestoreTest extends RepositoryFixture {
     assertThatThrownBy(() -> restoreAndVerify(false))
         .isInstanceOf(CorruptCopyException.class)
         .hasMessageContaining("is missing");
+    assertThatThrownBy(repository.store::verifyStructure).isInstanceOf(CorruptCopyException.class);
+  }
+
+  @Test
+  void validatedPushesAndMergesNeedNoWalk() throws IOException {
+    client.commitRandomFile("large", 2 << 20);
+    for (int index = 0; index < 3; index++) {
+      pushChange();
+      repository.store.flush();
+    }
+    repository.restartStore();
+    pushChange();
+    assertThat(restoreAndVerify(false).walkCount).isZero();
+  }
+
+  @Test
+  void repositoryWithoutProofIsWalkedUntilARestoreOrTheScrubRecordsOne() throws IOException {
+    pushChange();
+    Change first = repository.changes.getFirst();
+    ByteString withoutProof =
+        RepositoryChange.parseFrom(first.getBody()).toBuilder()
+            .clearValidatedCrc32C()
+            .build()
+            .toByteString();
+    repository.changes.set(0, first.toBuilder().setBody(withoutProof).build());
+    repository.restartStore();
+    pushChange();
+    repository.store.flush();
+    repository.restartStore();
+    assertThat(restoreAndVerify(false).walkCount).isOne();
+
+    TestSource copy =
+        new TestSource(
+            TestRepository.RESOURCE_STORE.open(destination, TestRepository.SPEC).orElseThrow());
+    copy.restoreTo(destination.resolveSibling("second"), false).close();
+    assertThat(copy.walkCount).isZero();
+
+    repository.store.verifyStructure();
+    repository.restartStore();
+    assertThat(restoreAndVerify(false).walkCount).isZero();
+  }
+
+  @Test
+  void proofDoesNotCoverAManifestThatOmitsAPack() throws IOException {
+    for (int index = 0; index < 2; index++) {
+      client.commitRandomFile("large-" + index, 2 << 20);
+      pushChange();
+    }
+    TestSource source = new TestSource(repository.store);
+    source.headerMutation = header -> header.getManifestBuilder().removePacks(0);
+    assertThatThrownBy(() -> source.restoreTo(destination, false))
+        .isInstanceOf(CorruptCopyException.class)
+        .hasMessageContaining("is missing");
   }
 
   @Test

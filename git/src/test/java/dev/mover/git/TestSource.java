@@ -1,6 +1,7 @@
 package dev.mover.git;
 
 import com.google.protobuf.ByteString;
+import dev.mover.git.proto.SnapshotHeader;
 import dev.mover.git.proto.SnapshotRequest;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CopyStore;
@@ -9,6 +10,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -17,9 +19,11 @@ import java.util.function.Predicate;
 final class TestSource implements SnapshotSource {
   private final CopySnapshot snapshot;
   int requestCount;
+  int walkCount;
   Predicate<SnapshotRequest> failingRequests = _ -> false;
   long transferredBytes;
   Consumer<byte[]> mutation = _ -> {};
+  Consumer<SnapshotHeader.Builder> headerMutation = _ -> {};
 
   TestSource(CopyStore store) throws IOException {
     snapshot = store.openSnapshot();
@@ -43,7 +47,21 @@ final class TestSource implements SnapshotSource {
     byte[] bytes = response.toByteArray();
     transferredBytes += bytes.length;
     mutation.accept(bytes);
-    return new ByteArrayInputStream(bytes);
+    InputStream input = new ByteArrayInputStream(bytes);
+    if (!SnapshotRequest.parseFrom(request).hasOverview()) {
+      return input;
+    }
+    SnapshotHeader.Builder header = SnapshotHeader.parseDelimitedFrom(input).toBuilder();
+    headerMutation.accept(header);
+    ByteString.Output encodedHeader = ByteString.newOutput();
+    header.build().writeDelimitedTo(encodedHeader);
+    return new SequenceInputStream(encodedHeader.toByteString().newInput(), input);
+  }
+
+  @Override
+  public void runSharedCheck(ByteString checkId, Check check) throws IOException {
+    walkCount++;
+    check.runCheck();
   }
 
   @Override

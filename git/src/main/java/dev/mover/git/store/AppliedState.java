@@ -181,7 +181,11 @@ final class AppliedState {
             .toList();
     state =
         new RepositoryState(
-            latest.versionedDigest(), latest.refState(), packs, latest.memoryPacks());
+            latest.versionedDigest(),
+            latest.refState(),
+            packs,
+            latest.memoryPacks(),
+            latest.unprovenVersion());
     unflushedUpdates.addAll(batch.updates());
   }
 
@@ -195,6 +199,10 @@ final class AppliedState {
     unflushedUpdates =
         new ArrayList<>(unflushedUpdates.subList(batch.updates().size(), unflushedUpdates.size()));
     finishMerge(merge);
+  }
+
+  synchronized void recordProof(long walkedVersion) {
+    state = state.withProof(walkedVersion);
   }
 
   synchronized void finishMerge(PackMerge merge) {
@@ -227,6 +235,12 @@ final class AppliedState {
       views.add(activeMemoryPacks.addPack(inlinePack));
     }
     unflushedUpdates.addAll(updates);
-    state = new RepositoryState(digest, refState, packs, List.copyOf(views));
+    state =
+        new RepositoryState(
+            digest,
+            refState,
+            packs,
+            List.copyOf(views),
+            change.isValidated() ? state.unprovenVersion() : digest.version());
   }
 }

@@ -79,6 +79,10 @@ final class DecodedChange {
     return new BufferedInputStream(Files.newInputStream(file));
   }
 
+  boolean isValidated() {
+    return ConnectivityProof.isValidatedChange(change.getBody());
+  }
+
   RefState applyHead(RefState state) {
     Head head = body.getHead();
     return body.hasHead()

@@ -1,8 +1,12 @@
 package dev.mover.git.store;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import dev.mover.git.pack.ConnectivityCheck;
+import dev.mover.git.pack.Pack;
 import dev.mover.git.pack.PackSelection;
 import dev.mover.git.refs.PackedRefsPager;
+import dev.mover.git.refs.Ref;
 import dev.mover.git.refs.RefPager;
 import dev.mover.git.refs.RefTable;
 import dev.mover.git.refs.RefUpdate;
@@ -13,6 +17,7 @@ import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.storage.spi.SnapshotSource;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import org.slf4j.Logger;
@@ -135,6 +140,27 @@ final class Flusher {
         packs.verifyChecksums(flushed.packs(), PackDirectory.CHUNK_CONCURRENCY);
       } finally {
         mergeLock.unlock();
+      }
+    }
+  }
+
+  /** Walks the current state, and records the proof if it had none. */
+  void verifyConnectivity() throws IOException {
+    long walkedVersion;
+    try (AppliedState.View view = applied.openView()) {
+      RepositoryState state = view.state();
+      walkedVersion = state.versionedDigest().version();
+      List<Pack> allPacks = new ArrayList<>(Lists.transform(state.packs(), StoredPack::pack));
+      allPacks.addAll(state.listMemoryPacks());
+      new ConnectivityCheck(allPacks, List.of())
+          .checkRoots(Iterables.transform(state.refState().refs(), Ref::getId));
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    synchronized (fileLock) {
+      if (!applied.getState().isProven()) {
+        applied.recordProof(walkedVersion);
+        commitBatch(applied.beginFlush(), false);
       }
     }
   }

@@ -195,6 +195,12 @@ final class GitCopyStore implements BufferingCopyStore {
   }
 
   @Override
+  public void verifyStructure() throws IOException {
+    checkIntact();
+    flusher.verifyConnectivity();
+  }
+
+  @Override
   public void runMaintenance(boolean pinned) throws IOException {
     checkIntact();
     flusher.runMaintenance(pinned);

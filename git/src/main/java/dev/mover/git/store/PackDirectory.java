@@ -2,6 +2,7 @@ package dev.mover.git.store;
 
 import com.google.common.base.Preconditions;
 import dev.mover.git.pack.ByteSource;
+import dev.mover.git.pack.MergeProof;
 import dev.mover.git.pack.Pack;
 import dev.mover.git.proto.PackRecord;
 import dev.mover.runtime.DurableFiles;
@@ -91,7 +92,9 @@ final class PackDirectory {
       PackRecord record = StoredPack.writeMerged(id, inputs, data, index);
       markKept(id);
       Files.write(indexFile, index.toByteArray());
-      return openPack(record);
+      StoredPack merged = openPack(record);
+      MergeProof.checkMerge(inputs, merged.pack());
+      return merged;
     } catch (IOException e) {
       Files.deleteIfExists(indexFile);
       Files.deleteIfExists(dataFile);

@@ -53,6 +53,7 @@ record PreparedHeadUpdate(String target) implements RepositoryWrite {
             .setFormatVersion(RepositoryState.FORMAT_VERSION)
             .setHead(RepositoryState.encodeHead(next))
             .build();
-    return new Result(new WriteDecision(change.toByteString(), ByteString.EMPTY), next);
+    return new Result(
+        new WriteDecision(ConnectivityProof.encodeValidatedChange(change), ByteString.EMPTY), next);
   }
 }

@@ -154,7 +154,9 @@ final class PreparedPush implements RepositoryWrite {
       change.setHead(RepositoryState.encodeHead(next));
     }
     return new Result(
-        new WriteDecision(change.build().toByteString(), transaction.encodeOutcome()), next);
+        new WriteDecision(
+            ConnectivityProof.encodeValidatedChange(change.build()), transaction.encodeOutcome()),
+        next);
   }
 
   private List<RefUpdate> readUpdates() throws IOException {

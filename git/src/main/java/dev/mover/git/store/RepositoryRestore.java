@@ -36,8 +36,8 @@ import java.util.function.Predicate;
  * Copies a {@link RepositorySnapshot} into a directory.
  *
  * <p>The first response has the manifest, the refs and the small packs. {@link PackDownload}
- * fetches the other packs. An older replica stays valid until all packs have arrived and passed the
- * connectivity check.
+ * fetches the other packs. An older replica stays valid until all packs have arrived and are known
+ * to be connected, by a {@link ConnectivityProof} or a walk.
  */
 final class RepositoryRestore {
   private final RepositoryFiles files;
@@ -78,7 +78,7 @@ final class RepositoryRestore {
     new PackDownload(packs, source)
         .fetchPacks(selectPacks(state.packs(), id -> !completePackIds.contains(id)), heldPackIds);
     packs.verifySizes(state.packs());
-    checkConnectivity(state, verifiedPackIds);
+    state = proveConnectivity(state);
     Failpoints.reach("git.restore.packsReceived");
     if (directoryExisted) {
       files.deleteMetadata();
@@ -156,12 +156,19 @@ final class RepositoryRestore {
     return refs.build();
   }
 
-  private void checkConnectivity(RepositoryState state, Set<String> verifiedPackIds)
-      throws IOException {
-    List<StoredPack> verified = selectPacks(state.packs(), verifiedPackIds::contains);
+  /** The packs match their checksums, and {@link RepositoryFiles#initialize} checks the digest. */
+  private RepositoryState proveConnectivity(RepositoryState state) throws IOException {
+    if (!state.isProven()) {
+      source.runSharedCheck(
+          ConnectivityProof.hashManifest(state.toManifest()), () -> checkConnectivity(state));
+    }
+    return state.withProof(state.versionedDigest().version());
+  }
+
+  private void checkConnectivity(RepositoryState state) throws IOException {
     new ConnectivityCheck(
             Lists.transform(state.packs(), pack -> inlinePacks.getOrDefault(pack, pack.pack())),
-            Lists.transform(verified, StoredPack::pack))
+            List.of())
         .checkRoots(Iterables.transform(state.refState().refs(), Ref::getId));
   }
 

@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.mover.git.pack.ByteSource;
+import dev.mover.git.pack.MergeProof;
 import dev.mover.git.pack.Pack;
 import dev.mover.git.proto.PackRecord;
 import dev.mover.git.proto.SnapshotHeader;
@@ -120,12 +121,13 @@ final class RepositorySnapshot implements CopySnapshot {
     ByteArrayOutputStream data = new ByteArrayOutputStream(Math.toIntExact(inputBytes));
     ByteArrayOutputStream index = new ByteArrayOutputStream();
     PackRecord record = StoredPack.writeMerged(RandomIds.generateId(), packs, data, index);
-    return new StoredPack(
-        record,
+    Pack merged =
         Pack.withGitIndex(
             ByteSource.wrapArray(data.toByteArray()),
             ByteSource.wrapArray(index.toByteArray()),
-            record.getObjectCount()));
+            record.getObjectCount());
+    MergeProof.checkMerge(packs, merged);
+    return new StoredPack(record, merged);
   }
 
   /** Lets a response finish even if the snapshot is closed meanwhile. */

@@ -25,19 +25,24 @@ import java.util.List;
  *
  * @param packs the packs in files, oldest first
  * @param memoryPacks the packs of small pushes since the last flush
+ * @param unprovenVersion the latest version that lacks a {@link ConnectivityProof}, or {@link
+ *     #PROVEN}
  */
 record RepositoryState(
     VersionedDigest versionedDigest,
     RefState refState,
     List<StoredPack> packs,
-    List<MemoryPacks.View> memoryPacks) {
+    List<MemoryPacks.View> memoryPacks,
+    long unprovenVersion) {
+  static final long PROVEN = -1;
   static final int FORMAT_VERSION = 1;
   static final RepositoryState EMPTY =
       new RepositoryState(
           new VersionedDigest(0, RefDigests.hashHead(RefState.EMPTY.headTarget())),
           RefState.EMPTY,
           List.of(),
-          List.of());
+          List.of(),
+          PROVEN);
 
   static RepositoryState fromManifest(Manifest manifest, RefTable refs, PackDirectory directory) {
     Head head = manifest.getHead();
@@ -45,7 +50,8 @@ record RepositoryState(
         new VersionedDigest(manifest.getVersion(), Digest.fromBytes(manifest.getDigest())),
         new RefState(refs, head.getTarget().toString(ISO_8859_1), head.getExplicit()),
         manifest.getPacksList().stream().map(directory::openPack).toList(),
-        List.of());
+        List.of(),
+        ConnectivityProof.isProven(manifest) ? PROVEN : manifest.getVersion());
   }
 
   static void checkFormatVersion(int formatVersion, Object origin) throws IOException {
@@ -64,13 +70,19 @@ record RepositoryState(
 
   Manifest toManifest() {
     Preconditions.checkState(memoryPacks.isEmpty(), "a manifest cannot list packs in memory");
-    return Manifest.newBuilder()
-        .setFormatVersion(FORMAT_VERSION)
-        .setVersion(versionedDigest.version())
-        .setDigest(versionedDigest.digest().toBytes())
-        .setHead(encodeHead(refState))
-        .addAllPacks(Lists.transform(packs, StoredPack::record))
-        .build();
+    Manifest manifest =
+        Manifest.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .setVersion(versionedDigest.version())
+            .setDigest(versionedDigest.digest().toBytes())
+            .setHead(encodeHead(refState))
+            .addAllPacks(Lists.transform(packs, StoredPack::record))
+            .build();
+    return isProven()
+        ? manifest.toBuilder()
+            .setConnectivityProof(ConnectivityProof.hashManifest(manifest))
+            .build()
+        : manifest;
   }
 
   List<Pack> listMemoryPacks() {
@@ -92,11 +104,24 @@ record RepositoryState(
         versionedDigest,
         refState,
         List.copyOf(newPacks),
-        List.copyOf(memoryPacks.subList(merge.replacedViewCount(), memoryPacks.size())));
+        List.copyOf(memoryPacks.subList(merge.replacedViewCount(), memoryPacks.size())),
+        unprovenVersion);
   }
 
   RepositoryState withRefs(RefTable refs) {
-    return new RepositoryState(versionedDigest, refState.withRefs(refs), packs, memoryPacks);
+    return new RepositoryState(
+        versionedDigest, refState.withRefs(refs), packs, memoryPacks, unprovenVersion);
+  }
+
+  boolean isProven() {
+    return unprovenVersion == PROVEN;
+  }
+
+  /** Returns this state once a walk has found the state at {@code walkedVersion} connected. */
+  RepositoryState withProof(long walkedVersion) {
+    return unprovenVersion > walkedVersion
+        ? this
+        : new RepositoryState(versionedDigest, refState, packs, memoryPacks, PROVEN);
   }
 
   /** Opens a reader for background work. */

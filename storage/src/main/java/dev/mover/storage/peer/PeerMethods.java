@@ -1,5 +1,6 @@
 package dev.mover.storage.peer;
 
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import dev.mover.protocol.Payload;
 import dev.mover.protocol.ReconcileResponse;
@@ -38,6 +39,8 @@ public final class PeerMethods {
       new RpcMethod<>(
           "storage.reconcileMember", ReconcileMemberRequest.parser(), ReconcileResponse.parser());
 
+  public static final RpcMethod<AwaitCheckRequest, BoolValue> AWAIT_CHECK =
+      new RpcMethod<>("storage.awaitCheck", AwaitCheckRequest.parser(), BoolValue.parser());
   public static final RpcMethod<Empty, Empty> ECHO =
       new RpcMethod<>("storage.echo", Empty.parser(), Empty.parser());
 

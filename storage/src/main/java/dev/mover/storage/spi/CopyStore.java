@@ -126,6 +126,12 @@ public interface CopyStore extends Closeable {
   default void discardOverwrittenData(long maxVersion) throws IOException {}
 
   /**
+   * Checks what checksums cannot show, such as the links between a repository's objects. It costs
+   * far more CPU time than {@link #verify}, so only the scrub calls it.
+   */
+  default void verifyStructure() throws IOException {}
+
+  /**
    * Returns whether a crash may have left changes above the flushed version in the files. Until
    * they are applied again, {@link #verify} reports them as differences.
    */

@@ -36,6 +36,12 @@ public interface SnapshotSource {
     void runTransfer(SnapshotSource source) throws IOException;
   }
 
+  /** Throws {@link CorruptCopyException} unless received content is valid. */
+  @FunctionalInterface
+  interface Check {
+    void runCheck() throws IOException;
+  }
+
   /** Returns how many pieces a store requests at a time, out of {@code totalBytes}. */
   static int computeConcurrency(long totalBytes) {
     return Math.clamp(Math.ceilDiv(totalBytes, 4 * PIECE_BYTES), 1, 16);
@@ -65,6 +71,15 @@ public interface SnapshotSource {
   /** Returns the {@link FeatureLevel} of the requests that senders understand. */
   default int getFeatureLevel() {
     return FeatureLevel.CURRENT;
+  }
+
+  /**
+   * Runs {@code check} unless another receiver passes the same one.
+   *
+   * @param checkId a hash of all that the check reads
+   */
+  default void runSharedCheck(ByteString checkId, Check check) throws IOException {
+    check.runCheck();
   }
 
   /**

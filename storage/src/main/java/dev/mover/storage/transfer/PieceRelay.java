@@ -3,10 +3,12 @@ package dev.mover.storage.transfer;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.transfer.RelayRouter;
 import dev.mover.rpc.RpcClient;
 import dev.mover.rpc.RpcException;
+import dev.mover.storage.peer.AwaitCheckRequest;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.peer.RelayPieceRequest;
@@ -55,6 +57,7 @@ final class PieceRelay {
   private final RelayRouter router;
   private final Cache<Piece, Progress> history =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_REMEMBERED_PIECE_COUNT).build();
+  private final SharedChecks checks = new SharedChecks();
   private final AtomicLong newestVersion = new AtomicLong();
 
   PieceRelay(
@@ -75,6 +78,26 @@ final class PieceRelay {
 
   SenderGroup getSenders() {
     return senders;
+  }
+
+  SharedChecks getChecks() {
+    return checks;
+  }
+
+  /** Returns true if a check is another receiver's to run, and has passed there. */
+  boolean awaitCheckOfPeer(ByteString checkId) {
+    Optional<String> peer = router.findRelay(plan.getSessionId().hashCode(), System.nanoTime());
+    AwaitCheckRequest request =
+        AwaitCheckRequest.newBuilder().setPlan(plan).setCheckId(checkId).build();
+    try {
+      return peer.isPresent()
+          && client
+              .call(peer.get(), PeerMethods.AWAIT_CHECK, request, NamespaceGroup.BULK_CALL_TIMEOUT)
+              .getValue();
+    } catch (RpcException e) {
+      LOG.debug("Transfer {} runs its own check", plan.getSessionId(), e);
+      return false;
+    }
   }
 
   /** Returns a piece for the local restore. */

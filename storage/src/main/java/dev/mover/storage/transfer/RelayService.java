@@ -1,5 +1,6 @@
 package dev.mover.storage.transfer;
 
+import com.google.protobuf.BoolValue;
 import dev.mover.protocol.transfer.SenderSelector;
 import dev.mover.rpc.RpcClient;
 import dev.mover.rpc.RpcException;
@@ -66,6 +67,11 @@ public final class RelayService {
 
   public void registerMethods(RpcServer server) {
     server.registerStreaming(PeerMethods.RELAY_PIECE, this::servePiece);
+    server.register(
+        PeerMethods.AWAIT_CHECK,
+        request ->
+            BoolValue.of(
+                addUsers(request.getPlan(), 0).getChecks().awaitPassed(request.getCheckId())));
   }
 
   public void closeIdleRelays() {
@@ -87,7 +93,21 @@ public final class RelayService {
     return selector;
   }
 
-  void useRelay(TransferPlan plan, RelayAction action) throws IOException {
+  /** Runs this node's restore for a transfer with several receivers. */
+  void runRestore(TransferPlan plan, RelayAction restore) throws IOException {
+    useRelay(
+        plan,
+        relay -> {
+          relay.getChecks().setRestoring(true);
+          try {
+            restore.run(relay);
+          } finally {
+            relay.getChecks().setRestoring(false);
+          }
+        });
+  }
+
+  private void useRelay(TransferPlan plan, RelayAction action) throws IOException {
     PieceRelay relay = addUsers(plan, 1);
     try {
       action.run(relay);

@@ -124,6 +124,15 @@ final class RelayedSnapshot implements SnapshotSource {
   }
 
   @Override
+  public void runSharedCheck(ByteString checkId, Check check) throws IOException {
+    // Asking costs more than checking a snapshot that is small enough to be inline.
+    if (snapshot.hasInline() || !relay.awaitCheckOfPeer(checkId)) {
+      check.runCheck();
+    }
+    relay.getChecks().recordPassed(checkId);
+  }
+
+  @Override
   public int getFeatureLevel() {
     return plan.getFeatureLevel();
   }

@@ -150,7 +150,7 @@ public final class RestoreService {
     private void restoreFromSource(CopyRecord record) {
       try {
         if (request.hasPlan()) {
-          relays.useRelay(
+          relays.runRestore(
               request.getPlan(),
               relay ->
                   RemoteSnapshot.restoreReplica(

@@ -49,7 +49,7 @@ public final class Scrubber {
     for (Replica replica : candidates) {
       CopyRecord record = replica.getRecord();
       if (group.getStatus().ready() && Copies.isCurrent(record) && record.getVersion() > 0) {
-        verifyReplica(replica);
+        verifyReplica(replica, /* includesStructure= */ true);
         discardOverwrittenData(replica);
         if (maxBytesPerSecond > 0) {
           double seconds =
@@ -105,9 +105,16 @@ public final class Scrubber {
   }
 
   static void verifyReplica(Replica replica) {
+    verifyReplica(replica, /* includesStructure= */ false);
+  }
+
+  private static void verifyReplica(Replica replica, boolean includesStructure) {
     try (ReplicaHandle handle = replica.acquireHandle()) {
       replica.flush();
       handle.getStore().verify(true);
+      if (includesStructure) {
+        handle.getStore().verifyStructure();
+      }
     } catch (ReplicaUnavailableException e) {
       LOG.debug("Verification is skipped", e);
     } catch (IOException e) {

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -102,7 +103,7 @@ class PieceRelayTest {
 
     void restorePieces(List<Piece> pieces) throws IOException {
       TransferPlan plan = createPlan();
-      relays.useRelay(
+      relays.runRestore(
           plan,
           relay -> {
             RelayedSnapshot source =
@@ -196,6 +197,46 @@ class PieceRelayTest {
     senders.forEach(sender -> sender.isCorrupt = true);
     assertThatThrownBy(() -> receivers.getFirst().restorePieces(PIECES))
         .isInstanceOf(CorruptCopyException.class);
+  }
+
+  @Test
+  void checkRunsOnOneReceiverUnlessItFailsThere() throws IOException {
+    startNodes(LARGE_HEAP_BYTES);
+    assertThat(countCheckRuns("valid", true)).isEqualTo(1);
+    assertThat(countCheckRuns("invalid", false)).isEqualTo(3);
+  }
+
+  private int countCheckRuns(String checkId, boolean isValid) throws IOException {
+    AtomicInteger runCount = new AtomicInteger();
+    AtomicInteger passCount = new AtomicInteger();
+    Phaser started = new Phaser(3);
+    TransferPlan plan = createPlan();
+    ParallelTasks.runAll(
+        receivers,
+        3,
+        receiver ->
+            receiver.relays.runRestore(
+                plan,
+                relay -> {
+                  started.arriveAndAwaitAdvance();
+                  try {
+                    new RelayedSnapshot(
+                            plan, OpenSnapshotResponse.getDefaultInstance(), relay, _ -> {})
+                        .runSharedCheck(
+                            ByteString.copyFromUtf8(checkId),
+                            () -> {
+                              runCount.incrementAndGet();
+                              if (!isValid) {
+                                throw new CorruptCopyException("an object is missing");
+                              }
+                            });
+                    passCount.incrementAndGet();
+                  } catch (CorruptCopyException e) {
+                    assertThat(isValid).isFalse();
+                  }
+                }));
+    assertThat(passCount).hasValue(isValid ? 3 : 0);
+    return runCount.get();
   }
 
   private void startNodes(long heapBytes) throws IOException {

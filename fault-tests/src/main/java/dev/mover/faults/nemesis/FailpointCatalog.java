@@ -27,6 +27,7 @@ final class FailpointCatalog {
           "storage.beforeRestore",
           "storage.afterRestore",
           "storage.serveSnapshot",
+          "storage.relayPiece",
           "git.initialize.synced",
           "git.refs.packed",
           "git.commit.packsSynced",

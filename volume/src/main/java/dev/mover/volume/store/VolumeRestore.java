@@ -3,7 +3,6 @@ package dev.mover.volume.store;
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 import static dev.mover.volume.VolumeGeometry.GROUP_CHUNKS;
 
-import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Digest;
 import dev.mover.runtime.ParallelTasks;
@@ -19,6 +18,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Makes a replica's files equal to a source that is being written.
@@ -31,8 +31,7 @@ import java.util.Map;
 final class VolumeRestore {
   private static final int PIECE_CHUNKS = SnapshotSource.PIECE_BYTES / CHUNK_BYTES;
 
-  /** A piece of a sparse volume covers more groups, but never more than this. */
-  private static final int MAX_PIECE_GROUPS = 8;
+  private static final int PIECE_GROUPS = PIECE_CHUNKS / GROUP_CHUNKS;
 
   /** Below this size, opening the replica on other members costs more than it gains. */
   private static final int MIN_STRIPED_CHUNKS = 8 * PIECE_CHUNKS;
@@ -71,17 +70,19 @@ final class VolumeRestore {
           ranges -> fetchChunks(ranges, delta));
       return;
     }
+    // Pieces are aligned, so that receivers that lack different groups still request equal ones.
     BitSet groups = findDifferentGroups();
-    long chunkCount = Math.max(delta.getAllocatedChunkCount(), 1);
-    int groupsPerPiece =
-        Math.clamp(
-            (long) PIECE_CHUNKS * groups.cardinality() / chunkCount,
-            PIECE_CHUNKS / GROUP_CHUNKS,
-            MAX_PIECE_GROUPS);
     ParallelTasks.runAll(
-        Iterators.partition(groups.stream().iterator(), groupsPerPiece),
-        SnapshotSource.computeConcurrency(chunkCount * CHUNK_BYTES),
-        pieceGroups -> fetchChunks(findDifferentChunks(pieceGroups), delta));
+        groups.stream().map(group -> group - group % PIECE_GROUPS).distinct().iterator(),
+        SnapshotSource.computeConcurrency((long) groups.cardinality() * GROUP_CHUNKS * CHUNK_BYTES),
+        firstGroup ->
+            fetchChunks(
+                findDifferentChunks(
+                    IntStream.range(firstGroup, firstGroup + PIECE_GROUPS)
+                        .filter(groups::get)
+                        .boxed()
+                        .toList()),
+                delta));
   }
 
   /** Fetches a delta, and applies its zeroed ranges and any content that it carries. */

@@ -1,0 +1,51 @@
+# Erased groups, and declaring a namespace lost
+
+## The problem
+
+Independent clients erased all three members of a group at 006c4ee and started them. The group formed again under its
+name and answered as an empty one. An erased directory reported drains as COMPLETED, removed a namespace that held the
+only copies, and gave out existing names. An erased namespace took new repositories, and its old names could never be
+freed. Nothing was timed here; the options were compared by the cases that each gets wrong.
+
+## What identifies an incarnation
+
+| Option | Result |
+|---|---|
+| The Raft group id | Rejected: `node rebuild-group` changes it, so a rebuilt group would count as lost |
+| A new random field in the member state | Rejected: groups from 0.1.0 lack it, and would have to agree on one |
+| A hash of the initial voters' disk ids | Chosen: every member of every release already stores them, and a rebuild keeps them |
+
+## How an erased group is recognised
+
+A cluster from 0.1.0 has recorded no id, so comparing ids is not enough. One rule covers it: a namespace with an empty
+log serves only after the directory confirms it. Then an erased namespace stays empty, and a namespace with any state
+was once confirmed, so a directory without its record has lost state. The first plan kept the directory's id in a file on each
+storage node; the backup in the namespace's log made that unnecessary.
+
+An empty directory can be asked before any namespace reports. A timeout would answer wrongly when the namespaces are
+down too, so it serves nothing until one registers. It registers the first only 1.5 s after its start, and only while no
+node reports earlier use. An erased directory with only erased or new nodes around it cannot be told from a new cluster;
+it becomes lost when an established namespace returns.
+
+Requiring the directory's verdict at every start of a storage node would fence returning disks completely, but would
+make a restart depend on the directory. An established member waits 3 s instead. Old disks and a gateway that are both
+cut off from the directory can therefore still serve each other.
+
+## Recovering from an old copy
+
+| Option | Result |
+|---|---|
+| Reactivate the old copy | Rejected: gateways never lower an epoch, and `Seal` would no longer be permanent |
+| Clone it through a gateway into a new resource | Rejected: a second copy path with the limits of a push, and every token for the resource breaks |
+| A move under a new epoch that copies the old copy | Chosen: it reuses the transfer, its checks and the coordinator's retries |
+
+Keeping the resource id has a hazard: an attachment number moves with a volume, so an attached client would continue on
+older blocks. `Recover` raises the number by 2^24 for each epoch that it skips. A retired copy also reports all receipts as
+evicted, which would refuse every later write, so the recovery supplies an empty history.
+
+## Checked
+
+A cluster was written by 0.1.0 and stopped, one namespace was erased, and the new build was started. The namespace was
+LOST although no incarnation had been recorded. `declare-lost` recovered one repository from its old copy, 21 s old, and
+freed the other name. In the same run, 3 files of a drained and swept namespace still held a pushed ref name before
+`namespace remove`, and none after it.

@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -314,6 +315,46 @@ class RouterTest {
         AccessResponse.newBuilder().setStatus(Status.MOVED).setRecord(SEALED).build());
     writes.forEach(CompletableFuture::join);
     assertThat(cluster.destination.writes).hasSameSizeAs(writes);
+  }
+
+  @Test
+  void waitsBeyondTheHoldTimeoutWhileStorageReportsProgress() throws IOException {
+    router = cluster.createRouter(Duration.ofSeconds(2));
+    ScriptedNamespace.Reply[] script = new ScriptedNamespace.Reply[27];
+    Arrays.setAll(
+        script,
+        index ->
+            () -> {
+              Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+              return AccessResponse.newBuilder().setWorkMillis(200L * (index + 1)).build();
+            });
+    script[25] = replyWith(Status.MOVED, SEALED);
+    script[26] = replyWith(Status.INVALID, 0);
+    cluster.source.setReplies(script);
+
+    sendWrite();
+
+    assertThat(cluster.source.writes).hasSize(1);
+    assertThat(cluster.source.writes.getFirst().getTimeoutMillis()).isBetween(1L, 2000L);
+    assertThat(cluster.destination.bodies).containsExactly(BODY);
+  }
+
+  @Test
+  void repeatsASlowMultiplexedWriteAsAStream() {
+    cluster.source.setReplies(
+        () -> AccessResponse.newBuilder().setStatus(Status.RETRY).setNeedsStream(true).build(),
+        () -> AccessResponse.newBuilder().setWorkMillis(1000).build(),
+        replyWith(Status.OK, 1));
+
+    startWrites(1).getFirst().join();
+
+    assertThat(cluster.source.writes)
+        .extracting(WriteRequest::getAcceptsProgress)
+        .containsExactly(false, true);
+    assertThat(cluster.source.writes)
+        .extracting(WriteRequest::getRequestId)
+        .containsOnly(cluster.source.writes.getFirst().getRequestId());
+    assertThat(cluster.source.bodies).containsExactly(BODY, BODY);
   }
 
   private List<CompletableFuture<ByteString>> startWrites(int count) {

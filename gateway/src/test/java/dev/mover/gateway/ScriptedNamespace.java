@@ -46,7 +46,13 @@ final class ScriptedNamespace implements AutoCloseable {
         (request, exchange) -> {
           writes.add(request);
           bodies.add(ByteString.readFrom(exchange.getRequestBody()));
-          exchange.respond(takeReply().produceResponse());
+          AccessResponse response = takeReply().produceResponse();
+          exchange.respond(response);
+          while (response.getWorkMillis() > 0) {
+            exchange.getResponseBody().flush();
+            response = takeReply().produceResponse();
+            response.writeDelimitedTo(exchange.getResponseBody());
+          }
         });
     registerHandler(
         StorageMethods.READ,

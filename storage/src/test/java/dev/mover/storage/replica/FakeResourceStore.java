@@ -23,6 +23,7 @@ import java.util.Optional;
 /** A format for one replica whose only content is its version. */
 public final class FakeResourceStore implements ResourceStore {
   long storedVersion = -1;
+  long heapBytes;
   volatile Runnable applyHook = () -> {};
   volatile Runnable flushHook = () -> {};
 
@@ -83,6 +84,11 @@ public final class FakeResourceStore implements ResourceStore {
     @Override
     public long getSizeBytes() {
       return 0;
+    }
+
+    @Override
+    public long getHeapBytes() {
+      return heapBytes;
     }
 
     @Override

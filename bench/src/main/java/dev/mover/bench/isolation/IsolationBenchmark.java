@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -78,6 +79,7 @@ public final class IsolationBenchmark {
       for (Load load : Arrays.stream(Load.values()).filter(loads::contains).toList()) {
         console.printStep("Running " + load);
         results.add(measureLoad(load, volume));
+        console.printStep(formatRow(results.getLast()));
         cluster.checkNodesAlive();
       }
       client.checkRefs(NEIGHBOUR, 0);
@@ -86,21 +88,24 @@ public final class IsolationBenchmark {
   }
 
   public static String formatResults(List<Result> results) {
-    StringBuilder text =
-        new StringBuilder(
-            "load          time, s  push p50/p99/max, ms  write p50/p99/max, ms  load average");
-    for (Result result : results) {
-      text.append(
-          String.format(
-              Locale.ROOT,
-              "%n%-12s %8.1f %21s %22s %13.0f",
-              result.load(),
-              result.seconds(),
-              formatSummary(result.pushes()),
-              formatSummary(result.volumeWrites()),
-              result.loadAverage()));
-    }
-    return text.toString();
+    return results.stream()
+        .map(IsolationBenchmark::formatRow)
+        .collect(
+            Collectors.joining(
+                "\n",
+                "load          time, s  push p50/p99/max, ms  write p50/p99/max, ms  load average\n",
+                ""));
+  }
+
+  private static String formatRow(Result result) {
+    return String.format(
+        Locale.ROOT,
+        "%-12s %8.1f %21s %22s %13.0f",
+        result.load(),
+        result.seconds(),
+        formatSummary(result.pushes()),
+        formatSummary(result.volumeWrites()),
+        result.loadAverage());
   }
 
   private static String formatSummary(LatencyProbe.Summary summary) {
@@ -133,8 +138,8 @@ public final class IsolationBenchmark {
     }
     if (loads.contains(Load.REF_LISTINGS) || loads.contains(Load.REF_DRAIN)) {
       console.printStep("Pushing " + LARGE_REF_COUNT + " refs to each of 40 repositories");
-      ParallelTasks.runAll(largeNames, 2, name -> createWithRefs(name, LARGE_REF_COUNT));
-      ParallelTasks.runAll(largeNames, 2, name -> client.checkRefs(name, LARGE_REF_COUNT));
+      ParallelTasks.runAll(largeNames, 4, name -> createWithRefs(name, LARGE_REF_COUNT));
+      checkLargeRepositories();
     }
   }
 

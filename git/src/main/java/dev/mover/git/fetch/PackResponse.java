@@ -24,6 +24,9 @@ final class PackResponse implements AutoCloseable {
   /** The socket's buffers take a smaller response at once. */
   private static final int MIN_RESERVING_BYTES = 256 << 10;
 
+  /** Above this usage of the pool, what remains is left for the buffers of more clients. */
+  private static final int OFFSETS_POOL_PERCENT = 20;
+
   /**
    * What remains of a selection.
    *
@@ -68,7 +71,7 @@ final class PackResponse implements AutoCloseable {
     boolean usesOffsetDeltas =
         allowsOffsetDeltas
             && (reservation == null
-                || (account.hasSpareMemory(offsetBytes)
+                || (account.hasSpareMemory(offsetBytes, OFFSETS_POOL_PERCENT)
                     && reservation.tryResize(requiredBytes + offsetBytes)));
     return new PackWriter(reader, content.plan(), usesOffsetDeltas, content.receiverHas());
   }

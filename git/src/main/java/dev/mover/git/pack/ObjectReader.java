@@ -334,6 +334,7 @@ public final class ObjectReader implements AutoCloseable {
     if (totalBytes > memory.getAccount().getMaxReservationBytes()) {
       releaseMemory();
       memory.switchAccount(memory.getAccount().withPool(MemoryPool.WORK));
+      memory.checkFits(totalBytes);
     }
     try {
       memory.reserveBytes(totalBytes - LIVE_OBJECT_COUNT * largestObjectBytes);

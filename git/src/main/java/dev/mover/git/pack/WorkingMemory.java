@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WorkingMemory implements AutoCloseable {
   private static final long GRANULE_BYTES = 1 << 20;
+  private static final long MAX_PREPAID_BYTES = 32 << 20;
+  private static final int OPTIONAL_POOL_PERCENT = 50;
 
   /** A wrong estimate must not make an operation wait for the whole pool. */
   private static final int MAX_ESTIMATE_DIVISOR = 4;
@@ -46,6 +48,9 @@ public final class WorkingMemory implements AutoCloseable {
   private long grantedBytes;
 
   private long optionalBytes;
+
+  /** The unused part of {@link #optionalBytes}. */
+  private long prepaidBytes;
 
   public WorkingMemory(MemoryAccount account) {
     this.account = account;
@@ -94,19 +99,31 @@ public final class WorkingMemory implements AutoCloseable {
 
   /** Reserves {@code byteCount} for a cache or a pipeline, if the pool has memory to spare. */
   boolean tryReserveBytes(long byteCount) {
-    if (byteCount > 0
-        && !(account.hasSpareMemory(byteCount)
-            && tryResize(grantedBytes + optionalBytes + byteCount))) {
+    if (byteCount <= prepaidBytes) {
+      prepaidBytes -= byteCount;
+      return true;
+    }
+    if (!(account.hasSpareMemory(byteCount, OPTIONAL_POOL_PERCENT)
+        && tryResize(grantedBytes + optionalBytes + byteCount))) {
       return false;
     }
     optionalBytes += byteCount;
     return true;
   }
 
-  /** Releases everything, and then waits until the next attempt has {@code sizeBytes}. */
+  /**
+   * Releases everything, and then waits until the next attempt has {@code sizeBytes}. That attempt
+   * will find no memory to spare, so the wait includes some for its caches.
+   */
   void awaitBytes(long sizeBytes, ProgressListener listener) throws IOException {
     close();
-    reservation = account.reserve(sizeBytes, Deadline.NONE, listener::reportProgress);
+    long cacheBytes =
+        Math.min(
+            Math.min(sizeBytes / 4, MAX_PREPAID_BYTES),
+            account.getMaxReservationBytes() - sizeBytes);
+    reservation = account.reserve(sizeBytes + cacheBytes, Deadline.NONE, listener::reportProgress);
+    optionalBytes = cacheBytes;
+    prepaidBytes = cacheBytes;
     grantedBytes = sizeBytes;
   }
 
@@ -125,6 +142,7 @@ public final class WorkingMemory implements AutoCloseable {
     requiredBytes = 0;
     grantedBytes = 0;
     optionalBytes = 0;
+    prepaidBytes = 0;
   }
 
   private void grow(long newBytes, long retryBytes) throws ShortageException {

@@ -94,10 +94,12 @@ public record MemoryAccount(MemoryBudget budget, MemoryPool pool, ImmutableList<
     }
   }
 
-  /** Returns whether optional data of {@code sizeBytes} would leave the pool half empty. */
-  public boolean hasSpareMemory(long sizeBytes) {
+  /**
+   * Returns whether optional data of {@code sizeBytes} would keep the pool within {@code percent}.
+   */
+  public boolean hasSpareMemory(long sizeBytes, int percent) {
     return budget.getWaiterCount(pool) == 0
-        && budget.getUsedBytes(pool) + sizeBytes <= budget.getMaxBytes(pool) / 2;
+        && budget.getUsedBytes(pool) + sizeBytes <= budget.getMaxBytes(pool) / 100 * percent;
   }
 
   /** Returns the same owners' account in {@code otherPool}. */

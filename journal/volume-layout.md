@@ -106,4 +106,5 @@ defeated the writer throttle, which delays a batch by at most 2 s: four batches 
 42 s with no effect, and the run was stopped. The gateway now keeps one batch in flight after a slow one.
 The same move then finished in 52 s, and the slowest write took 8.2 s (one run each).
 
-[volume-speed.md](volume-speed.md) has the later work on throughput.
+[volume-speed.md](volume-speed.md) has the later work on throughput, and [volume-overwrite-check.md](volume-overwrite-check.md)
+on modifications under a missed write.

@@ -129,7 +129,7 @@ final class OverwriteGuard {
     } else {
       BulkTasks.runAll(
           files.findGroupsWithData(range).iterator(),
-          part -> saveUnexpectedChunksOfGroup(expectation, part, Caching.forBulkTransfer(part)));
+          part -> saveUnexpectedChunksOfGroup(expectation, part, Caching.forClientAccess(part)));
     }
   }
 

@@ -19,6 +19,10 @@ A client that stops inside a long payload is therefore still disconnected, after
 A new connection used to wait 5 s for an earlier one that had stopped inside a request, and then closed it. The order of
 connections already fences that request, so the new one now proceeds after 100 ms of silence and closes nothing.
 
+The pool first had 28% of the heap, as in the runs below. With 512 MiB, an unavailable namespace then left 31 MB, and a 32 MiB
+request of another namespace waited for it. A test showed that only in its second run, because it raced with the namespace's
+requests. The pool now has 32%.
+
 ## Measured
 
 One gateway and two namespaces with 1 GiB heaps. Two neighbours in the paused clients' namespace wrote 4 KiB and 8 MiB. Two runs of

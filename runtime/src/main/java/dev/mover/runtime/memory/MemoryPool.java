@@ -11,7 +11,8 @@ package dev.mover.runtime.memory;
 public enum MemoryPool {
   HTTP_BODIES(1, 25, "request bodies of git clients"),
   NBD_CONNECTIONS(0, 25, "stream buffers of NBD connections"),
-  NBD_PAYLOADS(1, 28, "payloads of NBD requests and replies"),
+  /** With a heap of 512 MiB, the longest request fits beside one unavailable namespace. */
+  NBD_PAYLOADS(1, 32, "payloads of NBD requests and replies"),
   RPC_QUEUES(1, 8, "calls that wait for a handler thread"),
   TRANSFER_BUFFERS(2, 12, "buffers of copies between nodes"),
   SENT_PIECES(1, 10, "pieces of copies that other nodes have yet to receive"),

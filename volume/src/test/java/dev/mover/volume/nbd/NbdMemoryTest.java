@@ -63,6 +63,8 @@ class NbdMemoryTest extends AbstractNbdTest {
   @Test
   void unavailableNamespaceHoldsOnlyItsShare() throws IOException {
     var _ = startReaders(FakeResourceAccess.UNAVAILABLE_NAMESPACE);
+    // Two connections can fill their windows before the namespace's share is exhausted.
+    waitUntil(() -> budget.getWaiterCount(MemoryPool.NBD_PAYLOADS) >= CLIENT_COUNT - 2);
 
     transferLongestPayload();
 

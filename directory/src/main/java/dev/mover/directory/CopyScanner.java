@@ -19,7 +19,13 @@ final class CopyScanner {
 
   CopyScanner(Collection<NamespaceClient> namespaces) throws IOException {
     for (NamespaceClient namespace : namespaces) {
-      enqueueCursor(new Cursor(namespace));
+      enqueueCursor(new Cursor(namespace.getName(), namespace::listCopies));
+      // A member keeps a modified replica of a DELETED copy, and only that member knows.
+      for (String address : namespace.getMemberAddresses()) {
+        enqueueCursor(
+            new Cursor(
+                namespace.getName(), request -> namespace.listPendingDeletions(address, request)));
+      }
     }
   }
 
@@ -32,7 +38,7 @@ final class CopyScanner {
     RebuildPlanner planner = new RebuildPlanner(resourceId);
     while (!cursors.isEmpty() && cursors.element().getResourceId().equals(resourceId)) {
       Cursor cursor = cursors.remove();
-      planner.acceptRecord(cursor.namespace.getName(), cursor.records.removeFirst());
+      planner.addExistingCopy(cursor.namespace, cursor.records.removeFirst());
       enqueueCursor(cursor);
     }
     return Optional.of(planner);
@@ -47,13 +53,20 @@ final class CopyScanner {
     }
   }
 
+  @FunctionalInterface
+  private interface Listing {
+    ListCopiesResponse readPage(ListCopiesRequest.Builder request) throws IOException;
+  }
+
   private static final class Cursor {
-    private final NamespaceClient namespace;
+    private final String namespace;
+    private final Listing listing;
     private final ListCopiesRequest.Builder request = ListCopiesRequest.newBuilder();
     private final Deque<CopyRecord> records = new ArrayDeque<>();
     private boolean hasMore = true;
 
-    Cursor(NamespaceClient namespace) {
+    Cursor(String namespace, Listing listing) {
+      this.listing = listing;
       this.namespace = namespace;
     }
 
@@ -62,7 +75,7 @@ final class CopyScanner {
     }
 
     void readPage() throws IOException {
-      ListCopiesResponse page = namespace.listCopies(request);
+      ListCopiesResponse page = listing.readPage(request);
       records.addAll(page.getRecordsList());
       hasMore = page.getHasMore();
       if (hasMore) {

@@ -9,6 +9,7 @@ import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.directory.DirectoryStateMachine;
+import dev.mover.protocol.directory.Namespaces;
 import dev.mover.replication.ReplicatedLog;
 import dev.mover.rpc.RpcClient;
 import java.io.IOException;
@@ -79,8 +80,6 @@ record LocalDirectory(
 
   /** Returns false for a namespace that an operator has removed or given up. */
   static boolean isInUse(NamespaceRecord namespace) {
-    return namespace.getState() != NamespaceRecord.State.REMOVED
-        && namespace.getCondition() != NamespaceRecord.Condition.DECLARED_LOST
-        && namespace.getCondition() != NamespaceRecord.Condition.REMOVING;
+    return namespace.getState() != NamespaceRecord.State.REMOVED && !Namespaces.isFenced(namespace);
   }
 }

@@ -22,20 +22,24 @@ import dev.mover.rpc.StorageMethods;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The directory's calls to the leader of one namespace. A failure names the namespace. */
 final class NamespaceClient {
+  private static final Logger LOG = LoggerFactory.getLogger(NamespaceClient.class);
+
   /** Longer than an election. */
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
   private static final int PAGE_SIZE = 1_000;
 
   private final String name;
+  private final List<String> addresses;
   private final GroupClient group;
 
   NamespaceClient(RpcClient client, NamespaceRecord namespace) {
-    List<String> addresses =
-        namespace.getMembersList().stream().map(NodeAddress::getAddress).toList();
+    this.addresses = namespace.getMembersList().stream().map(NodeAddress::getAddress).toList();
     this.name = namespace.getName();
     this.group = new GroupClient(client, () -> addresses);
   }
@@ -56,6 +60,26 @@ final class NamespaceClient {
 
   ListCopiesResponse listCopies(ListCopiesRequest.Builder request) throws IOException {
     return callLeader(StorageMethods.LIST_COPIES, request.setLimit(PAGE_SIZE).build());
+  }
+
+  List<String> getMemberAddresses() {
+    return addresses;
+  }
+
+  /** A member that does not answer lists nothing, so that a majority is enough for a rebuild. */
+  ListCopiesResponse listPendingDeletions(String address, ListCopiesRequest.Builder request) {
+    try {
+      return group
+          .getRpcClient()
+          .call(
+              address,
+              StorageMethods.LIST_PENDING_DELETIONS,
+              request.setLimit(PAGE_SIZE).build(),
+              CALL_TIMEOUT);
+    } catch (RpcException e) {
+      LOG.warn("The pending deletions of {} in {} are unknown: {}", address, name, e.getMessage());
+      return ListCopiesResponse.getDefaultInstance();
+    }
   }
 
   /** Returns the backup with all of its revocations. */

@@ -37,6 +37,8 @@ final class SyntheticNamespace implements Closeable {
     server.register(StorageMethods.EXECUTE, this::executeCommand);
     server.register(StorageMethods.LIST_COPIES, this::listCopies);
     server.register(
+        StorageMethods.LIST_PENDING_DELETIONS, _ -> ListCopiesResponse.getDefaultInstance());
+    server.register(
         StorageMethods.GET_COPIES,
         ids ->
             CopyRecords.newBuilder()

@@ -37,6 +37,11 @@ public final class StorageMethods {
       new RpcMethod<>(
           "storage.listCopies", ListCopiesRequest.parser(), ListCopiesResponse.parser());
 
+  /** Served by any member: the DELETED old and purged copies whose replica it still has. */
+  public static final RpcMethod<ListCopiesRequest, ListCopiesResponse> LIST_PENDING_DELETIONS =
+      new RpcMethod<>(
+          "storage.listPendingDeletions", ListCopiesRequest.parser(), ListCopiesResponse.parser());
+
   /** Reads the namespace's backup of the directory linearizably. */
   public static final RpcMethod<ReadBackupRequest, ReadBackupResponse> READ_BACKUP =
       new RpcMethod<>(

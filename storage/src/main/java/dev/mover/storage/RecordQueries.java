@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /** Linearizable reads of a namespace's records. */
 final class RecordQueries {
@@ -43,20 +44,14 @@ final class RecordQueries {
 
   ListCopiesResponse listCopies(ListCopiesRequest request) throws IOException {
     group.getLog().awaitReadIndex();
-    int limit =
-        request.getLimit() > 0 ? Math.min(request.getLimit(), MAX_PAGE_SIZE) : MAX_PAGE_SIZE;
-    List<CopyRecord> matches =
-        state.getRecords().getRecordsAfter(request.getAfter()).stream()
-            .filter(
-                record ->
-                    record.getState() != CopyState.DELETED
-                        && (!request.getExcludeNamed() || Copies.needsName(record))
-                        && !(request.getExcludeIdle() && isIdle(record)))
-            .limit(limit + 1L)
-            .toList();
-    List<CopyRecord> page = matches.subList(0, Math.min(limit, matches.size()));
     ListCopiesResponse.Builder response =
-        ListCopiesResponse.newBuilder().addAllRecords(page).setHasMore(matches.size() > limit);
+        readPage(
+            request,
+            record ->
+                record.getState() != CopyState.DELETED
+                    && (!request.getExcludeNamed() || Copies.needsName(record))
+                    && !(request.getExcludeIdle() && isIdle(record)));
+    List<CopyRecord> page = response.getRecordsList();
     if (request.getIncludeSizes()) {
       Map<CopyId, Long> sizes = new ConcurrentHashMap<>();
       ParallelTasks.runAll(
@@ -71,6 +66,16 @@ final class RecordQueries {
     return response.build();
   }
 
+  ListCopiesResponse listPendingDeletions(ListCopiesRequest request) throws IOException {
+    group.checkReady();
+    return readPage(
+            request,
+            record ->
+                Copies.wasActivated(record)
+                    && state.getPendingDeletions().containsKey(record.getId()))
+        .build();
+  }
+
   ReadBackupResponse readBackup(ReadBackupRequest request) throws IOException {
     group.getLog().awaitReadIndex();
     return state
@@ -78,6 +83,20 @@ final class RecordQueries {
         .readBackup(request.getAfterTokenId(), MAX_PAGE_SIZE)
         .setFeatureLevel(group.getStatus().featureLevel())
         .build();
+  }
+
+  private ListCopiesResponse.Builder readPage(
+      ListCopiesRequest request, Predicate<CopyRecord> filter) {
+    int limit =
+        request.getLimit() > 0 ? Math.min(request.getLimit(), MAX_PAGE_SIZE) : MAX_PAGE_SIZE;
+    List<CopyRecord> matches =
+        state.getRecords().getRecordsAfter(request.getAfter()).stream()
+            .filter(filter)
+            .limit(limit + 1L)
+            .toList();
+    return ListCopiesResponse.newBuilder()
+        .addAllRecords(matches.subList(0, Math.min(limit, matches.size())))
+        .setHasMore(matches.size() > limit);
   }
 
   private static boolean isIdle(CopyRecord record) {

@@ -240,6 +240,7 @@ public final class StorageNode implements Closeable {
     server.register(StorageMethods.GET_COPIES, queries::getCopies);
     server.register(StorageMethods.LIST_COPIES, queries::listCopies);
     server.register(StorageMethods.READ_BACKUP, queries::readBackup);
+    server.register(StorageMethods.LIST_PENDING_DELETIONS, queries::listPendingDeletions);
     server.register(
         StorageMethods.CATCH_UP,
         new CatchUpService(group, state, replicas, relays, namespaces, diskSpace)::handleCatchUp);

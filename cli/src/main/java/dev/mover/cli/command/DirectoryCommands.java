@@ -37,11 +37,22 @@ final class DirectoryCommands extends CommandSupport {
               split = ",",
               description =
                   "Give up a namespace that does not answer. It never serves again, and its resources are lost.")
-          @Nullable List<String> lostNamespaces)
+          @Nullable List<String> lostNamespaces,
+      @Option(names = "--accept-data-loss", description = "Confirm --lost-namespace.")
+          boolean acceptDataLoss)
       throws IOException {
     List<String> lostNames = Objects.requireNonNullElse(lostNamespaces, List.of());
     JsonNode report =
-        connect().post("/directory/rebuild", Map.of("dryRun", dryRun, "lostNamespaces", lostNames));
+        connect()
+            .post(
+                "/directory/rebuild",
+                Map.of(
+                    "dryRun",
+                    dryRun,
+                    "lostNamespaces",
+                    lostNames,
+                    "acceptDataLoss",
+                    acceptDataLoss));
     getOutput().printDetails(report);
     if (!dryRun) {
       printNextSteps(getOutput(), report, lostNames);
@@ -59,7 +70,8 @@ final class DirectoryCommands extends CommandSupport {
       output.printNotice("Resources whose names are unknown or taken are named recovered/ID.");
     }
     for (String name : lostNames) {
-      output.printNotice("To recover from old copies: mover namespace declare-lost " + name);
+      output.printNotice(
+          "To recover from old copies: mover namespace declare-lost --accept-data-loss " + name);
     }
   }
 }

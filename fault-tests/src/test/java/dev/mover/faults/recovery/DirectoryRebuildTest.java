@@ -140,7 +140,9 @@ final class DirectoryRebuildTest extends RecoveryTestBase {
         .contains("namespace ns-1 does not answer", "--lost-namespace");
     assertThatThrownBy(cluster.getCluster()::start).hasMessageContaining("mover directory rebuild");
     assertThat(
-            commands.tryMover("directory", "rebuild", "--lost-namespace", "ns-2").assertFailure())
+            commands
+                .tryMover("directory", "rebuild", "--lost-namespace", "ns-2", "--accept-data-loss")
+                .assertFailure())
         .contains("ns-2 answers");
     assertThat(revoked.tryPostJson("/directory/rebuild", Map.of()).body())
         .contains("the token is revoked");
@@ -154,6 +156,26 @@ final class DirectoryRebuildTest extends RecoveryTestBase {
     waitUntil(
         "the backup is current",
         () -> gateway.getJson("/directory").get("rebuildable").asBoolean());
+  }
+
+  @Test
+  @Order(3)
+  void namespaceThatIsLostWithTheDirectoryIsRecoveredFromOldCopies() throws IOException {
+    TestResource resource = createResource(Kind.REPOSITORY, source, 4096);
+    moveResource(resource);
+    destination.forEachMember(cluster::killNode);
+    eraseDirectory();
+
+    assertThat(
+            commands.tryMover("directory", "rebuild", "--lost-namespace", "ns-2").assertFailure())
+        .contains("--accept-data-loss");
+    JsonNode report =
+        commands.runMover("directory", "rebuild", "--lost-namespace", "ns-2", "--accept-data-loss");
+    assertThat(report.get("unavailableCount").asInt()).isPositive();
+    gateway.postJson("/namespaces/ns-2/declare-lost", Map.of("acceptDataLoss", true));
+
+    resource.completeWrite();
+    resource.assertContent();
   }
 
   private String divergeOldCopy(TestResource resource) throws IOException {

@@ -96,7 +96,8 @@ final class DirectoryRoutes {
   List<ApiRoute> getRoutes() {
     return List.of(
         ApiRoute.forGet("/directory", request -> DirectoryView.from(directory.describeBackups())),
-        ApiRoute.forPost(REBUILD_PATH, this::rebuildDirectory, "dryRun", "lostNamespaces"));
+        ApiRoute.forPost(
+            REBUILD_PATH, this::rebuildDirectory, "dryRun", "lostNamespaces", "acceptDataLoss"));
   }
 
   private RebuildView rebuildDirectory(ApiRequest request) throws IOException {
@@ -108,6 +109,12 @@ final class DirectoryRoutes {
             .addAllTokenIds(request.claims().issuerIds())
             .addTokenIds(request.claims().tokenId())
             .build();
+    if (rebuild.getLostNamespacesCount() > 0
+        && !rebuild.getDryRun()
+        && !parameters.getBooleanOrDefault("acceptDataLoss", false)) {
+      throw HttpError.invalidArgument(
+          "a lost namespace never serves again, even if its disks return; confirm with --accept-data-loss (field 'acceptDataLoss')");
+    }
     RebuildReport report = directory.rebuildDirectory(rebuild);
     if (!report.getFailure().isEmpty()) {
       throw HttpError.refused("the directory is not rebuilt: " + report.getFailure());

@@ -14,9 +14,11 @@ import dev.mover.protocol.namespace.Copies;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -40,16 +42,21 @@ public final class RebuildPlanner {
 
   private final String resourceId;
   private final Map<Route, CopyRecord> records = new HashMap<>();
+  private final Set<Route> existingRoutes = new HashSet<>();
 
   public RebuildPlanner(String resourceId) {
     this.resourceId = resourceId;
   }
 
-  /** Adds or replaces a record. A copy in a namespace that is left out is added as ABSENT. */
+  /** Adds a copy that has files. If it is DELETED, a member has not unlinked them. */
+  public void addExistingCopy(String namespace, CopyRecord record) {
+    existingRoutes.add(createRoute(namespace, record));
+    acceptRecord(namespace, record);
+  }
+
+  /** Takes the result of a step. A copy in a namespace that is left out is ABSENT. */
   public void acceptRecord(String namespace, CopyRecord record) {
-    records.put(
-        Route.newBuilder().setNamespace(namespace).setEpoch(record.getId().getEpoch()).build(),
-        record);
+    records.put(createRoute(namespace, record), record);
   }
 
   /**
@@ -99,10 +106,11 @@ public final class RebuildPlanner {
     for (Route other : records.keySet().stream().sorted(EPOCH_ORDER).toList()) {
       CopyRecord copy = getRecord(other);
       if (other.equals(route)) {
-        if (!current.getPurged()) {
-          resource.addCopies(CopyLocation.newBuilder().setRoute(route).setRole(Role.CURRENT));
+        if (!current.getPurged() || existingRoutes.contains(route)) {
+          Role role = current.getPurged() ? Role.PURGED : Role.CURRENT;
+          resource.addCopies(CopyLocation.newBuilder().setRoute(route).setRole(role));
         }
-      } else if (copy.getState() != CopyState.ABSENT && copy.getState() != CopyState.DELETED) {
+      } else if (existingRoutes.contains(other) || copy.getState() == CopyState.STAGING) {
         Role role = destination.equals(Optional.of(other)) ? Role.STAGING : getLeftoverRole(copy);
         MoveRecord move = createMove(other, role, route);
         resource.addCopies(
@@ -210,6 +218,10 @@ public final class RebuildPlanner {
 
   private CopyRecord getRecord(Route route) {
     return records.getOrDefault(route, CopyRecord.getDefaultInstance());
+  }
+
+  private static Route createRoute(String namespace, CopyRecord record) {
+    return Route.newBuilder().setNamespace(namespace).setEpoch(record.getId().getEpoch()).build();
   }
 
   private static Stream<Route> listLinks(CopyRecord copy) {

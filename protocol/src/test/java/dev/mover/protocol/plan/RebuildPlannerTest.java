@@ -29,6 +29,7 @@ final class RebuildPlannerTest {
       new SweepPolicy(Duration.ZERO, Duration.ZERO, Duration.ZERO);
 
   private ScriptedCluster cluster = ScriptedCluster.createWithResource();
+  private boolean hasPendingDeletions;
 
   @Test
   void moveEndsConsistentlyWhereverTheErasureAndAStaleCoordinatorFall() {
@@ -134,6 +135,20 @@ final class RebuildPlannerTest {
   }
 
   @Test
+  void deletedCopiesThatAMemberStillHoldsKeepTheNameUntilTheNextSweep() {
+    cluster.writeFirstCopy(/* closed= */ true);
+    cluster.runMove(cluster.createProcedure(cluster.beginMove("ns-2", false)));
+    sweepResource();
+    hasPendingDeletions = true;
+
+    rebuildDirectory();
+    assertThat(listRoles()).containsExactly(Role.OLD, Role.PURGED);
+
+    sweepResource();
+    assertThat(cluster.getResource().getState()).isEqualTo(ResourceRecord.State.RELEASED);
+  }
+
+  @Test
   void oldCopyIsKeptWhileItsSuccessorIsInALostNamespace() {
     cluster.runMove(cluster.createProcedure(cluster.beginMove("ns-2", false)));
     cluster.unreachableNamespaces.add("ns-2");
@@ -156,7 +171,7 @@ final class RebuildPlannerTest {
     fenceNamespaces(scanOrder);
     RebuildPlanner planner = new RebuildPlanner(RESOURCE_ID);
     for (String name : scanOrder) {
-      listExistingCopies(name).forEach(copy -> planner.acceptRecord(name, copy));
+      listExistingCopies(name).forEach(copy -> planner.addExistingCopy(name, copy));
       interference.run();
     }
     for (Optional<Step.NamespaceStep> step = planner.planNext(false);
@@ -215,7 +230,7 @@ final class RebuildPlannerTest {
 
   private List<CopyRecord> listExistingCopies(String namespace) {
     return cluster.getNamespace(namespace).getRecords().stream()
-        .filter(copy -> copy.getState() != CopyState.DELETED)
+        .filter(copy -> copy.getState() != CopyState.DELETED || hasPendingDeletions)
         .toList();
   }
 }

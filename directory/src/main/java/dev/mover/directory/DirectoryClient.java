@@ -262,10 +262,21 @@ public final class DirectoryClient {
 
   /** Makes one attempt on the current leader, which lasts as long as the rebuild. */
   public RebuildReport rebuildDirectory(RebuildRequest request) throws RpcException {
-    getClusterView();
+    // Concurrent calls that fail with LOST move the group client away from the leader.
+    ClusterView view = getClusterView();
+    String leaderAddress =
+        view.getDirectoryMembersList().stream()
+            .filter(member -> member.getNodeId().equals(view.getDirectoryLeaderId()))
+            .map(NodeAddress::getAddress)
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new RpcException(
+                        RpcException.Status.UNAVAILABLE,
+                        "the directory's leader is leaving the group"));
     return group
         .getRpcClient()
-        .call(group.getLeaderAddress(), DirectoryMethods.REBUILD, request, REBUILD_TIMEOUT);
+        .call(leaderAddress, DirectoryMethods.REBUILD, request, REBUILD_TIMEOUT);
   }
 
   RouteChanges watchRoutes(ChangePosition position) throws RpcException {

@@ -58,3 +58,10 @@ the log, where only the upgraded members would apply them. They count only if th
 
 Aborting every unsealed move would be simpler, but discards a held copy of any size. `Stage` records the move's id and whether it began
 held. A release is not recorded, since that would need a namespace entry for each; such a move is held again, which is the safe error.
+
+## What was missed at first
+
+- A member keeps a modified replica of a copy whose record is DELETED, and the leader's listing omits that record. The scan now
+  also asks each member for its pending deletions.
+- The gateway sent the rebuild to its client's presumed leader. Its route cache shares that client, and each refusal by the lost
+  directory rotated it, so one of the first three runs of `DirectoryRebuildTest` reached a follower. It now uses the leader in the cluster view.

@@ -73,7 +73,12 @@ report_failure() {
   [[ "$host" != "${clients[0]}" ]] || sleep 3
 }
 
-# The first client's daemon must outlast the other hosts' last barrier.
+# The first client's daemon must outlast the other hosts' last barrier, and end before they can start again.
 leave_exchange() {
-  if [[ "$host" == "${clients[0]}" ]]; then await_hosts left && sleep 1; else upload_marker "$run_name-left"; fi
+  if [[ "$host" == "${clients[0]}" ]]; then
+    await_hosts left
+  else
+    upload_marker "$run_name-left"
+    while list_markers "$run_name-left" 2>/dev/null | grep --quiet "@$host$"; do sleep 0.3; done
+  fi
 }

@@ -40,13 +40,12 @@ record FleetReport(ReportBuilder report, FleetResult result) {
   }
 
   private void addRates() {
-    long copyBytes = result.members().getFirst().host().copyBytes();
     report.addField(
         "Moved",
-        "%,d resources, %s (%s of files before the traffic); last switch after %.1f s",
+        "%,d resources, %s of files (the drain counted %s); last switch after %.1f s",
         result.movedCount(),
         Sizes.format(result.movedBytes()),
-        Sizes.format(copyBytes),
+        Sizes.format(result.reportedBytes()),
         result.lastSwitchSeconds());
     report.addField(
         "Rate",
@@ -67,8 +66,8 @@ record FleetReport(ReportBuilder report, FleetResult result) {
                     peer,
                     "%.1f s, %.1f%% of the roofline; the drain has %.2f times its rate",
                     seconds,
-                    100 * copyBytes / seconds / result.rooflineBytesPerSecond(),
-                    result.movedBytesPerSecond() * seconds / copyBytes));
+                    100 * result.movedBytes() / seconds / result.rooflineBytesPerSecond(),
+                    result.movedBytesPerSecond() * seconds / result.movedBytes()));
   }
 
   private void addSummaryLine() {

@@ -115,7 +115,7 @@ class FleetReportCommandTest {
             window,
             FAST_PHASE.createSnapshots(),
             duringDrain.createSnapshots(),
-            new ShardDrainLoad.ObservedDrain("COMPLETED", 9, 1_000_000_000, 10_000, 18_000),
+            new ShardDrainLoad.ObservedDrain("COMPLETED", 9, 1_100_000_000, 10_000, 18_000),
             new CutoverResult(1, 0, 0, 0, Map.of(), 0, 0),
             List.of(40.0 + index),
             correctness));

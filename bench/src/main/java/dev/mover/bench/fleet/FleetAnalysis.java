@@ -82,13 +82,15 @@ public final class FleetAnalysis {
     }
     double sentRate = members.stream().mapToDouble(Member::sentBytesPerSecond).sum();
     double elapsedSeconds = (endMillis - startMillis) / 1e3;
-    double movedRate = drain.movedBytes() / elapsedSeconds;
+    long movedBytes = members.getFirst().host().copyBytes();
+    double movedRate = movedBytes / elapsedSeconds;
     Correctness correctness = mergeCorrectness();
     List<String> violations = findViolations(drain, duringDrain, correctness);
     return new FleetResult(
         emptyMillis.isPresent() ? elapsedSeconds : null,
         (drain.lastSwitchMillis() - startMillis) / 1e3,
         drain.movedCount(),
+        movedBytes,
         drain.movedBytes(),
         movedRate,
         roofline,

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * last switch if it never was.
  *
  * @param emptySeconds the main number; null if a copy remained on a live member's disk
- * @param movedBytes the size of one replica of everything moved, as the drain reported it
+ * @param movedBytes the size of one member's replica files before the traffic
+ * @param reportedBytes the drain's own count, on which no rate depends
  * @param sentBytesPerMovedByte by the interface counters, so it includes the clients' traffic
  * @param netSentBytesPerMovedByte the same without the sending rate of the reference window
  * @param peerSeconds the time of each rsync peer that ran
@@ -23,6 +24,7 @@ public record FleetResult(
     double lastSwitchSeconds,
     long movedCount,
     long movedBytes,
+    long reportedBytes,
     double movedBytesPerSecond,
     double rooflineBytesPerSecond,
     double rooflinePercent,

@@ -1,17 +1,23 @@
 package dev.mover.coordinator;
 
+import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.ReconcileResponse;
 import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.RunSweepResponse;
 import dev.mover.protocol.SweptCopy;
 import dev.mover.protocol.plan.SweepProcedure;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /** Collects the result of one sweep. Thread-safe. */
 final class SweepReport {
   private static final int MAX_LISTED_ENTRIES = 10_000;
 
   private final RunSweepResponse.Builder response = RunSweepResponse.newBuilder();
+  private final Set<CopyId> keptCopyIds = new HashSet<>();
 
   SweepReport(boolean dryRun) {
     response.setDryRun(dryRun).setStartedAtMillis(System.currentTimeMillis());
@@ -32,6 +38,9 @@ final class SweepReport {
 
   synchronized void addKeptCopy(SweptCopy copy) {
     response.setKeptCopyCount(response.getKeptCopyCount() + 1);
+    if (copy.getState() == CopyState.DIVERGED || copy.getState() == CopyState.DELETED) {
+      keptCopyIds.add(copy.getCopy());
+    }
     if (copy.getState() == CopyState.DIVERGED) {
       response.setDivergedCount(response.getDivergedCount() + 1);
     }
@@ -42,7 +51,13 @@ final class SweepReport {
 
   synchronized void addReconciliation(String namespace, ReconcileResponse reconciliation) {
     response.setDirectoryCount(response.getDirectoryCount() + reconciliation.getDirectoryCount());
-    for (ReplicaReport path : reconciliation.getUnexplainedList()) {
+    List<ReplicaReport> paths = new ArrayList<>(reconciliation.getUnexplainedList());
+    // A member with a restored disk may keep a replica of a copy that the directory no longer
+    // lists.
+    reconciliation.getKeptReplicasList().stream()
+        .filter(replica -> !keptCopyIds.contains(replica.getCopy()))
+        .forEach(replica -> paths.add(replica.getReport()));
+    for (ReplicaReport path : paths) {
       response.setUnexplainedPathCount(response.getUnexplainedPathCount() + 1);
       if (response.getUnexplainedPathCount() <= MAX_LISTED_ENTRIES) {
         response.addUnexplained(path);

@@ -2,6 +2,7 @@ package dev.mover.faults.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.Int64Value;
 import dev.mover.faults.injection.FaultCluster;
 import dev.mover.faults.injection.NodeFailpoints.Action;
@@ -32,6 +33,10 @@ final class RedundancyTest extends RecoveryTestBase {
     TestResource moved = createResource(Kind.REPOSITORY, source, MEBIBYTE);
     TestResource remaining = createResource(Kind.VOLUME, source, MEBIBYTE);
     String movePath = moveResource(moved);
+    // The added members redo the whole life of these copies, which must leave no files.
+    for (TestResource reclaimed : createResources(destination, MEBIBYTE)) {
+      awaitMove(startMove(reclaimed, source), "SWITCHED");
+    }
     String survivorId = destination.awaitLeader();
     for (String nodeId : destination.getPeerIds(survivorId)) {
       tryMover("node", "remove", nodeId).assertSuccess();
@@ -64,7 +69,9 @@ final class RedundancyTest extends RecoveryTestBase {
     tryMover("node", "add", "ns-2").assertSuccess();
     assertThat(tryMover("node", "add", "ns-2").assertFailure()).contains("already has 3 nodes");
 
-    assertThat(gateway.getJson("/audit").get("underReplicated")).isEmpty();
+    JsonNode audit = gateway.getJson("/audit");
+    assertThat(audit.get("underReplicated")).isEmpty();
+    assertThat(audit.get("unexplained")).isEmpty();
     cluster.killNode(survivorId);
     moved.assertContent();
     destination.startMembers();

@@ -48,7 +48,9 @@ final class ReplicaUnlinkTest extends RecoveryTestBase {
     sweepOldCopy(movePath, "DIVERGED");
     cluster.killNode(nodeId);
     source.startMembers();
-    assertThat(gateway.postJson("/sweeps", Map.of()).get("divergedCount").asInt()).isEqualTo(1);
+    JsonNode laterSweep = gateway.postJson("/sweeps", Map.of());
+    assertThat(laterSweep.get("divergedCount").asInt()).isEqualTo(1);
+    assertThat(laterSweep.get("unexplained")).isEmpty();
     assertThat(locateReplica(resource, nodeId)).isEqualTo(replica);
     assertThat(resource.hasForeignWrite(replica)).isTrue();
     JsonNode diff = gateway.getJson(movePath + "/diff");
@@ -143,6 +145,31 @@ final class ReplicaUnlinkTest extends RecoveryTestBase {
         .containsExactly(replica.toString());
     assertThat(file).hasContent("content");
     DurableFiles.deleteRecursively(replica);
+  }
+
+  @Test
+  void modifiedReplicaOnARestoredDiskIsKeptAndReported() throws IOException {
+    String nodeId = source.awaitFollower();
+    TestResource repository = createResource(Kind.REPOSITORY, source, 4096);
+    Path replica = locateReplica(repository, nodeId);
+    String movePath = moveResource(repository);
+    cluster.killNode(nodeId);
+    cluster.getDisk(nodeId).saveSnapshot();
+    source.startMembers();
+    sweepOldCopy(movePath, "COMPLETED");
+    cluster.killNode(nodeId);
+    cluster.getDisk(nodeId).restoreSnapshot();
+    repository.addForeignWrite(replica);
+
+    source.startMembers();
+
+    assertThat(gateway.postJson("/sweeps", Map.of()).get("unexplained").findValuesAsText("path"))
+        .containsExactly(replica.toString());
+    assertThat(repository.hasForeignWrite(replica)).isTrue();
+    cluster.killNode(nodeId);
+    DurableFiles.deleteRecursively(replica);
+    source.startMembers();
+    assertThat(gateway.postJson("/sweeps", Map.of()).get("unexplained")).isEmpty();
   }
 
   /** The stopped member holds the current copy, or the destination of a cancelled move. */

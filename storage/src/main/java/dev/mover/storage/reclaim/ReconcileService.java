@@ -79,6 +79,17 @@ public final class ReconcileService {
                       .setNodeId(group.getNodeId())
                       .setPath(path.toAbsolutePath().toString()));
     }
+    reclaimer
+        .listKeptReplicas()
+        .forEach(
+            (id, detail) ->
+                response
+                    .addKeptReplicasBuilder()
+                    .setCopy(id)
+                    .getReportBuilder()
+                    .setNodeId(group.getNodeId())
+                    .setPath(layout.locateReplica(id).toAbsolutePath().toString())
+                    .setDetail(detail));
     return response.build();
   }
 

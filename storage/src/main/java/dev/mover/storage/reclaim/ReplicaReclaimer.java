@@ -1,6 +1,7 @@
 package dev.mover.storage.reclaim;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
@@ -116,6 +117,11 @@ public final class ReplicaReclaimer {
             .setCondition(ReplicaReport.Condition.MODIFIED)
             .setDetail(kept.detail())
             .build());
+  }
+
+  /** Returns why each kept replica failed its last check. */
+  Map<CopyId, String> listKeptReplicas() {
+    return Map.copyOf(Maps.transformValues(keptReplicas, KeptReplica::detail));
   }
 
   private void deleteReplicas(List<CopyId> ids) throws IOException {

@@ -1,11 +1,17 @@
 package dev.mover.coordinator;
 
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
+import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.ReconcileRequest;
 import dev.mover.protocol.ResourceRecord;
+import dev.mover.protocol.Route;
 import dev.mover.protocol.RunSweepResponse;
 import dev.mover.protocol.directory.Namespaces;
 import dev.mover.protocol.plan.Reply;
@@ -16,33 +22,51 @@ import dev.mover.rpc.StorageMethods;
 import dev.mover.runtime.Failpoints;
 import dev.mover.runtime.ParallelTasks;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One sweep: finds the candidates, runs a {@link SweepProcedure} for each, and waits until the
- * namespaces have unlinked what was deleted. A namespace that stops answering is reported and
- * skipped for the rest of the sweep.
+ * namespaces have unlinked what was deleted. Meanwhile it begins a procedure for each further copy
+ * that becomes eligible, and does not wait for those. A namespace that stops answering is reported
+ * and skipped for the rest of the sweep.
  */
 final class Sweep {
+  private static final Logger LOG = LoggerFactory.getLogger(Sweep.class);
   private static final int NAMESPACE_CONCURRENCY = 16;
-  private static final int RESOURCE_CONCURRENCY = 128;
+  private static final Duration MIN_LISTING_INTERVAL = Duration.ofMillis(25);
+
+  /** Repeated listings of the leftover copies take at most a tenth of the time. */
+  private static final int LISTING_INTERVAL_FACTOR = 9;
 
   private final ClusterAccess cluster;
   private final SweepPolicy policy;
   private final boolean dryRun;
+  private final SweepQueue queue;
   private final SweepReport report;
   private final SweepCandidates candidates;
   private final Set<String> unreachableNamespaces = ConcurrentHashMap.newKeySet();
 
-  Sweep(ClusterAccess cluster, SweepPolicy policy, boolean dryRun) {
+  /** No procedure begins once this is set. */
+  private volatile boolean isFinished;
+
+  /** Only one sweep uses {@code queue} at a time. */
+  Sweep(ClusterAccess cluster, SweepPolicy policy, SweepQueue queue, boolean dryRun) {
     this.cluster = cluster;
     this.policy = policy;
     this.dryRun = dryRun;
-    this.report = new SweepReport(dryRun);
+    this.queue = queue;
+    this.report = queue.beginReport(dryRun);
     this.candidates = new SweepCandidates(cluster, report);
   }
 
@@ -56,17 +80,29 @@ final class Sweep {
     for (DirectoryQuery.Subset subset : SweepProcedure.CANDIDATE_SUBSETS) {
       candidates.addSubset(subset);
     }
-    sweepCandidates();
-    // The members unlink in the background meanwhile.
-    forEachNamespace(namespaces, candidates::reportUnlistedCopies);
-    forEachNamespace(namespaces, this::reconcileNamespace);
-    return report.buildResponse();
+    try {
+      List<CompletableFuture<Void>> tasks = submitCandidates();
+      if (!dryRun) {
+        Thread.startVirtualThread(this::followLeftoverCopies);
+      }
+      awaitTasks(tasks);
+      // The members unlink in the background meanwhile.
+      forEachNamespace(namespaces, candidates::reportUnlistedCopies);
+      forEachNamespace(namespaces, this::reconcileNamespace);
+    } finally {
+      isFinished = true;
+    }
+    return queue.finishReport();
   }
 
   /** Commits or aborts the creates that gateways left unfinished. */
   void sweepReservations() throws IOException {
-    candidates.addSubset(DirectoryQuery.Subset.RESERVED);
-    sweepCandidates();
+    try {
+      candidates.addSubset(DirectoryQuery.Subset.RESERVED);
+      awaitTasks(submitCandidates());
+    } finally {
+      isFinished = true;
+    }
   }
 
   /** Returns the name of {@code namespace}. One that is lost is reported and never called. */
@@ -78,19 +114,89 @@ final class Sweep {
     return namespace.getName();
   }
 
-  private void sweepCandidates() throws IOException {
-    ParallelTasks.runAll(candidates.getResources(), RESOURCE_CONCURRENCY, this::sweepResource);
+  private List<CompletableFuture<Void>> submitCandidates() {
+    return candidates.getResources().stream()
+        .map(resource -> submitResource(resource, candidates.getRecords(resource)))
+        .toList();
   }
 
-  private void sweepResource(ResourceRecord resource) throws IOException {
-    SweepProcedure procedure =
-        new SweepProcedure(resource, candidates.getRecords(resource), policy, dryRun);
+  private static void awaitTasks(List<CompletableFuture<Void>> tasks) throws IOException {
+    try {
+      tasks.forEach(CompletableFuture::join);
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof UncheckedIOException failure) {
+        throw failure.getCause();
+      }
+      throw e;
+    }
+  }
+
+  private void followLeftoverCopies() {
+    Duration interval = MIN_LISTING_INTERVAL;
+    for (sleepUninterruptibly(interval); !isFinished; sleepUninterruptibly(interval)) {
+      Stopwatch listingTime = Stopwatch.createStarted();
+      try {
+        cluster.forEachResource(
+            DirectoryQuery.newBuilder()
+                .setResourceSubset(DirectoryQuery.Subset.WITH_LEFTOVER_COPIES),
+            this::submitIfEligible);
+      } catch (IOException e) {
+        LOG.debug("Cannot list the leftover copies", e);
+      }
+      interval =
+          Comparators.max(
+              listingTime.elapsed().multipliedBy(LISTING_INTERVAL_FACTOR), MIN_LISTING_INTERVAL);
+    }
+  }
+
+  private void submitIfEligible(ResourceRecord resource) {
+    if (!queue.hasTask(resource.getId())
+        && report.needsProcedure(resource, System.currentTimeMillis())) {
+      var _ =
+          submitResource(resource, Map.of())
+              .exceptionally(
+                  failure -> {
+                    LOG.warn("Cannot sweep {}: {}", resource.getName(), failure.toString());
+                    return null;
+                  });
+    }
+  }
+
+  private CompletableFuture<Void> submitResource(
+      ResourceRecord resource, Map<Route, CopyRecord> records) {
+    return queue.submitTask(
+        resource.getId(),
+        () -> {
+          if (isFinished) {
+            return Optional.empty();
+          }
+          // Records from before another procedure would repeat its inspections and its report.
+          return Optional.of(
+              report.hasProcedure(resource.getId())
+                  ? runProcedure(readResource(resource), Map.of())
+                  : runProcedure(resource, records));
+        });
+  }
+
+  private ResourceRecord readResource(ResourceRecord listed) throws IOException {
+    DirectoryQuery query =
+        DirectoryQuery.newBuilder()
+            .setResourceIds(DirectoryQuery.Ids.newBuilder().addIds(listed.getId()))
+            .build();
+    return cluster.directory().query(query).getResourcesList().stream()
+        .findAny()
+        .orElseGet(() -> listed.toBuilder().clearCopies().build());
+  }
+
+  private SweepProcedure runProcedure(ResourceRecord resource, Map<Route, CopyRecord> records)
+      throws IOException {
+    SweepProcedure procedure = new SweepProcedure(resource, records, policy, dryRun);
     Optional<Step> step = procedure.planNext(System.currentTimeMillis());
     while (step.isPresent()) {
       procedure.acceptReply(step.get(), executeStep(step.get()));
       step = procedure.planNext(System.currentTimeMillis());
     }
-    report.addProcedure(procedure);
+    return procedure;
   }
 
   private Reply executeStep(Step step) throws IOException {

@@ -98,7 +98,7 @@ final class SweepCandidates {
     // The copies are read again, since a sweep may have deleted them after the listing.
     for (CopyRecord record : cluster.storage().readCopies(namespace, ids)) {
       if (record.getState() != CopyState.DELETED) {
-        report.addKeptCopy(
+        report.addUnlistedCopy(
             SweptCopy.newBuilder()
                 .setName(findResource(resources, record).getName())
                 .setNamespace(namespace)

@@ -4,23 +4,35 @@ import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.ReconcileResponse;
 import dev.mover.protocol.ReplicaReport;
+import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.RunSweepResponse;
 import dev.mover.protocol.SweptCopy;
 import dev.mover.protocol.plan.SweepProcedure;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Collects the result of one sweep. Thread-safe. */
 final class SweepReport {
   private static final int MAX_LISTED_ENTRIES = 10_000;
 
-  private final RunSweepResponse.Builder response = RunSweepResponse.newBuilder();
-  private final Set<CopyId> keptCopyIds = new HashSet<>();
+  /** The result of a resource's latest procedure. */
+  private record Outcome(List<SweptCopy> keptCopies, SweepProcedure.Revisit revisit) {}
 
-  SweepReport(boolean dryRun) {
+  private final RunSweepResponse.Builder response = RunSweepResponse.newBuilder();
+  private final Map<String, Outcome> outcomesByResourceId = new LinkedHashMap<>();
+  private final Set<String> releasedResourceIds = new HashSet<>();
+  private final List<SweptCopy> unlistedCopies = new ArrayList<>();
+
+  /** Of what was added before the sweep began, only the deletions are still true. */
+  synchronized void begin(boolean dryRun) {
     response.setDryRun(dryRun).setStartedAtMillis(System.currentTimeMillis());
+    response.clearErrors().clearDirectoryCount().clearUnexplained().clearUnexplainedPathCount();
+    outcomesByResourceId.clear();
+    unlistedCopies.clear();
   }
 
   synchronized void addProcedure(SweepProcedure procedure) {
@@ -30,23 +42,25 @@ final class SweepReport {
         response.addReclaimed(copy);
       }
     }
-    procedure.getKeptCopies().forEach(this::addKeptCopy);
+    outcomesByResourceId.put(
+        procedure.getResourceId(), new Outcome(procedure.getKeptCopies(), procedure.getRevisit()));
     if (procedure.isNameReleased()) {
-      response.setReleasedNameCount(response.getReleasedNameCount() + 1);
+      releasedResourceIds.add(procedure.getResourceId());
     }
   }
 
-  synchronized void addKeptCopy(SweptCopy copy) {
-    response.setKeptCopyCount(response.getKeptCopyCount() + 1);
-    if (copy.getState() == CopyState.DIVERGED || copy.getState() == CopyState.DELETED) {
-      keptCopyIds.add(copy.getCopy());
-    }
-    if (copy.getState() == CopyState.DIVERGED) {
-      response.setDivergedCount(response.getDivergedCount() + 1);
-    }
-    if (response.getKeptCopyCount() <= MAX_LISTED_ENTRIES) {
-      response.addKept(copy);
-    }
+  synchronized boolean hasProcedure(String resourceId) {
+    return outcomesByResourceId.containsKey(resourceId);
+  }
+
+  /** Returns whether {@code resource} may have an eligible copy that no procedure has found. */
+  synchronized boolean needsProcedure(ResourceRecord resource, long nowMillis) {
+    Outcome outcome = outcomesByResourceId.get(resource.getId());
+    return outcome == null || outcome.revisit().isDue(resource, nowMillis);
+  }
+
+  synchronized void addUnlistedCopy(SweptCopy copy) {
+    unlistedCopies.add(copy);
   }
 
   synchronized void addReconciliation(String namespace, ReconcileResponse reconciliation) {
@@ -55,7 +69,7 @@ final class SweepReport {
     // A member with a restored disk may keep a replica of a copy that the directory no longer
     // lists.
     reconciliation.getKeptReplicasList().stream()
-        .filter(replica -> !keptCopyIds.contains(replica.getCopy()))
+        .filter(replica -> !isListedAsKept(replica.getCopy()))
         .forEach(replica -> paths.add(replica.getReport()));
     for (ReplicaReport path : paths) {
       response.setUnexplainedPathCount(response.getUnexplainedPathCount() + 1);
@@ -74,6 +88,29 @@ final class SweepReport {
   }
 
   synchronized RunSweepResponse buildResponse() {
-    return response.setFinishedAtMillis(System.currentTimeMillis()).build();
+    outcomesByResourceId
+        .values()
+        .forEach(outcome -> outcome.keptCopies().forEach(this::addKeptCopy));
+    unlistedCopies.forEach(this::addKeptCopy);
+    return response
+        .setReleasedNameCount(releasedResourceIds.size())
+        .setFinishedAtMillis(System.currentTimeMillis())
+        .build();
+  }
+
+  private void addKeptCopy(SweptCopy copy) {
+    response.setKeptCopyCount(response.getKeptCopyCount() + 1);
+    if (copy.getState() == CopyState.DIVERGED) {
+      response.setDivergedCount(response.getDivergedCount() + 1);
+    }
+    if (response.getKeptCopyCount() <= MAX_LISTED_ENTRIES) {
+      response.addKept(copy);
+    }
+  }
+
+  private boolean isListedAsKept(CopyId id) {
+    Outcome outcome = outcomesByResourceId.get(id.getResourceId());
+    return outcome != null
+        && outcome.keptCopies().stream().anyMatch(copy -> copy.getCopy().equals(id));
   }
 }

@@ -26,6 +26,7 @@ final class SweepService {
   private final Duration interval;
   private final CoalescingCall<RunSweepResponse> sweeps;
   private final CoalescingCall<RunSweepResponse> dryRuns;
+  private final SweepQueue sweepQueue = new SweepQueue();
   private final Stopwatch sinceScheduledSweep = Stopwatch.createStarted();
 
   SweepService(String nodeId, ClusterAccess cluster, SweepPolicy policy, Duration interval) {
@@ -35,7 +36,8 @@ final class SweepService {
     this.interval = interval;
     this.sweeps = new CoalescingCall<>(this::sweepAndRecord);
     this.dryRuns =
-        new CoalescingCall<>(() -> new Sweep(cluster, policy, /* dryRun= */ true).sweepCluster());
+        new CoalescingCall<>(
+            () -> new Sweep(cluster, policy, new SweepQueue(), /* dryRun= */ true).sweepCluster());
   }
 
   RunSweepResponse runSweep(RunSweepRequest request) throws IOException {
@@ -54,7 +56,7 @@ final class SweepService {
   /** Runs far more often than the sweep, since a reservation blocks its name and a drain. */
   void sweepReservations() throws IOException {
     if (isOwner()) {
-      new Sweep(cluster, policy, /* dryRun= */ false).sweepReservations();
+      new Sweep(cluster, policy, new SweepQueue(), /* dryRun= */ false).sweepReservations();
     }
   }
 
@@ -71,7 +73,8 @@ final class SweepService {
   }
 
   private RunSweepResponse sweepAndRecord() throws IOException {
-    RunSweepResponse response = new Sweep(cluster, policy, /* dryRun= */ false).sweepCluster();
+    RunSweepResponse response =
+        new Sweep(cluster, policy, sweepQueue, /* dryRun= */ false).sweepCluster();
     RunSweepResponse summary =
         response.toBuilder().clearReclaimed().clearKept().clearUnexplained().build();
     SweepRecord.Builder record =

@@ -34,7 +34,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -138,6 +141,55 @@ final class CoordinatorNodeTest {
   }
 
   @Test
+  void reclaimsLaterMovesDuringASlowInspectionButNotAfterTheSweep() throws Exception {
+    List<String> ids = createResources(5);
+    FakeNamespace destination = destinations.getFirst();
+    destination.blockedInspectionIds.add(ids.getFirst());
+    moveResource(ids.getFirst());
+    Future<RunSweepResponse> sweep = startSweep();
+    waitUntil(() -> destination.inspectedResourceIds.contains(ids.getFirst()));
+
+    for (String id : ids.subList(1, 4)) {
+      moveResource(id);
+    }
+    waitUntil(() -> countLeftoverResources() == 1);
+    assertThat(sweep).isNotDone();
+    destination.blockedInspectionIds.clear();
+
+    assertThat(sweep.get().getReclaimedCopyCount()).isEqualTo(4);
+    assertThat(sweep.get().getKeptList()).isEmpty();
+    assertThat(destination.inspectedResourceIds)
+        .containsExactlyInAnyOrderElementsOf(ids.subList(0, 4));
+    moveResource(ids.getLast());
+    assertThat(runSweep(true).getReclaimedCopyCount()).isEqualTo(1);
+    assertThat(source.listStates()).containsExactly(CopyState.RETIRED);
+  }
+
+  @Test
+  void nextSweepJoinsAndReportsAProcedureThatOutlastsItsSweep() throws Exception {
+    List<String> ids = createResources(2);
+    FakeNamespace destination = destinations.getFirst();
+    destination.blockedInspectionIds.addAll(ids);
+    moveResource(ids.getFirst());
+    Future<RunSweepResponse> firstSweep = startSweep();
+    waitUntil(() -> destination.inspectedResourceIds.contains(ids.getFirst()));
+    moveResource(ids.getLast());
+    waitUntil(() -> destination.inspectedResourceIds.contains(ids.getLast()));
+
+    destination.blockedInspectionIds.remove(ids.getFirst());
+    assertThat(firstSweep.get().getReclaimedCopyCount()).isEqualTo(1);
+    Future<RunSweepResponse> secondSweep = startSweep();
+    moveOneResource();
+    waitUntil(() -> source.listStates().size() == 1);
+    assertThat(secondSweep).isNotDone();
+    destination.blockedInspectionIds.clear();
+
+    assertThat(secondSweep.get().getReclaimedCopyCount()).isEqualTo(2);
+    assertThat(source.listStates()).isEmpty();
+    assertThat(destination.inspectedResourceIds).hasSize(3).doesNotHaveDuplicates();
+  }
+
+  @Test
   void sweepsOnSchedule() throws Exception {
     moveOneResource();
     assertThat(source.listStates()).containsExactly(CopyState.RETIRED);
@@ -165,16 +217,37 @@ final class CoordinatorNodeTest {
   }
 
   private void moveOneResource() throws Exception {
-    String resourceId = createResources(1).getFirst();
+    moveResource(createResources(1).getFirst());
+  }
+
+  private void moveResource(String resourceId) throws Exception {
+    String moveId = RandomIds.generateId();
     executeCommand(
         command ->
             command
                 .getBeginMoveBuilder()
-                .setMoveId("move")
+                .setMoveId(moveId)
                 .setResourceId(resourceId)
                 .setDestination("ns-2"));
     waitUntil(
-        () -> directory.findMove("move").orElseThrow().getState() == MoveRecord.State.SWITCHED);
+        () ->
+            Set.of(MoveRecord.State.SWITCHED, MoveRecord.State.COMPLETED)
+                .contains(directory.findMove(moveId).orElseThrow().getState()));
+  }
+
+  private Future<RunSweepResponse> startSweep() {
+    FutureTask<RunSweepResponse> sweep = new FutureTask<>(() -> runSweep(false));
+    Thread.startVirtualThread(sweep);
+    return sweep;
+  }
+
+  private int countLeftoverResources() throws IOException {
+    return directory
+        .query(
+            DirectoryQuery.newBuilder()
+                .setResourceSubset(DirectoryQuery.Subset.WITH_LEFTOVER_COPIES)
+                .build())
+        .getResourcesCount();
   }
 
   private List<String> createResources(int count) throws IOException {

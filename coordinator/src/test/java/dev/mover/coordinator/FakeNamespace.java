@@ -1,5 +1,7 @@
 package dev.mover.coordinator;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.protocol.CatchUpRequest;
@@ -10,6 +12,7 @@ import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyRecords;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.Digest;
+import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.ListCopiesResponse;
 import dev.mover.protocol.NamespaceCommand;
@@ -36,6 +39,8 @@ final class FakeNamespace implements Closeable {
   private static final ByteString DIGEST = Digest.EMPTY.toBytes();
 
   final Set<String> unreadableResourceIds = ConcurrentHashMap.newKeySet();
+  final Set<String> blockedInspectionIds = ConcurrentHashMap.newKeySet();
+  final Multiset<String> inspectedResourceIds = ConcurrentHashMultiset.create();
   volatile boolean transfersBlocked;
   volatile long requestedBytesPerSecond;
   private final String name;
@@ -56,13 +61,7 @@ final class FakeNamespace implements Closeable {
             CopyRecords.newBuilder()
                 .addAllRecords(ids.getIdsList().stream().map(state::getRecord).toList())
                 .build());
-    server.register(
-        StorageMethods.INSPECT,
-        request ->
-            InspectResponse.newBuilder()
-                .setRecord(state.getRecord(request.getCopy()))
-                .addReports(createReport(request.getCopy()))
-                .build());
+    server.register(StorageMethods.INSPECT, this::inspectCopy);
     StorageReport report =
         StorageReport.newBuilder()
             .setNamespace(name)
@@ -102,6 +101,17 @@ final class FakeNamespace implements Closeable {
       command.getReclaimBuilder().addMembers(name).addReports(createReport(command.getCopy()));
     }
     return state.apply(command.build());
+  }
+
+  private InspectResponse inspectCopy(InspectRequest request) throws InterruptedException {
+    inspectedResourceIds.add(request.getCopy().getResourceId());
+    while (blockedInspectionIds.contains(request.getCopy().getResourceId())) {
+      Thread.sleep(20);
+    }
+    return InspectResponse.newBuilder()
+        .setRecord(state.getRecord(request.getCopy()))
+        .addReports(createReport(request.getCopy()))
+        .build();
   }
 
   private CatchUpResponse runRound(CatchUpRequest request) throws InterruptedException {

@@ -1,6 +1,7 @@
 package dev.mover.protocol.plan;
 
 import dev.mover.protocol.CommandResult;
+import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.DirectoryCommand;
@@ -41,6 +42,19 @@ public final class SweepProcedure {
   /** An older inspection no longer justifies a deletion, so a delayed sweep repeats it. */
   private static final long MAX_INSPECTION_AGE_MILLIS = Duration.ofMinutes(1).toMillis();
 
+  /**
+   * When a running sweep begins another procedure for a resource. A copy that is kept because of a
+   * failure waits for the next sweep.
+   *
+   * @param visitedLeftovers the leftover copies that the procedure has planned for
+   * @param atMillis when the first of them may become eligible by itself
+   */
+  public record Revisit(List<Route> visitedLeftovers, long atMillis) {
+    public boolean isDue(ResourceRecord resource, long nowMillis) {
+      return nowMillis >= atMillis || !visitedLeftovers.containsAll(listLeftovers(resource));
+    }
+  }
+
   private final SweepPolicy policy;
   private final boolean dryRun;
   private final String name;
@@ -50,6 +64,8 @@ public final class SweepProcedure {
   private final Deque<Route> pendingRoutes = new ArrayDeque<>();
   private final List<SweptCopy> reclaimedCopies = new ArrayList<>();
   private final List<SweptCopy> keptCopies = new ArrayList<>();
+  private final List<Route> visitedLeftovers;
+  private long revisitAtMillis = Long.MAX_VALUE;
   private ResourceRecord resource;
   private @Nullable Step previousStep;
   private String previousFailure = "";
@@ -66,6 +82,7 @@ public final class SweepProcedure {
     this.records = new HashMap<>(knownRecords);
     this.policy = policy;
     this.dryRun = dryRun;
+    this.visitedLeftovers = listLeftovers(resource);
     // Newest first: after a purge, the old copies need no inspection of the current one.
     resource.getCopiesList().forEach(copy -> pendingRoutes.addFirst(copy.getRoute()));
   }
@@ -87,7 +104,10 @@ public final class SweepProcedure {
       }
       switch (new SweepPlanner(resource, records, inspections, policy, nowMillis).planCopy(route)) {
         case Plan.Done _ -> {}
-        case Plan.Wait(String reason) -> keepCopy(route, reason);
+        case Plan.Wait(String reason) -> {
+          keepCopy(route, reason);
+          revisitAtMillis = Math.min(revisitAtMillis, findEligibilityMillis(route, nowMillis));
+        }
         case Plan.Run(List<Step> steps) -> {
           Step step = steps.getFirst();
           if (step.equals(previousStep)) {
@@ -136,8 +156,36 @@ public final class SweepProcedure {
     return List.copyOf(keptCopies);
   }
 
+  public String getResourceId() {
+    return resource.getId();
+  }
+
+  /** Returns when another procedure could get further than this one. */
+  public Revisit getRevisit() {
+    return new Revisit(visitedLeftovers, revisitAtMillis);
+  }
+
   public boolean isNameReleased() {
     return resource.getState() == ResourceRecord.State.RELEASED;
+  }
+
+  private static List<Route> listLeftovers(ResourceRecord resource) {
+    return resource.getCopiesList().stream()
+        .filter(Resources::isLeftover)
+        .map(CopyLocation::getRoute)
+        .toList();
+  }
+
+  /** A move retires its source just after the directory has listed it as an old copy. */
+  private long findEligibilityMillis(Route route, long nowMillis) {
+    CopyRecord copy = records.getOrDefault(route, CopyRecord.getDefaultInstance());
+    if (copy.getState() == CopyState.SEALED && visitedLeftovers.contains(route)) {
+      return nowMillis;
+    }
+    long expiryMillis = copy.getRetiredAtMillis() + policy.oldCopyRetention().toMillis();
+    return copy.getState() == CopyState.RETIRED && expiryMillis > nowMillis
+        ? expiryMillis
+        : Long.MAX_VALUE;
   }
 
   private void dropOldInspections(long nowMillis) {

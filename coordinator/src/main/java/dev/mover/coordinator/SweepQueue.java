@@ -1,0 +1,77 @@
+package dev.mover.coordinator;
+
+import dev.mover.protocol.RunSweepResponse;
+import dev.mover.protocol.plan.SweepProcedure;
+import dev.mover.runtime.WorkerThreads;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Runs the procedures of consecutive sweeps, one for each resource at a time. A procedure may
+ * outlast the sweep that began it, and is then part of the next sweep's report. Thread-safe.
+ */
+final class SweepQueue {
+  private static final int CONCURRENCY = 128;
+
+  /** Returns the procedure that it has run to its end, if any. */
+  @FunctionalInterface
+  interface Task {
+    Optional<SweepProcedure> runTask() throws IOException;
+  }
+
+  private final Executor executor = WorkerThreads.createBoundedExecutor("sweep", CONCURRENCY);
+  private final Map<String, CompletableFuture<Void>> lastTasksByResourceId = new HashMap<>();
+  private SweepReport report = new SweepReport();
+
+  /** Returns the report that receives the procedures that end before {@link #finishReport}. */
+  synchronized SweepReport beginReport(boolean dryRun) {
+    report.begin(dryRun);
+    return report;
+  }
+
+  synchronized RunSweepResponse finishReport() {
+    RunSweepResponse response = report.buildResponse();
+    report = new SweepReport();
+    return response;
+  }
+
+  synchronized boolean hasTask(String resourceId) {
+    return lastTasksByResourceId.containsKey(resourceId);
+  }
+
+  /** Runs {@code task} after the resource's earlier tasks, whether or not they fail. */
+  synchronized CompletableFuture<Void> submitTask(String resourceId, Task task) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    CompletableFuture<Void> previous = lastTasksByResourceId.put(resourceId, result);
+    Runnable action = () -> runTask(resourceId, task, result);
+    if (previous == null) {
+      executor.execute(action);
+    } else {
+      var _ = previous.whenComplete((_, _) -> executor.execute(action));
+    }
+    return result;
+  }
+
+  private void runTask(String resourceId, Task task, CompletableFuture<Void> result) {
+    try {
+      task.runTask().ifPresent(this::addProcedure);
+      result.complete(null);
+    } catch (IOException e) {
+      result.completeExceptionally(new UncheckedIOException(e));
+    } catch (RuntimeException e) {
+      result.completeExceptionally(e);
+    }
+    synchronized (this) {
+      lastTasksByResourceId.remove(resourceId, result);
+    }
+  }
+
+  private synchronized void addProcedure(SweepProcedure procedure) {
+    report.addProcedure(procedure);
+  }
+}

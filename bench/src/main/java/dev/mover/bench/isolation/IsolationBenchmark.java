@@ -1,5 +1,7 @@
 package dev.mover.bench.isolation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.bench.harness.BenchCluster;
@@ -17,7 +19,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -122,7 +123,7 @@ public final class IsolationBenchmark {
     var _ =
         api.post(
             "/volumes",
-            Map.of("name", name, "sizeBytes", 1 << 20, "namespace", LoadClient.NAMESPACE));
+            Map.of("name", name, "sizeBytes", 1 << 30, "namespace", LoadClient.NAMESPACE));
     String uri = api.post("/volumes/attach", Map.of("name", name)).path("nbdUri").asText();
     return NbdClient.connect(URI.create(uri), api.getTrust());
   }
@@ -144,11 +145,12 @@ public final class IsolationBenchmark {
   }
 
   private Result measureLoad(Load load, NbdClient volume) throws IOException {
-    AtomicInteger writeCount = new AtomicInteger();
+
     long startNanos = System.nanoTime();
-    try (LatencyProbe pushes = new LatencyProbe(() -> client.pushSmallCommit(NEIGHBOUR));
+    try (LatencyProbe pushes = new LatencyProbe(_ -> client.pushSmallCommit(NEIGHBOUR));
         LatencyProbe writes =
-            new LatencyProbe(() -> volume.write(0, createBlock(writeCount.incrementAndGet())))) {
+            new LatencyProbe(
+                index -> volume.write((long) index * BLOCK_BYTES, createBlock(load, index)))) {
       runLoad(load);
       Result result =
           new Result(
@@ -157,8 +159,11 @@ public final class IsolationBenchmark {
               pushes.finish(),
               writes.finish(),
               ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage());
-      if (!Arrays.equals(volume.read(0, BLOCK_BYTES), createBlock(writeCount.get()))) {
-        throw new IOException("the volume lacks its last write");
+      for (int index = 0; index < result.volumeWrites().count(); index++) {
+        if (!Arrays.equals(
+            volume.read((long) index * BLOCK_BYTES, BLOCK_BYTES), createBlock(load, index))) {
+          throw new IOException("the volume lacks write " + index);
+        }
       }
       return result;
     }
@@ -219,12 +224,10 @@ public final class IsolationBenchmark {
   }
 
   private void drainUnderPushes() throws IOException {
-    AtomicInteger pushCount = new AtomicInteger();
+
     try (LatencyProbe pushes =
         new LatencyProbe(
-            () ->
-                client.pushSmallCommit(
-                    largeNames.get(pushCount.getAndIncrement() % largeNames.size())))) {
+            index -> client.pushSmallCommit(largeNames.get(index % largeNames.size())))) {
       JsonNode drain = api.post("/drains", Map.of("namespace", LoadClient.NAMESPACE));
       while (drain.path("state").asText().equals("RUNNING")) {
         drain = api.get("/drains/" + LoadClient.NAMESPACE, Map.of("waitMillis", 10_000));
@@ -246,10 +249,8 @@ public final class IsolationBenchmark {
     client.pushRefs(name, refCount);
   }
 
-  private static byte[] createBlock(int value) {
-    byte[] block = new byte[BLOCK_BYTES];
-    Arrays.fill(block, (byte) value);
-    return block;
+  private static byte[] createBlock(Load load, int index) {
+    return Arrays.copyOf((load + " " + index).getBytes(UTF_8), BLOCK_BYTES);
   }
 
   private static List<String> createNames(String prefix, int count) {

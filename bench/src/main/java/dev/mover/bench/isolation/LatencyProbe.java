@@ -3,21 +3,27 @@ package dev.mover.bench.isolation;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
+import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
-/** Repeats an operation at a fixed rate, and measures each from its intended start. */
+/**
+ * Starts operations at a fixed rate, also while earlier ones run, and measures each from its
+ * intended start.
+ */
 public final class LatencyProbe implements AutoCloseable {
   private static final long INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
 
   interface Operation {
-    void run() throws IOException;
+    void run(int index) throws IOException;
   }
 
   public record Summary(long count, double p50Millis, double p99Millis, double maxMillis) {}
 
-  private final Histogram latencyMicros = new Histogram(3);
+  private final Histogram latencyMicros = new ConcurrentHistogram(3);
   private final Thread thread;
   private volatile boolean isStopped;
   private volatile @Nullable IOException failure;
@@ -46,18 +52,24 @@ public final class LatencyProbe implements AutoCloseable {
   }
 
   private void repeatOperation(Operation operation) {
-    try {
-      for (long startNanos = System.nanoTime();
-          !isStopped || startNanos < System.nanoTime();
-          startNanos += INTERVAL_NANOS) {
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      long firstNanos = System.nanoTime();
+      for (int count = 0; !isStopped; count++) {
+        int index = count;
+        long startNanos = firstNanos + index * INTERVAL_NANOS;
         while (System.nanoTime() < startNanos) {
           LockSupport.parkNanos(startNanos - System.nanoTime());
         }
-        operation.run();
-        latencyMicros.recordValue((System.nanoTime() - startNanos) / 1000);
+        executor.execute(
+            () -> {
+              try {
+                operation.run(index);
+                latencyMicros.recordValue((System.nanoTime() - startNanos) / 1000);
+              } catch (IOException e) {
+                failure = e;
+              }
+            });
       }
-    } catch (IOException e) {
-      failure = e;
     }
   }
 }

@@ -17,10 +17,13 @@ import dev.mover.cli.api.ApiClient;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.eclipse.jgit.lib.FileMode;
 import org.eclipse.jgit.lib.ObjectId;
@@ -39,7 +42,9 @@ final class LoadClient implements Closeable {
 
   private final ApiClient api;
   private final SmartHttpClient git;
-  private final Map<String, ObjectId> tipsByName = new ConcurrentHashMap<>();
+  private final Map<String, Map<String, ObjectId>> tipsByName = new ConcurrentHashMap<>();
+  private final Map<String, Deque<String>> idleBranchesByName = new ConcurrentHashMap<>();
+  private final AtomicInteger branchCount = new AtomicInteger();
 
   LoadClient(ApiClient api) {
     this.api = api;
@@ -50,11 +55,17 @@ final class LoadClient implements Closeable {
     var _ = api.post("/repositories", Map.of("name", name, "namespace", NAMESPACE));
   }
 
-  /** One thread at a time may push to a repository. */
+  /** Pushes one commit to a branch that no other push is using. */
   void pushSmallCommit(String name) throws IOException {
-    ObjectId parent = tipsByName.getOrDefault(name, ZERO_ID);
-    CommitPack commit = CommitPack.create(parent, ZERO_ID, parent.toString().getBytes(UTF_8), name);
-    updateMain(name, commit.commitId(), commit.pack());
+    Deque<String> idleBranches =
+        idleBranchesByName.computeIfAbsent(name, _ -> new ConcurrentLinkedDeque<>());
+    String branch =
+        Objects.requireNonNullElseGet(
+            idleBranches.poll(), () -> "refs/heads/topic-" + branchCount.incrementAndGet());
+    ObjectId parent = getTips(name).getOrDefault(branch, ZERO_ID);
+    CommitPack commit = CommitPack.create(parent, ZERO_ID, parent.name().getBytes(UTF_8), branch);
+    updateBranch(name, branch, commit.commitId(), commit.pack());
+    idleBranches.push(branch);
   }
 
   /** Pushes 300,000 objects, about 100 MB, to an empty repository. */
@@ -74,7 +85,7 @@ final class LoadClient implements Closeable {
       }
       encoder.finish();
     }
-    updateMain(name, tip, pack.toByteString());
+    updateBranch(name, MAIN, tip, pack.toByteString());
   }
 
   /** Pushes one blob of zeros, whose validation takes far longer than its transfer. */
@@ -87,7 +98,7 @@ final class LoadClient implements Closeable {
       tip = encoder.addCommit(encoder.addObject(OBJ_TREE, tree.toByteArray()), ZERO_ID, "zeros");
       encoder.finish();
     }
-    updateMain(name, tip, pack.toByteString());
+    updateBranch(name, MAIN, tip, pack.toByteString());
   }
 
   void pushRefs(String name, int refCount) throws IOException {
@@ -99,7 +110,7 @@ final class LoadClient implements Closeable {
     sendPush(name, commands, commit.pack()::writeTo);
   }
 
-  /** Checks the refs of {@link #pushRefs} and the last acknowledged commit. */
+  /** Checks the refs of {@link #pushRefs} and every acknowledged commit. */
   void checkRefs(String name, int expectedCount) throws IOException {
     AtomicInteger count = new AtomicInteger();
     Map<String, ObjectId> refs =
@@ -108,20 +119,19 @@ final class LoadClient implements Closeable {
             SmartHttpClient.Service.UPLOAD_PACK,
             ref -> {
               count.addAndGet(ref.startsWith("refs/keep-around/") ? 1 : 0);
-              return ref.equals(MAIN);
+              return ref.startsWith("refs/heads/");
             });
-    ObjectId expectedTip = tipsByName.getOrDefault(name, ZERO_ID);
-    if (count.get() != expectedCount || !refs.getOrDefault(MAIN, ZERO_ID).equals(expectedTip)) {
+    if (count.get() != expectedCount || !refs.equals(getTips(name))) {
       throw new IOException(
           "%s has %s refs and %s; expected %d and %s"
-              .formatted(name, count, refs, expectedCount, expectedTip.name()));
+              .formatted(name, count, refs, expectedCount, getTips(name)));
     }
   }
 
   /** Clones what {@link #pushHistory} pushed. {@code pause} runs once the pack has begun. */
   void cloneHistory(String name, Runnable pause) throws IOException {
     PackChecker checker = new PackChecker(pause);
-    git.streamPack(name, tipsByName.getOrDefault(name, ZERO_ID), checker);
+    git.streamPack(name, getTips(name).getOrDefault(MAIN, ZERO_ID), checker);
     checker.checkPack(OBJECT_COUNT);
   }
 
@@ -130,11 +140,16 @@ final class LoadClient implements Closeable {
     git.close();
   }
 
-  private void updateMain(String name, ObjectId tip, ByteString pack) throws IOException {
-    RefCommand command = new RefCommand(MAIN, tipsByName.getOrDefault(name, ZERO_ID), tip);
+  private Map<String, ObjectId> getTips(String name) {
+    return tipsByName.computeIfAbsent(name, _ -> new ConcurrentHashMap<>());
+  }
+
+  private void updateBranch(String name, String branch, ObjectId tip, ByteString pack)
+      throws IOException {
+    RefCommand command = new RefCommand(branch, getTips(name).getOrDefault(branch, ZERO_ID), tip);
     sendPush(
         name, List.of(command), pack.size() < 1 << 20 ? new BufferedPack(pack) : pack::writeTo);
-    tipsByName.put(name, tip);
+    getTips(name).put(branch, tip);
   }
 
   private void sendPush(String name, List<RefCommand> commands, PackSource pack)

@@ -9,6 +9,14 @@ sealed interface RefBlock extends RefNode permits RefLeaf, RefPage {
   /** Like {@link #getLeaf}, but leaves the cache as it is. */
   RefLeaf getLeafForScan();
 
+  /** Like {@link #getLeaf}, but evicts nothing from the cache. */
+  default RefLeaf getLeafForListing() {
+    return getLeaf();
+  }
+
+  /** Records that no ref is an annotated tag, which a leaf learns by itself. */
+  default void markWithoutTags() {}
+
   boolean isResident();
 
   /** Compares the first ref's name with {@code name}, without reading a file. */

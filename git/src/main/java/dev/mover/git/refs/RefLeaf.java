@@ -205,7 +205,7 @@ final class RefLeaf implements RefBlock {
   }
 
   /** Compares the name of the ref at {@code index} with {@code name}, as strings compare. */
-  private int compareName(int index, String name) {
+  int compareName(int index, String name) {
     int nameOffset = offsets[index] + NAME_OFFSET;
     int commonLength = Math.min(getNameLength(index), name.length());
     for (int position = 0; position < commonLength; position++) {

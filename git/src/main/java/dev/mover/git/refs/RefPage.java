@@ -98,17 +98,38 @@ final class RefPage extends MemoryCache.Entry implements RefBlock {
     return getLeafForScan().iterator();
   }
 
-  void cacheLeaf(RefLeaf leaf) {
+  @Override
+  public RefLeaf getLeafForListing() {
+    RefLeaf leaf = cachedLeaf;
+    if (leaf == null) {
+      leaf = readLeaf();
+      offerLeaf(leaf);
+    } else {
+      markReferenced();
+    }
+    return leaf;
+  }
+
+  @Override
+  public void markWithoutTags() {
+    knownWithoutTags = true;
+  }
+
+  /** Caches {@code leaf}, which a scan has read, unless the cache is better used otherwise. */
+  void offerLeaf(RefLeaf leaf) {
+    if (MemoryBudget.PROCESS.getCache().admitsScans()) {
+      cacheLeaf(leaf);
+    }
+  }
+
+  private void cacheLeaf(RefLeaf leaf) {
     cachedLeaf = leaf;
     MemoryBudget.PROCESS.getCache().addEntry(this, leaf.getHeapBytes() + getHeapBytes());
   }
 
   @Override
   protected void evict() {
-    RefLeaf leaf = cachedLeaf;
-    if (leaf != null && leaf.isKnownWithoutTags()) {
-      knownWithoutTags = true;
-    }
+
     cachedLeaf = null;
   }
 

@@ -9,11 +9,13 @@ import org.jspecify.annotations.Nullable;
 /** A view of consecutive refs of a {@link RefTable}. */
 public final class RefRange {
   private final RefBlock block;
+  private final RefLeaf leaf;
   private final int startIndex;
   private final int endIndex;
 
-  RefRange(RefBlock block, int startIndex, int endIndex) {
+  RefRange(RefBlock block, RefLeaf leaf, int startIndex, int endIndex) {
     this.block = block;
+    this.leaf = leaf;
     this.startIndex = startIndex;
     this.endIndex = endIndex;
   }
@@ -23,17 +25,16 @@ public final class RefRange {
   }
 
   public Ref getRef(int index) {
-    return block.getLeaf().getRef(startIndex + index);
+    return leaf.getRef(startIndex + index);
   }
 
   /** Returns one pkt-line "ID NAME" for each ref from {@code index} on. */
   public ByteString getPacketLines(int index) {
-    return block.getLeaf().getPacketLines(startIndex + index, endIndex);
+    return leaf.getPacketLines(startIndex + index, endIndex);
   }
 
   /** Writes the line "ID NAME" for each ref, as packed-refs has it. */
   void writeTextLines(OutputStream output) throws IOException {
-    RefLeaf leaf = block.getLeafForScan();
     for (int index = startIndex; index < endIndex; index++) {
       leaf.writeTextLine(index, output);
     }
@@ -41,10 +42,14 @@ public final class RefRange {
 
   /** Returns the object behind an annotated tag, or null if the value is not one. Memoized. */
   public @Nullable ObjectId findTagTarget(int index, TagPeeler peeler) throws IOException {
-    return block.getLeaf().findTagTarget(startIndex + index, peeler);
+    return leaf.findTagTarget(startIndex + index, peeler);
   }
 
   public boolean hasAnnotatedTags(TagPeeler peeler) throws IOException {
-    return block.getLeaf().hasAnnotatedTags(startIndex, endIndex, peeler);
+    boolean hasTags = leaf.hasAnnotatedTags(startIndex, endIndex, peeler);
+    if (leaf.isKnownWithoutTags()) {
+      block.markWithoutTags();
+    }
+    return hasTags;
   }
 }

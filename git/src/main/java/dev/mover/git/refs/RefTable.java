@@ -116,7 +116,7 @@ public final class RefTable implements Iterable<Ref> {
       RefLeaf leaf = block.getLeafForScan();
       RefBlock replacement = pager.pageLeaf(leaf);
       if (replacement instanceof RefPage page && block.isResident()) {
-        page.cacheLeaf(leaf);
+        page.offerLeaf(leaf);
       }
       blocks.add(replacement);
     }
@@ -182,23 +182,18 @@ public final class RefTable implements Iterable<Ref> {
     return !selectPrefix(name + '/').isEmpty();
   }
 
-  /** Returns the refs that start with {@code prefix}, in name order. No range is empty. */
+  /**
+   * Returns the refs that start with {@code prefix}, in name order. No range is empty. The list is
+   * a view that reads a page whenever its range is accessed.
+   */
   public List<RefRange> selectPrefix(String prefix) {
     List<RefBlock> blocks = selectBlocks(prefix);
-    List<RefRange> ranges = new ArrayList<>(blocks.size());
-    for (int index = 0; index < blocks.size(); index++) {
-      // The blocks between the first and the last match entirely, and need not be read.
-      RefBlock block = blocks.get(index);
-      int startIndex = index == 0 ? block.getLeaf().findLowerBound(prefix) : 0;
-      int endIndex =
-          index == blocks.size() - 1
-              ? block.getLeaf().findLowerBound(prefix + Character.MAX_VALUE)
-              : block.getRefCount();
-      if (startIndex < endIndex) {
-        ranges.add(new RefRange(block, startIndex, endIndex));
-      }
+    String endName = prefix + Character.MAX_VALUE;
+    // Every block but the first starts with the prefix.
+    if (!blocks.isEmpty() && selectRange(blocks.getFirst(), prefix, endName).getRefCount() == 0) {
+      blocks.removeFirst();
     }
-    return ranges;
+    return Lists.transform(blocks, block -> selectRange(block, prefix, endName));
   }
 
   /** Memoizes the target of every ref, so that no listing or fetch has to read their objects. */
@@ -219,6 +214,16 @@ public final class RefTable implements Iterable<Ref> {
 
   @Nullable RefPageFile getPageFile() {
     return pageFile;
+  }
+
+  private static RefRange selectRange(RefBlock block, String startName, String endName) {
+    RefLeaf leaf = block.getLeafForListing();
+    // Most leaves of a long listing match entirely, and need no search.
+    int lastIndex = leaf.getRefCount() - 1;
+    int startIndex = leaf.compareName(0, startName) >= 0 ? 0 : leaf.findLowerBound(startName);
+    int endIndex =
+        leaf.compareName(lastIndex, endName) < 0 ? lastIndex + 1 : leaf.findLowerBound(endName);
+    return new RefRange(block, leaf, startIndex, endIndex);
   }
 
   private List<RefBlock> selectBlocks(String prefix) {

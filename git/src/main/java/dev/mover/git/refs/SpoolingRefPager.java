@@ -29,7 +29,7 @@ public final class SpoolingRefPager extends RefPager {
     }
     try {
       ByteArrayOutputStream lines = new ByteArrayOutputStream((int) leaf.getContentBytes());
-      new RefRange(leaf, 0, leaf.getRefCount()).writeTextLines(lines);
+      new RefRange(leaf, leaf, 0, leaf.getRefCount()).writeTextLines(lines);
       byte[] text = lines.toByteArray();
       if (file == null) {
         Path path = Files.createDirectories(directory).resolve(RandomIds.generateId() + ".tmp");

@@ -7,12 +7,15 @@ import dev.mover.git.refs.RefNames;
 import dev.mover.git.refs.RefState;
 import dev.mover.git.refs.RefTable;
 import dev.mover.git.refs.RefUpdate;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
@@ -32,6 +35,10 @@ final class RefTransaction {
   private final List<RefUpdate> updates;
   private final @Nullable String[] reasons;
   private final BitSet applied = new BitSet();
+
+  /** The refs that the current phase has created, which {@link #refs} does not have yet. */
+  private final NavigableSet<String> createdNames = new TreeSet<>();
+
   private RefTable refs;
 
   /** {@code rejections} has the indexes of the updates that are already rejected, by reason. */
@@ -89,7 +96,9 @@ final class RefTransaction {
     return outcome.build().toByteString();
   }
 
+  /** Each name occurs once, so the table is updated once, at the end. */
   private void applyUpdates(Predicate<RefUpdate> selected) {
+    List<RefUpdate> accepted = new ArrayList<>();
     for (int index = 0; index < updates.size(); index++) {
       RefUpdate update = updates.get(index);
       if (reasons[index] != null || !selected.test(update)) {
@@ -101,17 +110,31 @@ final class RefTransaction {
       }
       reasons[index] = findConflict(update, currentId);
       if (reasons[index] == null) {
-        refs = refs.withValue(update.name(), update.newId());
+        accepted.add(update);
         applied.set(index);
+        if (update.isCreation()) {
+          createdNames.add(update.name());
+        }
       }
     }
+    refs = refs.withUpdates(accepted);
+  }
+
+  private boolean hasPathConflict(String name) {
+    for (int slash = name.indexOf('/'); slash >= 0; slash = name.indexOf('/', slash + 1)) {
+      if (createdNames.contains(name.substring(0, slash))) {
+        return true;
+      }
+    }
+    String successor = createdNames.ceiling(name + '/');
+    return (successor != null && successor.startsWith(name + '/')) || refs.hasPathConflict(name);
   }
 
   private @Nullable String findConflict(RefUpdate update, ObjectId currentId) {
     if (!currentId.equals(update.oldId())) {
       return "failed to update ref: another push changed it; fetch first";
     }
-    if (update.isCreation() && refs.hasPathConflict(update.name())) {
+    if (update.isCreation() && hasPathConflict(update.name())) {
       return "failed to update ref: its name is a directory of an existing ref, or the reverse";
     }
     if (update.isDeletion()

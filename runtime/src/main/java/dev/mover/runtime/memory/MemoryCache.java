@@ -46,6 +46,11 @@ public final class MemoryCache {
     evictExcess();
   }
 
+  /** Returns whether a scan should add what it reads. In a fuller cache it would only evict. */
+  public boolean admitsScans() {
+    return pool.usedBytes.get() < budget.getLimitBytes(MemoryPool.CACHE) / 2;
+  }
+
   void trimToBudget() {
     long usedBytes = pool.usedBytes.get();
     if (usedBytes > pool.guaranteedBytes && usedBytes > budget.getLimitBytes(MemoryPool.CACHE)) {

@@ -42,7 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Pushes and fetches under the budget of a 32 MiB heap, which fits four selections at a time. */
 @Timeout(120)
 class WorkingMemoryTest {
-  private static final int BLOB_COUNT = 35_000;
+  private static final int BLOB_COUNT = 50_000;
   private static final String MAIN = "refs/heads/main";
 
   private final MemoryBudget budget = new MemoryBudget(32 << 20);

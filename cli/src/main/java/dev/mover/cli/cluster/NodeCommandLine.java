@@ -29,6 +29,8 @@ final class NodeCommandLine {
           "-XX:+UseG1GC",
           "-XX:MaxGCPauseMillis=20",
           "-XX:ParallelGCThreads=" + Math.min(4, Runtime.getRuntime().availableProcessors()),
+          // One marking thread falls behind large requests, which ends in full collections.
+          "-XX:ConcGCThreads=" + Math.min(4, Runtime.getRuntime().availableProcessors()),
           // The SHA instructions are used only after the optimizing compiler has compiled these.
           "-XX:CompileCommand=quiet",
           "-XX:CompileCommand=CompileThresholdScaling,sun.security.provider.*::implCompress*,0.01",

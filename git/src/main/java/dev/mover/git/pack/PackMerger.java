@@ -2,9 +2,14 @@ package dev.mover.git.pack;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.eclipse.jgit.lib.AnyObjectId;
 import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.transport.PackedObjectInfo;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Concatenates packs without inflating anything and without dropping any object.
@@ -14,16 +19,30 @@ import org.eclipse.jgit.lib.ObjectId;
  * chain would be too deep: then it keeps the whole duplicate instead.
  */
 public final class PackMerger {
+  /** The heap that a merge takes for each object of its inputs. */
+  public static final int BYTES_PER_OBJECT = 160;
+
   private static final int MAX_JOINED_DEPTH = 50;
   private static final int NO_BASE = -1;
 
-  private final PackSelection selection;
+  /** An object to write. Its inherited offset and checksum are those in the new pack. */
+  @SuppressWarnings("serial")
+  private static final class Entry extends PackedObjectInfo {
+    ObjectLocation location;
+    int deltaDepth;
+
+    Entry(AnyObjectId id, ObjectLocation location) {
+      super(id);
+      this.location = location;
+    }
+  }
+
+  private final ObjectIdTable<Entry> entriesById = new ObjectIdTable<>();
+  private final List<Entry> entries = new ArrayList<>();
   private final ByteCursor dataCursor = new ByteCursor();
   private final ByteCursor indexCursor = new ByteCursor();
 
-  private PackMerger(PackSelection selection) {
-    this.selection = selection;
-  }
+  private PackMerger() {}
 
   /**
    * Merges {@code packs}, oldest first, and returns the number of distinct objects. It reserves no
@@ -32,37 +51,63 @@ public final class PackMerger {
   public static int mergePacks(List<Pack> packs, OutputStream data, OutputStream gitIndex)
       throws IOException {
     try (ObjectReader reader = new ObjectReader(packs, List.of())) {
-      PackSelection selection = new PackSelection(reader);
-      PackMerger merger = new PackMerger(selection);
+      PackMerger merger = new PackMerger();
       for (Pack pack : packs) {
         merger.addPack(pack);
       }
-      PackWriter.writeWithIndex(reader, selection, data, gitIndex);
-      return selection.getEntries().size();
+      merger.writePack(reader, packs, data, gitIndex);
+      return merger.entries.size();
     }
+  }
+
+  private void writePack(
+      ObjectReader reader, List<Pack> packs, OutputStream data, OutputStream gitIndex)
+      throws IOException {
+    PackPlan.Builder plan = new PackPlan.Builder(reader, packs, entries.size());
+    for (Entry entry : entries) {
+      plan.addEntry(entry.location.pack(), entry.location.position());
+    }
+    PackWriter writer = new PackWriter(reader, plan.build(), true, _ -> false);
+    writer.setIndexer(
+        new PackWriter.Indexer() {
+          @Override
+          public @Nullable ObjectLocation findChosenEntry(ObjectId id) {
+            Entry entry = entriesById.get(id);
+            return entry == null ? null : entry.location;
+          }
+
+          @Override
+          public void recordEntry(ObjectId id, long offset, int checksum) {
+            Entry entry = Objects.requireNonNull(entriesById.get(id));
+            entry.setOffset(offset);
+            entry.setCRC(checksum);
+          }
+        });
+    PackEncoder.writeGitIndex(
+        entries, writer.writePack(data, PackWriter.EntryFallback.NONE), gitIndex);
   }
 
   private void addPack(Pack pack) throws IOException {
     Pack.ReverseIndex order = pack.getReverseIndex();
     int[] baseRanks = readBaseRanks(pack, order);
     int[] chainHeights = new int[baseRanks.length];
-    PackSelection.Entry[] entries = new PackSelection.Entry[baseRanks.length];
+    Entry[] entriesByRank = new Entry[baseRanks.length];
     for (long depthAndRank : sortByDepth(baseRanks, chainHeights)) {
       int rank = (int) depthAndRank;
       boolean whole = baseRanks[rank] == NO_BASE;
       ObjectId id = pack.getId(order.getPosition(rank), indexCursor);
-      PackSelection.Entry entry = selection.findEntry(id);
+      ObjectLocation location = new ObjectLocation(pack, order.getPosition(rank));
+      Entry entry = entriesById.get(id);
       if (entry == null) {
-        entry = new PackSelection.Entry(id, pack, order.getPosition(rank), order.getOffset(rank));
-        entry.deltaDepth = whole ? 0 : entries[baseRanks[rank]].deltaDepth + 1;
-        selection.addEntry(entry);
+        entry = new Entry(id, location);
+        entry.deltaDepth = whole ? 0 : entriesByRank[baseRanks[rank]].deltaDepth + 1;
+        entriesById.add(entry);
+        entries.add(entry);
       } else if (whole && entry.deltaDepth + chainHeights[rank] > MAX_JOINED_DEPTH) {
-        entry.pack = pack;
-        entry.position = order.getPosition(rank);
-        entry.sourceOffset = order.getOffset(rank);
+        entry.location = location;
         entry.deltaDepth = 0;
       }
-      entries[rank] = entry;
+      entriesByRank[rank] = entry;
     }
   }
 

@@ -5,8 +5,10 @@ import com.google.common.primitives.ImmutableLongArray;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The stored entries that a new pack consists of, numbered in source order. They are kept as runs
@@ -15,8 +17,43 @@ import java.util.List;
 public final class PackPlan {
   private static final int BYTES_PER_RUN = Long.BYTES + Integer.BYTES;
 
-  private final List<Pack> packs = new ArrayList<>();
-  private final IdentityHashMap<Pack, Integer> packIndexes = new IdentityHashMap<>(4);
+  /** Collects distinct entries in any order. */
+  static final class Builder {
+    private final ObjectReader reader;
+    private final List<Pack> packs;
+    private final IdentityHashMap<Pack, Integer> packIndexes = new IdentityHashMap<>(4);
+    private final ByteCursor indexCursor = new ByteCursor();
+    private final long[] keys;
+    private int entryCount;
+    private long storedBytes;
+
+    /** Expects exactly {@code objectCount} entries, all of them in {@code sourcePacks}. */
+    Builder(ObjectReader reader, List<Pack> sourcePacks, int objectCount) {
+      this.reader = reader;
+      packs = new ArrayList<>(sourcePacks);
+      packs.sort(Comparator.comparingLong(pack -> pack.getData().getId()));
+      packs.forEach(pack -> packIndexes.put(pack, packIndexes.size()));
+      keys = new long[objectCount];
+    }
+
+    void addEntry(Pack pack, int position) throws IOException {
+      Pack.ReverseIndex order = reader.getReverseIndex(pack);
+      int rank = order.findRank(pack.getOffset(position, indexCursor));
+      if (order.getPosition(rank) != position) {
+        throw pack.getIndex().createFormatError("two objects have one offset");
+      }
+      storedBytes += order.getOffset(rank + 1) - order.getOffset(rank);
+      keys[entryCount++] = encodeKey(Objects.requireNonNull(packIndexes.get(pack)), rank);
+    }
+
+    PackPlan build() {
+      Arrays.sort(keys);
+      return new PackPlan(this);
+    }
+  }
+
+  private final List<Pack> packs;
+  private final IdentityHashMap<Pack, Integer> packIndexes;
 
   /** The first key of each run. A key has an index into {@link #packs} and a rank in that pack. */
   private final long[] runKeys;
@@ -26,25 +63,14 @@ public final class PackPlan {
 
   private final long storedBytes;
 
-  /** {@code entries} are sorted by pack and offset. */
-  PackPlan(List<PackSelection.Entry> entries, ObjectReader reader) throws IOException {
+  private PackPlan(Builder builder) {
+    packs = builder.packs;
+    packIndexes = builder.packIndexes;
     ImmutableLongArray.Builder keys = ImmutableLongArray.builder();
     ImmutableIntArray.Builder indexes = ImmutableIntArray.builder();
     long previousKey = -2;
-    long totalBytes = 0;
-    for (int index = 0; index < entries.size(); index++) {
-      PackSelection.Entry entry = entries.get(index);
-      if (packs.isEmpty() || packs.getLast() != entry.pack) {
-        packIndexes.put(entry.pack, packs.size());
-        packs.add(entry.pack);
-      }
-      Pack.ReverseIndex order = reader.getReverseIndex(entry.pack);
-      int rank = order.findRank(entry.sourceOffset);
-      if (order.getPosition(rank) != entry.position) {
-        throw entry.pack.getIndex().createFormatError("two objects have one offset");
-      }
-      totalBytes += order.getOffset(rank + 1) - entry.sourceOffset;
-      long key = encodeKey(packs.size() - 1, rank);
+    for (int index = 0; index < builder.keys.length; index++) {
+      long key = builder.keys[index];
       if (key != previousKey + 1) {
         keys.add(key);
         indexes.add(index);
@@ -52,8 +78,8 @@ public final class PackPlan {
       previousKey = key;
     }
     runKeys = keys.build().toArray();
-    runIndexes = indexes.add(entries.size()).build().toArray();
-    storedBytes = totalBytes;
+    runIndexes = indexes.add(builder.keys.length).build().toArray();
+    storedBytes = builder.storedBytes;
   }
 
   public int getObjectCount() {

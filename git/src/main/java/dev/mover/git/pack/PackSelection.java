@@ -2,77 +2,104 @@ package dev.mover.git.pack;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import org.eclipse.jgit.lib.AnyObjectId;
-import org.eclipse.jgit.transport.PackedObjectInfo;
+import org.eclipse.jgit.lib.MutableObjectId;
 import org.jspecify.annotations.Nullable;
 
-/** The objects of a new pack while they are being chosen, each with the entry to copy. */
+/**
+ * The objects of a fetch's pack while they are being chosen. They are identified by their location
+ * and kept in one array, because an object for each would make the garbage collector the bottleneck
+ * of concurrent clones.
+ */
 public final class PackSelection {
-  /** The heap that each added object takes. */
-  public static final int BYTES_PER_OBJECT = 96;
+  /** The table while it grows, or the table and its sorted keys. */
+  public static final int BYTES_PER_OBJECT = 48;
 
-  private static final Comparator<Entry> SOURCE_ORDER =
-      Comparator.<Entry>comparingLong(entry -> entry.pack.getData().getId())
-          .thenComparingLong(entry -> entry.sourceOffset);
-
-  /** An object to write. Its inherited offset and checksum are those in the new pack. */
-  @SuppressWarnings("serial")
-  static final class Entry extends PackedObjectInfo {
-    Pack pack;
-    int position;
-    long sourceOffset;
-    int deltaDepth;
-
-    Entry(AnyObjectId id, Pack pack, int position, long sourceOffset) {
-      super(id);
-      this.pack = pack;
-      this.position = position;
-      this.sourceOffset = sourceOffset;
-    }
-  }
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final ObjectReader reader;
-  private final ObjectIdTable<Entry> entriesById = new ObjectIdTable<>();
-  private final List<Entry> entries = new ArrayList<>();
+  private final List<Pack> packs = new ArrayList<>();
+  private final IdentityHashMap<Pack, Integer> packIndexes = new IdentityHashMap<>(4);
+
+  /** Linear probing, at most half full. A slot is 0, or 1 plus the key of a pack and a position. */
+  private long[] slots = new long[16];
+
+  private int objectCount;
+
+  /** Most tests for an object are followed by its addition, which needs the same lookup. */
+  private final MutableObjectId lastId = new MutableObjectId();
+
+  private @Nullable ObjectLocation lastLocation;
 
   public PackSelection(ObjectReader reader) {
     this.reader = reader;
   }
 
-  public boolean containsObject(AnyObjectId id) {
-    return entriesById.contains(id);
+  public boolean containsObject(AnyObjectId id) throws IOException {
+    lastId.fromObjectId(id);
+    lastLocation = reader.findObject(id);
+    return lastLocation != null && slots[findSlot(encodeSlot(lastLocation))] != 0;
   }
 
   /**
-   * Adds an object that the pack does not contain yet, and returns its location. The reader finds
-   * each object in the first pack that has it, so the reused deltas cannot form a cycle.
+   * Adds an object, and returns its location. The reader finds each object in the first pack that
+   * has it, so the reused deltas cannot form a cycle.
    */
   public ObjectLocation addObject(AnyObjectId id) throws IOException {
-    ObjectLocation location = reader.locateObject(id);
-    reader.getMemory().reserveBytes(BYTES_PER_OBJECT);
-    addEntry(new Entry(id, location.pack(), location.position(), reader.getOffset(location)));
+    ObjectLocation location =
+        lastLocation != null && lastId.equals(id) ? lastLocation : reader.locateObject(id);
+    long value = encodeSlot(location);
+    int index = findSlot(value);
+    if (slots[index] == 0) {
+      reader.getMemory().reserveBytes(BYTES_PER_OBJECT);
+      slots[index] = value;
+      if (++objectCount > slots.length / 2) {
+        growSlots();
+      }
+    }
     return location;
   }
 
   /** Returns the compact form of the selection, which does not refer to this object. */
   public PackPlan createPlan() throws IOException {
-    entries.sort(SOURCE_ORDER);
-    return new PackPlan(entries, reader);
+    PackPlan.Builder plan = new PackPlan.Builder(reader, packs, objectCount);
+    for (long slot : slots) {
+      if (slot != 0) {
+        plan.addEntry(packs.get((int) ((slot - 1) >>> Integer.SIZE)), (int) (slot - 1));
+      }
+    }
+    return plan.build();
   }
 
-  /** After {@link #createPlan}, the list has the order of the plan's indexes. */
-  List<Entry> getEntries() {
-    return entries;
+  private long encodeSlot(ObjectLocation location) {
+    int packIndex =
+        packIndexes.computeIfAbsent(
+            location.pack(),
+            pack -> {
+              packs.add(pack);
+              return packs.size() - 1;
+            });
+    return 1 + (((long) packIndex << Integer.SIZE) | location.position());
   }
 
-  @Nullable Entry findEntry(AnyObjectId id) {
-    return entriesById.get(id);
+  /** Returns the index of {@code value}, or of the free slot where it belongs. */
+  private int findSlot(long value) {
+    int index = (int) ((value * HASH_MULTIPLIER) >>> Long.numberOfLeadingZeros(slots.length - 1));
+    while (slots[index] != 0 && slots[index] != value) {
+      index = (index + 1) & (slots.length - 1);
+    }
+    return index;
   }
 
-  void addEntry(Entry entry) {
-    entriesById.add(entry);
-    entries.add(entry);
+  private void growSlots() {
+    long[] previous = slots;
+    slots = new long[2 * previous.length];
+    for (long value : previous) {
+      if (value != 0) {
+        slots[findSlot(value)] = value;
+      }
+    }
   }
 }

@@ -42,6 +42,13 @@ public final class PackWriter {
         throws IOException;
   }
 
+  /** A merge, which may choose any occurrence of an object and needs an index of its output. */
+  interface Indexer {
+    @Nullable ObjectLocation findChosenEntry(ObjectId id);
+
+    void recordEntry(ObjectId id, long offset, int checksum);
+  }
+
   private final ObjectReader reader;
   private final PackPlan plan;
   private final Predicate<ObjectId> receiverHas;
@@ -52,8 +59,7 @@ public final class PackWriter {
   /** The offset of each written entry, or null if deltas name their bases by id. */
   private final long @Nullable [] offsets;
 
-  /** Set by a merge, which may choose any occurrence of an object and needs an index afterwards. */
-  private @Nullable PackSelection indexedSelection;
+  private @Nullable Indexer indexer;
 
   /** The output ends with part of an entry, so nothing can continue it. */
   private boolean insideEntry;
@@ -73,14 +79,8 @@ public final class PackWriter {
     offsets = offsetDeltas ? new long[plan.getObjectCount()] : null;
   }
 
-  /** Writes a self-contained pack and git's index for it. */
-  static void writeWithIndex(
-      ObjectReader reader, PackSelection selection, OutputStream data, OutputStream gitIndex)
-      throws IOException {
-    PackWriter writer = new PackWriter(reader, selection.createPlan(), true, _ -> false);
-    writer.indexedSelection = selection;
-    byte[] trailer = writer.writePack(data, EntryFallback.NONE);
-    PackEncoder.writeGitIndex(selection.getEntries(), trailer, gitIndex);
+  void setIndexer(Indexer indexer) {
+    this.indexer = indexer;
   }
 
   /** Writes the pack and returns its SHA-1 trailer. */
@@ -176,22 +176,18 @@ public final class PackWriter {
     return NO_ENTRY;
   }
 
-  private void recordEntry(int index, long offset, int checksum) {
+  private void recordEntry(int index, long offset, int checksum) throws IOException {
     writtenEntries.set(index);
     if (offsets != null) {
       offsets[index] = offset;
     }
-    if (indexedSelection != null) {
-      PackSelection.Entry entry = indexedSelection.getEntries().get(index);
-      entry.setOffset(offset);
-      entry.setCRC(checksum);
+    if (indexer != null) {
+      indexer.recordEntry(readId(plan.getPack(index), plan.getRank(index)), offset, checksum);
     }
   }
 
   private int findEntry(ObjectId id) throws IOException {
-    PackSelection.Entry chosen = indexedSelection == null ? null : indexedSelection.findEntry(id);
-    ObjectLocation location =
-        chosen != null ? new ObjectLocation(chosen.pack, chosen.position) : reader.findObject(id);
+    ObjectLocation location = indexer != null ? indexer.findChosenEntry(id) : reader.findObject(id);
     if (location == null) {
       return NO_ENTRY;
     }

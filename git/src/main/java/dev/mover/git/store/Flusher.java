@@ -4,7 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.mover.git.pack.ConnectivityCheck;
 import dev.mover.git.pack.Pack;
-import dev.mover.git.pack.PackSelection;
+import dev.mover.git.pack.PackMerger;
 import dev.mover.git.refs.PackedRefsPager;
 import dev.mover.git.refs.Ref;
 import dev.mover.git.refs.RefPager;
@@ -31,7 +31,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Flusher {
   private static final Logger LOG = LoggerFactory.getLogger(Flusher.class);
-  private static final int MERGE_BYTES_PER_OBJECT = PackSelection.BYTES_PER_OBJECT + 32;
 
   /** Applying more again would hold up the next change. Their own flush pages the refs. */
   private static final int MAX_REBASED_UPDATE_COUNT = 10_000;
@@ -85,7 +84,7 @@ final class Flusher {
       while (!inputs.isEmpty()) {
         long objectCount = inputs.stream().mapToLong(pack -> pack.record().getObjectCount()).sum();
         long sizeBytes =
-            Math.min(objectCount * MERGE_BYTES_PER_OBJECT, account.getMaxReservationBytes());
+            Math.min(objectCount * PackMerger.BYTES_PER_OBJECT, account.getMaxReservationBytes());
         try (MemoryReservation _ = account.reserve(sizeBytes, Deadline.NONE)) {
           mergePacks(inputs);
         }

@@ -18,6 +18,9 @@ record RefUpdateSize(int updateCount, long encodedBytes) {
   private static final Duration OTHER_POOLS_TIMEOUT = Duration.ofSeconds(10);
   private static final int OBJECT_BYTES_PER_UPDATE = 100;
 
+  /** The updates reach the old generation, and occupy it until after the next marking cycle. */
+  private static final int GARBAGE_FACTOR = 2;
+
   /** The parsed update, its line in a leaf, the state record and its frame. */
   private static final int COPY_COUNT = 4;
 
@@ -43,7 +46,7 @@ record RefUpdateSize(int updateCount, long encodedBytes) {
       throws IOException {
     long sizeBytes =
         Math.min(
-            estimateHeapBytes() + refs.estimateCopiedBytes(updateCount),
+            GARBAGE_FACTOR * estimateHeapBytes() + refs.estimateCopiedBytes(updateCount),
             account.getMaxReservationBytes());
     while (true) {
       long requestedBytes = sizeBytes;

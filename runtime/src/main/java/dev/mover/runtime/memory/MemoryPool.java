@@ -1,5 +1,7 @@
 package dev.mover.runtime.memory;
 
+import java.util.Arrays;
+
 /**
  * Every consumer of a process's memory, with its guaranteed and its maximum percentage of the heap.
  *
@@ -47,6 +49,13 @@ public enum MemoryPool {
     this.guaranteedPercent = guaranteedPercent;
     this.maxPercent = maxPercent;
     this.description = description;
+  }
+
+  /** Returns what the guarantees of the other pools leave of the capacity. */
+  int getObtainablePercent() {
+    return CAPACITY_PERCENT
+        + guaranteedPercent
+        - Arrays.stream(values()).mapToInt(pool -> pool.guaranteedPercent).sum();
   }
 
   public String getDescription() {

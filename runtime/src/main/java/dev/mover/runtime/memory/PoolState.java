@@ -31,6 +31,7 @@ final class PoolState {
 
   final long guaranteedBytes;
   final long maxBytes;
+  private final long maxReservationBytes;
   final OwnerNode root = new OwnerNode(null, "");
 
   /** Reservations and reported usage. */
@@ -48,6 +49,9 @@ final class PoolState {
   PoolState(MemoryPool pool, long heapBytes) {
     guaranteedBytes = heapBytes / 100 * pool.guaranteedPercent;
     maxBytes = heapBytes / 100 * pool.maxPercent;
+    maxReservationBytes =
+        Math.min(
+            maxBytes - maxBytes / HEADROOM_DIVISOR, heapBytes / 100 * pool.getObtainablePercent());
   }
 
   long getCommittedBytes() {
@@ -55,7 +59,7 @@ final class PoolState {
   }
 
   long getMaxReservationBytes() {
-    return maxBytes - maxBytes / HEADROOM_DIVISOR;
+    return maxReservationBytes;
   }
 
   /** Returns whether a request may pass the queue and use the headroom. */

@@ -18,6 +18,7 @@ A pair of p99 values is before / during the drain.
 | | 42.9 s | 20% of 1,374 | 3.31 | 143 / 8,348 | 53 / 7,504 | 883 | 5.1 | 0 |
 | 19 machines, 1 Gbit/s | 111 s | 29% of 357 MiB/s | 3.15 | 291 / 32,326 | 80 / 74,711 | 3,326 | 2.4 | 12,449 |
 | | 128 s | 25% | 3.25 | 394 / 28,230 | 542 / 83,558 | 35,727 | 2.7 | 19,251 |
+| | 124 s | 26% | 3.21 | 667 / 26,313 | 351 / 73,073 | 37,627 | 2.5 | 15,982 |
 
 | Peer, once each | One host | Uncapped | 1 Gbit/s |
 |---|---|---|---|

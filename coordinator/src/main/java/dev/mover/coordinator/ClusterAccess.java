@@ -10,11 +10,7 @@ import java.util.function.Consumer;
 
 /** A coordinator's clients of the other nodes. */
 record ClusterAccess(
-    DirectoryClient directory,
-    Topology topology,
-    StorageClient storage,
-    StepExecutor executor,
-    LatencyPacer pacer) {
+    DirectoryClient directory, Topology topology, StorageClient storage, StepExecutor executor) {
   private static final int PAGE_SIZE = 5_000;
 
   void forEachResource(DirectoryQuery.Builder query, Consumer<ResourceRecord> consumer)

@@ -1,6 +1,5 @@
 package dev.mover.coordinator;
 
-import com.google.common.base.Ticker;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
 import dev.mover.protocol.NamespaceStatus;
@@ -51,10 +50,8 @@ public final class CoordinatorNode implements Closeable {
     DirectoryClient directory = new DirectoryClient(client, config.directoryAddresses());
     Topology topology = Topology.start(client, directory);
     StorageClient storage = new StorageClient(topology);
-    LatencyPacer pacer =
-        new LatencyPacer(settings.get(Settings.DRAIN_COMMIT_LATENCY_TARGET), Ticker.systemTicker());
-    StepExecutor executor = new StepExecutor(storage, directory, pacer, config.id());
-    cluster = new ClusterAccess(directory, topology, storage, executor, pacer);
+    StepExecutor executor = new StepExecutor(storage, directory, config.id());
+    cluster = new ClusterAccess(directory, topology, storage, executor);
     moves = new MoveRegistry(createMovePolicy(settings), executor);
     dispatcher = new WorkDispatcher(config.id(), cluster, moves);
     sweeps =

@@ -1,6 +1,5 @@
 package dev.mover.coordinator;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
@@ -38,19 +37,15 @@ final class DrainDriver {
   private static final Duration LISTING_INTERVAL = Duration.ofMillis(250);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final int MAX_PENDING_COMMANDS = 256;
-  private static final int INITIAL_CONCURRENCY = 4;
-  private static final Duration SLOW_START_STEP = Duration.ofMillis(80);
 
   private final DrainScheduler scheduler = new DrainScheduler();
   private final ClusterAccess cluster;
   private final MoveRegistry moves;
   private final Map<String, Long> sizesBytes = new HashMap<>();
-  private final Stopwatch sinceStart = Stopwatch.createStarted();
   private final Wakeup wakeup = new Wakeup();
   private volatile DrainRecord drain;
   private volatile boolean stopRequested;
   private int pendingCommandCount;
-  private long finishedMoveCount;
 
   DrainDriver(DrainRecord drain, ClusterAccess cluster, MoveRegistry moves) {
     this.drain = drain;
@@ -148,9 +143,7 @@ final class DrainDriver {
 
   private synchronized void beginMoves() {
     List<NamespaceStatus> namespaces = cluster.topology().getNamespaces();
-    while (!stopRequested
-        && pendingCommandCount < MAX_PENDING_COMMANDS
-        && scheduler.getMoveCount() < computeSlowStartLimit()) {
+    while (!stopRequested && pendingCommandCount < MAX_PENDING_COMMANDS) {
       Optional<DirectoryCommand> command =
           scheduler.planNext(drain, namespaces, RandomIds.generateId());
       if (command.isEmpty()) {
@@ -161,21 +154,7 @@ final class DrainDriver {
     }
   }
 
-  /**
-   * Hundreds of moves that start at once, in code that no node has compiled yet, delay clients for
-   * seconds. The limit therefore grows with each finished move, and with time.
-   */
-  private long computeSlowStartLimit() {
-    return INITIAL_CONCURRENCY
-        + finishedMoveCount
-        + sinceStart.elapsed().dividedBy(SLOW_START_STEP);
-  }
-
   private void sendCommand(DirectoryCommand command) {
-    if (command.hasBeginMove()) {
-      cluster.pacer().awaitPermit(drain.getNamespace());
-      cluster.pacer().awaitPermit(command.getBeginMove().getDestination());
-    }
     Reply reply = cluster.executor().executeStep(new Step.UpdateDirectory(command));
     if (!(reply instanceof Reply.DirectoryReply(DirectoryResult result))
         || !result.getRejection().isEmpty()) {
@@ -193,7 +172,6 @@ final class DrainDriver {
 
   private synchronized void finishMove(String moveId) {
     scheduler.finishMove(moveId);
-    finishedMoveCount++;
     beginMoves();
     if (isIdle()) {
       wakeup.sendSignal();

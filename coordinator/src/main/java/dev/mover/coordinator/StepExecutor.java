@@ -9,7 +9,6 @@ import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.InspectRequest;
-import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.plan.Reply;
 import dev.mover.protocol.plan.Step;
@@ -30,14 +29,11 @@ final class StepExecutor {
 
   private final StorageClient storage;
   private final RequestBatcher<DirectoryCommand, DirectoryResult> directory;
-  private final LatencyPacer pacer;
   private final String nodeId;
 
-  StepExecutor(
-      StorageClient storage, DirectoryClient directory, LatencyPacer pacer, String nodeId) {
+  StepExecutor(StorageClient storage, DirectoryClient directory, String nodeId) {
     this.storage = storage;
     this.directory = new RequestBatcher<>(directory::executeAll, BATCH_INTERVAL, MAX_BATCH_SIZE);
-    this.pacer = pacer;
     this.nodeId = nodeId;
   }
 
@@ -114,10 +110,8 @@ final class StepExecutor {
                 .setCopy(copy)
                 .setDepth(InspectRequest.Depth.CONTENT)
                 .build();
-        InspectResponse response =
-            storage.callBulkMethod(namespace, StorageMethods.INSPECT, request);
-        pacer.recordLatency(namespace, response.getWriteLatencyMillis());
-        yield new Reply.InspectReply(response);
+        yield new Reply.InspectReply(
+            storage.callBulkMethod(namespace, StorageMethods.INSPECT, request));
       }
       case Step.UpdateDirectory(DirectoryCommand command) ->
           new Reply.DirectoryReply(
@@ -127,13 +121,10 @@ final class StepExecutor {
 
   private CommandResult sendCommand(String namespace, NamespaceCommand command) throws IOException {
     // Reclaim recomputes the digest of every replica from its files.
-    CommandResult result =
-        command.hasReclaim()
-            ? storage.callBulkMethod(namespace, StorageMethods.EXECUTE, command)
-            : storage.callLeader(
-                namespace, StorageMethods.EXECUTE, command, StorageClient.FAILOVER_TIMEOUT);
-    pacer.recordLatency(namespace, result.getWriteLatencyMillis());
-    return result;
+    return command.hasReclaim()
+        ? storage.callBulkMethod(namespace, StorageMethods.EXECUTE, command)
+        : storage.callLeader(
+            namespace, StorageMethods.EXECUTE, command, StorageClient.FAILOVER_TIMEOUT);
   }
 
   private Reply sendRound(String namespace, CatchUpRequest.Builder request, Duration timeout)

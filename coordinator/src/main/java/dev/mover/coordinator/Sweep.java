@@ -216,10 +216,6 @@ final class Sweep {
     if (unreachableNamespaces.contains(request.namespace())) {
       return new Reply.Failure(request.namespace() + " does not answer");
     }
-    if (step instanceof Step.Inspect
-        || (step instanceof Step.Execute execute && execute.command().hasQuarantine())) {
-      cluster.pacer().awaitPermit(request.namespace());
-    }
     Reply reply = cluster.executor().executeStep(step);
     if (reply instanceof Reply.Failure) {
       runInNamespace(

@@ -94,25 +94,6 @@ class RouterTest {
   }
 
   @Test
-  void reportsTheLatencyOfEarlierPushesWithEachWrite() throws IOException {
-    ResourceRoute resource =
-        ResourceRoute.newBuilder()
-            .setId(RESOURCE_ID)
-            .setRoute(cluster.findRoute(RESOURCE_ID).orElseThrow())
-            .build();
-    cluster.source.setReplies(
-        () -> {
-          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
-          return replyWith(Status.OK, 1).produceResponse();
-        });
-
-    router.writeAsync(resource, BODY).thenCompose(_ -> router.writeAsync(resource, BODY)).join();
-
-    assertThat(cluster.source.writes.getFirst().getPushLatencyMillis()).isZero();
-    assertThat(cluster.source.writes.getLast().getPushLatencyMillis()).isPositive();
-  }
-
-  @Test
   void followsAMoveBackToTheFirstNamespace() throws IOException {
     Route returned = Route.newBuilder().setNamespace("ns-1").setEpoch(3).build();
     cluster.source.setReplies(replyWith(Status.MOVED, SEALED), replyWith(Status.OK, 8));

@@ -57,12 +57,6 @@ public final class Settings {
           "750ms",
           SettingParsers::parsePositiveDuration,
           "Time after which a move's first pause is given up and the move catches up again.");
-  public static final Setting<Duration> DRAIN_COMMIT_LATENCY_TARGET =
-      define(
-          "drain.commitLatencyTarget",
-          "50ms",
-          Durations::parse,
-          "Drains and sweeps slow down in a namespace whose clients' writes take longer to commit, or 50 ms longer at the gateways.");
   public static final Setting<Duration> DRAIN_STALL_TIMEOUT =
       define(
           "drain.stallTimeout",
@@ -202,7 +196,8 @@ public final class Settings {
   // Volumes
 
   /** Stored configurations may still name these. They have no effect. */
-  private static final Set<String> OBSOLETE_KEYS = Set.of("storage.logSyncTarget");
+  private static final Set<String> OBSOLETE_KEYS =
+      Set.of("drain.commitLatencyTarget", "storage.logSyncTarget");
 
   /** Every setting at its default. Declared after the definitions, which it reads. */
   public static final Settings DEFAULTS = parse(Map.of());

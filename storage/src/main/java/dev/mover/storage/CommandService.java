@@ -37,12 +37,6 @@ final class CommandService {
   }
 
   CommandResult handleCommand(NamespaceCommand request) throws IOException {
-    return executeCommand(request).toBuilder()
-        .setWriteLatencyMillis(group.getWriteLatencyMillis())
-        .build();
-  }
-
-  private CommandResult executeCommand(NamespaceCommand request) throws IOException {
     CopyId id = request.getCopy();
     checkValid(
         request.hasStoreBackup() || ReplicaLayout.parseName(Copies.formatId(id)).isPresent(),

@@ -142,9 +142,6 @@ final class FaultRun {
                 "0s",
                 "scrub.interval",
                 "30s"));
-    if (Math.floorMod(seed, 4) < 2) {
-      settings = settings.with("drain.commitLatencyTarget", "1h");
-    }
     return seed % 2 == 0
         ? settings
         : settings

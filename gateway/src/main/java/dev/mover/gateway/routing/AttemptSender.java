@@ -22,12 +22,7 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 interface AttemptSender {
   record Attempt(
-      GroupClient group,
-      String address,
-      CopyId copy,
-      long knownVersion,
-      long storageTimeMillis,
-      long pushLatencyMillis) {
+      GroupClient group, String address, CopyId copy, long knownVersion, long storageTimeMillis) {
     /** Sends a multiplexed call without blocking. */
     <Q extends MessageLite> CompletableFuture<Answer> sendMultiplexed(
         RpcMethod<Q, AccessResponse> method, Q request, ByteString body, Duration timeout) {

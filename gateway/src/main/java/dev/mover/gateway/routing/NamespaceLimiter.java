@@ -5,7 +5,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.rpc.FairQueue;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcException.Status;
-import dev.mover.runtime.RecentLatency;
 import dev.mover.runtime.ThreadFailures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,7 +55,6 @@ final class NamespaceLimiter {
     private final String resourceId;
     private final Predicate<Status> shouldCancel;
     private final CompletableFuture<Permit> result = new CompletableFuture<>();
-    private final long requestNanos = System.nanoTime();
     private boolean isQueued = true;
     private long answerCountAtGrant;
     private long decreaseCountAtGrant;
@@ -67,21 +65,11 @@ final class NamespaceLimiter {
       this.shouldCancel = shouldCancel;
     }
 
-    /** Returns how long the namespace's recent multiplexed pushes were queued and in flight. */
-    long getPushLatencyMillis() {
-      return pushLatency.getAverageMillis(System.nanoTime());
-    }
-
     /** Must be called once. {@code failure} is null if the namespace answered the attempt. */
     void release(@Nullable Throwable failure) {
-      if (failure == null && window == windowsByClass.get(RequestClass.PUSH)) {
-        pushLatency.recordSample(requestNanos, System.nanoTime());
-      }
       completePermits(finishAttempt(this, failure));
     }
   }
-
-  private final RecentLatency pushLatency = new RecentLatency();
 
   // The monitor guards these fields, each Window and each Permit. No future is completed under it.
   private final Map<RequestClass, Window> windowsByClass =

@@ -219,7 +219,7 @@ final class RoutedRequest {
   private CompletableFuture<Answer> startAttempt(AttemptSender sender, Permit permit) {
     CompletableFuture<Answer> answer;
     try {
-      answer = sendToLeader(sender, permit);
+      answer = sendToLeader(sender);
     } catch (RpcException | RuntimeException e) {
       answer = CompletableFuture.failedFuture(e);
     }
@@ -227,8 +227,7 @@ final class RoutedRequest {
   }
 
   /** Updates the presumed leader before the result completes, and so before the next attempt. */
-  private CompletableFuture<Answer> sendToLeader(AttemptSender sender, Permit permit)
-      throws RpcException {
+  private CompletableFuture<Answer> sendToLeader(AttemptSender sender) throws RpcException {
     GroupClient group = context.namespaces().getClient(route.getNamespace());
     String address = group.getLeaderAddress();
     long storageTimeMillis = System.currentTimeMillis() + clockOffsetMillis;
@@ -238,13 +237,7 @@ final class RoutedRequest {
     try {
       answer =
           sender.sendAttempt(
-              new Attempt(
-                  group,
-                  address,
-                  getCopyId(),
-                  knownVersion,
-                  storageTimeMillis,
-                  permit.getPushLatencyMillis()));
+              new Attempt(group, address, getCopyId(), knownVersion, storageTimeMillis));
     } catch (IOException e) {
       answer = CompletableFuture.failedFuture(e);
     }

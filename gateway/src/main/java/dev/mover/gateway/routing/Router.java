@@ -271,8 +271,7 @@ public final class Router implements ResourceAccess {
     WriteRequest.Builder updateRequest(Attempt attempt) {
       request
           .setCredential(credentials.issue(attempt.copy(), attempt.storageTimeMillis()))
-          .setKnownVersion(attempt.knownVersion())
-          .setPushLatencyMillis(attempt.pushLatencyMillis());
+          .setKnownVersion(attempt.knownVersion());
       Failpoints.reachUnchecked("gateway.after-credential", resourceId);
 
       return request;

@@ -17,6 +17,11 @@ public final class BackgroundScheduler {
   /** The largest disk operation. The log's writes wait behind whatever the device has queued. */
   public static final int MAX_OPERATION_BYTES = 1 << 20;
 
+  /**
+   * Creating and syncing a replica's directories and small files costs as much as this transfer.
+   */
+  public static final int REPLICA_CREATION_COST_BYTES = 1 << 20;
+
   private static final int MAX_DISK_OPERATION_COUNT = Integer.getInteger("mover.diskDepth", 4);
   private static final Duration DISK_TARGET_DELAY =
       Duration.ofNanos(Long.getLong("mover.diskTarget", 3000) * 1000);

@@ -96,7 +96,6 @@ public final class WriteService {
           RpcException.Status.INVALID, "the write has an invalid credential or request id");
     }
     group.checkLeader();
-    group.recordGatewayLatency(request.getPushLatencyMillis());
     CopyRecord record = CopyLookup.awaitWriteBase(state, replicas, request);
     try {
       Optional<AccessResponse> earlyResponse = checkBeforeBody(request, record);

@@ -11,13 +11,11 @@ import dev.mover.replication.ReplicatedLog;
 import dev.mover.rpc.RpcClient;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.Failpoints;
-import dev.mover.runtime.RecentLatency;
 import dev.mover.runtime.WorkerThreads;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** This node's connection to its namespace: the replicated log and the other members. */
@@ -28,13 +26,8 @@ public final class NamespaceGroup {
   /** The timeout of a call that reads a whole replica. Keepalives detect a failed peer sooner. */
   public static final Duration BULK_CALL_TIMEOUT = Duration.ofHours(12);
 
-  /** The part of a push's latency at a gateway that is allowed for the network and validation. */
-  private static final long GATEWAY_ALLOWANCE_MILLIS = 50;
-
   private final String nodeId;
   private final RpcClient client;
-  private final RecentLatency commitLatency = new RecentLatency();
-  private final RecentLatency gatewayLatency = new RecentLatency();
   private final CompletableFuture<ReplicatedLog<CommandResult>> log = new CompletableFuture<>();
 
   public NamespaceGroup(String nodeId, RpcClient client) {
@@ -102,33 +95,12 @@ public final class NamespaceGroup {
     ByteString bytes = command.setTimeMillis(System.currentTimeMillis()).build().toByteString();
     // A bulk copy or an inspection waits for every member to apply the entry before it.
     boolean isAwaited = command.hasStage() || command.hasRestage() || command.hasQuarantine();
-    long startNanos = System.nanoTime();
     CommandResult result =
         command.hasVerify()
             ? getLog().proposeHeldBy(command.getVerify().getMembersList(), bytes)
             : isAwaited ? getLog().propose(bytes) : getLog().proposeDeferrable(bytes);
-    if (command.hasWrite()) {
-      commitLatency.recordSample(startNanos, System.nanoTime());
-    }
     Failpoints.reach("storage.afterCommit." + operation, command.getCopy().getResourceId());
     return result;
-  }
-
-  /**
-   * Returns the latency of clients' recent writes, or 0 if there were none. A leader that is short
-   * of CPU time still commits quickly, so the queues that gateways observe count too.
-   */
-  public long getWriteLatencyMillis() {
-    long nowNanos = System.nanoTime();
-    return Math.max(
-        commitLatency.getAverageMillis(nowNanos),
-        gatewayLatency.getAverageMillis(nowNanos) - GATEWAY_ALLOWANCE_MILLIS);
-  }
-
-  /** Takes the push latency that a gateway reported with a write. */
-  public void recordGatewayLatency(long latencyMillis) {
-    long nowNanos = System.nanoTime();
-    gatewayLatency.recordSample(nowNanos - TimeUnit.MILLISECONDS.toNanos(latencyMillis), nowNanos);
   }
 
   /** Returns {@code member}'s report about one replica, without waiting for it to catch up. */

@@ -70,7 +70,6 @@ public final class ReportCollector {
         responses.get(index).addReports(reports.get(index));
       }
     }
-    long latencyMillis = group.getWriteLatencyMillis();
     return responses.stream()
         .map(
             response ->
@@ -78,7 +77,6 @@ public final class ReportCollector {
                     .setRecord(
                         ReclaimRules.includeKeptReplicas(
                             response.getRecord(), response.getReportsList()))
-                    .setWriteLatencyMillis(latencyMillis)
                     .build())
         .toList();
   }

@@ -9,6 +9,7 @@ import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.NamespaceLocator;
 import dev.mover.runtime.Failpoints;
+import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.RestoreProgress;
 import dev.mover.storage.peer.RestoreRequest;
@@ -97,6 +98,7 @@ public final class RestoreService {
                 .formatted(group.getNodeId(), diskSpace.getFreeBytes(), request.getSizeBytes()),
             true);
       } else {
+        BackgroundScheduler.PROCESS.awaitDisk(BackgroundScheduler.REPLICA_CREATION_COST_BYTES);
         restoreFromSource(record);
       }
     }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Throwables;
 import dev.mover.runtime.tls.TlsTrust;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -277,6 +278,18 @@ public final class ApiClient {
     connection.setReadTimeout(Math.toIntExact(responseTimeout.toMillis()));
     connection.setInstanceFollowRedirects(false);
     return connection;
+  }
+
+  /** Returns the body of a response with status 200, and otherwise throws its text. */
+  public static InputStream openSuccessfulBody(HttpURLConnection connection) throws IOException {
+    if (connection.getResponseCode() == HttpURLConnection.HTTP_OK) {
+      return new BufferedInputStream(connection.getInputStream());
+    }
+    throw new IOException(
+        "the gateway answered HTTP "
+            + connection.getResponseCode()
+            + ": "
+            + new String(readBody(connection), StandardCharsets.UTF_8).strip());
   }
 
   /** Reads the whole response body, whatever the status. */

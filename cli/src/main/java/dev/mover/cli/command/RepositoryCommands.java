@@ -11,7 +11,11 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "repo",
     addMethodSubcommands = false,
-    subcommands = RepositoryImportCommand.class,
+    subcommands = {
+      RepositoryImportCommand.class,
+      RepositoryExportCommands.ExportCommand.class,
+      RepositoryExportCommands.UnbundleCommand.class
+    },
     description = "Create, import, inspect and delete repositories.")
 final class RepositoryCommands extends ResourceCommands {
   RepositoryCommands() {

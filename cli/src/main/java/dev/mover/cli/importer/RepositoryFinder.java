@@ -2,6 +2,7 @@ package dev.mover.cli.importer;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.io.MoreFiles;
+import dev.mover.cli.exporter.ExportDirectory;
 import dev.mover.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -108,7 +109,10 @@ public final class RepositoryFinder {
     }
     boolean inWorkTree = enclosingWorkTree || isWorkTree;
     for (Path child : listChildren(directory, inWorkTree || isBare)) {
-      if (child.equals(dotGit) || !Files.isDirectory(child) || excludedDirectories.remove(child)) {
+      if (child.equals(dotGit)
+          || child.endsWith(ExportDirectory.STATE_DIRECTORY_NAME)
+          || !Files.isDirectory(child)
+          || excludedDirectories.remove(child)) {
         continue;
       }
       if (!Files.isSymbolicLink(child)) {

@@ -26,6 +26,16 @@ public final class PacketLines {
    * packet.
    */
   public static @Nullable String readLine(InputStream input) throws IOException {
+    byte[] line = readPacket(input);
+    if (line == null) {
+      return null;
+    }
+    boolean hasLineFeed = line.length > 0 && line[line.length - 1] == '\n';
+    return new String(line, 0, hasLineFeed ? line.length - 1 : line.length, ISO_8859_1);
+  }
+
+  /** Returns the next packet's payload, which is empty for a delimiter and null for a flush. */
+  public static byte @Nullable [] readPacket(InputStream input) throws IOException {
     String prefix = new String(readExactly(input, LENGTH_BYTES), ISO_8859_1);
     int length = 0;
     for (int index = 0; index < LENGTH_BYTES; index++) {
@@ -35,14 +45,12 @@ public final class PacketLines {
       length = length * 16 + HexFormat.fromHexDigit(prefix.charAt(index));
     }
     if (length <= 1) {
-      return length == 0 ? null : "";
+      return length == 0 ? null : new byte[0];
     }
     if (length < LENGTH_BYTES || length > MAX_PACKET_BYTES) {
       throw new InvalidRequestException("invalid pkt-line length " + length);
     }
-    byte[] line = readExactly(input, length - LENGTH_BYTES);
-    boolean hasLineFeed = line.length > 0 && line[line.length - 1] == '\n';
-    return new String(line, 0, hasLineFeed ? line.length - 1 : line.length, ISO_8859_1);
+    return readExactly(input, length - LENGTH_BYTES);
   }
 
   /** Writes the binary string {@code line} and a line feed as one packet. */

@@ -1,0 +1,126 @@
+package dev.mover.cli.exporter;
+
+import com.google.common.base.Splitter;
+import com.google.common.io.CountingInputStream;
+import dev.mover.cli.api.ApiClient;
+import dev.mover.git.wire.PacketLines;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.transport.PacketLineOut;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one repository through a gateway with version 2 of git's protocol. Not thread-safe. */
+final class FetchClient {
+  private static final String SYMBOLIC_TARGET_PREFIX = "symref-target:";
+  private static final String ERROR_PREFIX = "ERR ";
+
+  /** A storage node sends keepalives while it prepares a pack. */
+  private static final Duration INACTIVITY_TIMEOUT = Duration.ofMinutes(5);
+
+  private final ApiClient client;
+  private final RepositoryIdentity repository;
+  private @Nullable CountingInputStream lastPack;
+
+  FetchClient(ApiClient client, RepositoryIdentity repository) {
+    this.client = client;
+    this.repository = repository;
+  }
+
+  /** Returns the repository that has {@code name} now, in any letter case. */
+  static RepositoryIdentity resolveName(ApiClient client, String name) throws IOException {
+    return RepositoryIdentity.fromJson(
+        client.get("/repositories/show", Map.of("name", name, "replicas", false)));
+  }
+
+  /** Git requests carry only the name, so this check must follow them before a commit. */
+  void checkIdentity() throws IOException {
+    if (!resolveName(client, repository.name()).id().equals(repository.id())) {
+      throw new IOException(
+          "another repository took the name during the export; repeat the command");
+    }
+  }
+
+  /** One linearizable read answers with the refs and HEAD, so they belong to one version. */
+  RefSnapshot listRefs() throws IOException {
+    SortedMap<String, ObjectId> refs = new TreeMap<>();
+    String headTarget = null;
+    try (InputStream response = sendCommand("ls-refs", List.of("symrefs", "unborn"))) {
+      for (String line = readLine(response); line != null; line = readLine(response)) {
+        List<String> fields = Splitter.on(' ').splitToList(line);
+        if (fields.getLast().startsWith(SYMBOLIC_TARGET_PREFIX)) {
+          headTarget = fields.getLast().substring(SYMBOLIC_TARGET_PREFIX.length());
+        } else {
+          refs.put(fields.getLast(), ObjectId.fromString(fields.getFirst()));
+        }
+      }
+    }
+    if (headTarget == null) {
+      throw new IOException("the gateway's list of refs lacks HEAD");
+    }
+    return new RefSnapshot(refs, headTarget);
+  }
+
+  /**
+   * Returns a thin pack of what {@code requestedIds} reach and {@code knownIds} do not. A
+   * repository never drops objects, so a push after {@link #listRefs} does not affect it.
+   */
+  InputStream fetchPack(Set<ObjectId> requestedIds, Set<ObjectId> knownIds) throws IOException {
+    List<String> arguments = new ArrayList<>(List.of("thin-pack", "ofs-delta", "no-progress"));
+    requestedIds.forEach(id -> arguments.add("want " + id.name()));
+    knownIds.forEach(id -> arguments.add("have " + id.name()));
+    arguments.add("done");
+    InputStream response = sendCommand("fetch", arguments);
+    try {
+      String section = readLine(response);
+      if (!"packfile".equals(section)) {
+        throw new IOException("expected the section 'packfile', but the gateway sent " + section);
+      }
+    } catch (IOException e) {
+      try (response) {
+        throw e;
+      }
+    }
+    lastPack = new CountingInputStream(new PackSectionStream(response));
+    return lastPack;
+  }
+
+  long getReceivedBytes() {
+    return lastPack == null ? 0 : lastPack.getCount();
+  }
+
+  private InputStream sendCommand(String command, List<String> arguments) throws IOException {
+    HttpURLConnection connection =
+        client.openAuthorizedConnection("/" + repository.name() + ".git/git-upload-pack");
+    connection.setReadTimeout(Math.toIntExact(INACTIVITY_TIMEOUT.toMillis()));
+    connection.setRequestProperty("Content-Type", "application/x-git-upload-pack-request");
+    connection.setRequestProperty("Git-Protocol", "version=2");
+    connection.setDoOutput(true);
+    try (OutputStream body = connection.getOutputStream()) {
+      PacketLines.writeLine(body, "command=" + command);
+      new PacketLineOut(body).writeDelim();
+      for (String argument : arguments) {
+        PacketLines.writeLine(body, argument);
+      }
+      PacketLines.writeFlush(body);
+    }
+    return ApiClient.openSuccessfulBody(connection);
+  }
+
+  private static @Nullable String readLine(InputStream response) throws IOException {
+    String line = PacketLines.readLine(response);
+    if (line != null && line.startsWith(ERROR_PREFIX)) {
+      throw new IOException(PacketLines.decodeText(line.substring(ERROR_PREFIX.length())));
+    }
+    return line;
+  }
+}

@@ -3,7 +3,6 @@ package dev.mover.runtime.background;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +23,9 @@ public final class BackgroundScheduler {
 
   private static final int MAX_DISK_OPERATION_COUNT = Integer.getInteger("mover.diskDepth", 4);
   private static final Duration DISK_TARGET_DELAY =
-      Duration.ofNanos(Long.getLong("mover.diskTarget", 3000) * 1000);
+      Duration.ofNanos(Long.getLong("mover.diskTarget", 2000) * 1000);
   private static final Duration UPLINK_TARGET_DELAY =
       Duration.ofNanos(Long.getLong("mover.linkTarget", 1000) * 1000);
-  private static final int SYNC_SAMPLE_COUNT = 5;
 
   /** One write to a socket occupies the link for about this long. */
   private static final double QUANTUM_SECONDS = 0.0005;
@@ -50,8 +48,6 @@ public final class BackgroundScheduler {
       new PacedQueue(UPLINK_TARGET_DELAY, 16 << 20, Integer.MAX_VALUE);
 
   // The monitor guards these fields.
-  private final long[] syncSamplesNanos = new long[SYNC_SAMPLE_COUNT];
-  private long syncCount;
   private long lastSyncNanos;
   private @Nullable BaseDelay syncBase;
 
@@ -78,24 +74,18 @@ public final class BackgroundScheduler {
     disk.endWork();
   }
 
-  /** Takes the duration of a small durable write. The median ignores the log's large batches. */
+  /** Takes the duration of a durable write, of which most are small. */
   public synchronized void recordSync(long durationNanos) {
     lastSyncNanos = System.nanoTime();
-    syncSamplesNanos[(int) (syncCount++ % SYNC_SAMPLE_COUNT)] = durationNanos;
-    if (syncCount >= SYNC_SAMPLE_COUNT) {
-      long[] sorted = syncSamplesNanos.clone();
-      Arrays.sort(sorted);
-      long medianNanos = sorted[SYNC_SAMPLE_COUNT / 2];
-      if (syncBase == null) {
-        syncBase = new BaseDelay(medianNanos, lastSyncNanos);
-      }
-      disk.recordDelay(syncBase.addSample(medianNanos, lastSyncNanos));
+    if (syncBase == null) {
+      syncBase = new BaseDelay(durationNanos, lastSyncNanos);
     }
+    disk.recordDelay(syncBase.addSample(durationNanos, lastSyncNanos));
   }
 
   /** Returns whether no sync has been recorded for {@code age}. */
   public synchronized boolean needsSyncSample(Duration age) {
-    return syncCount == 0 || System.nanoTime() - lastSyncNanos > age.toNanos();
+    return syncBase == null || System.nanoTime() - lastSyncNanos > age.toNanos();
   }
 
   /** Waits before {@code byteCount} bytes are sent at once. */

@@ -32,7 +32,6 @@ public final class PacedQueue {
       new PriorityQueue<>(Comparator.comparingLong(Waiter::priority));
   private int runningCount;
   private long nextGrantNanos = System.nanoTime() - ACTIVITY_TIMEOUT_NANOS;
-  private boolean isLimiting;
   private double bytesPerSecond;
   private long grantedBytes;
   private volatile Runnable activityListener = () -> {};
@@ -48,8 +47,9 @@ public final class PacedQueue {
     activityListener = listener;
   }
 
-  public synchronized void recordDelay(long queueingDelayNanos) {
-    controller.recordDelay(queueingDelayNanos, System.nanoTime());
+  /** Takes one probe's latency above its {@link BaseDelay}. */
+  public synchronized void recordDelay(long delayNanos) {
+    controller.recordDelay(delayNanos, System.nanoTime());
   }
 
   public synchronized long getDelayNanos() {
@@ -101,16 +101,13 @@ public final class PacedQueue {
     }
     long nowNanos = System.nanoTime();
     if (nextGrantNanos - nowNanos > 0) {
-      isLimiting = true;
       return nextGrantNanos - nowNanos;
     }
     long remainingPauseNanos = PAUSE_NANOS - Math.floorMod(nowNanos, PAUSE_PERIOD_NANOS);
     if (remainingPauseNanos > 0) {
       return remainingPauseNanos;
     }
-    bytesPerSecond = controller.updateRate(isLimiting, nowNanos);
-    // A request that finds less than the full burst allowance is also limited by the rate.
-    isLimiting = isLimiting && nowNanos - nextGrantNanos < MAX_BURST_NANOS;
+    bytesPerSecond = controller.updateRate(costBytes, nowNanos);
     nextGrantNanos =
         Math.max(nextGrantNanos, nowNanos - MAX_BURST_NANOS)
             + (long) (costBytes * 1e9 / bytesPerSecond);

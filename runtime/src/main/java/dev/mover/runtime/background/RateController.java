@@ -31,37 +31,45 @@ final class RateController {
   private static final double MAX_STEP_SECONDS = 0.02;
   private static final long SAMPLE_EXPIRY_NANOS = Duration.ofMillis(500).toNanos();
 
-  private final double targetSeconds;
+  /** The time constant of {@link #usedBytesPerSecond}. */
+  private static final double USAGE_SECONDS = 0.05;
+
+  /** A rate that is mostly unused has not been shown to fit, so it does not rise. */
+  private static final double MIN_USED_FRACTION = 0.3;
+
+  private final DelayFilter delays = new DelayFilter();
+  private final double minTargetSeconds;
   private final double minBytesPerSecond;
   private double capacityBytesPerSecond;
   private double queueFreeSeconds = 1;
-  private long delayNanos;
+  private double usedBytesPerSecond;
   private long sampleNanos;
   private long updateNanos;
 
   /** The rate never falls below a quarter of {@code initialBytesPerSecond}. */
   RateController(Duration target, long initialBytesPerSecond, long nowNanos) {
-    targetSeconds = target.toNanos() / 1e9;
+    minTargetSeconds = target.toNanos() / 1e9;
     capacityBytesPerSecond = (double) initialBytesPerSecond;
     minBytesPerSecond = initialBytesPerSecond / 4.0;
     updateNanos = nowNanos;
   }
 
-  void recordDelay(long queueingDelayNanos, long nowNanos) {
-    delayNanos = queueingDelayNanos;
+  void recordDelay(long delayNanos, long nowNanos) {
+    delays.addSample(delayNanos);
     sampleNanos = nowNanos;
   }
 
   long getDelayNanos(long nowNanos) {
-    return nowNanos - sampleNanos < SAMPLE_EXPIRY_NANOS ? delayNanos : 0;
+    return nowNanos - sampleNanos < SAMPLE_EXPIRY_NANOS ? delays.getQueueingDelayNanos() : 0;
   }
 
-  /**
-   * Returns the rate in bytes per second.
-   *
-   * @param isLimiting work has waited for the rate since the last call; only then may it rise
-   */
-  double updateRate(boolean isLimiting, long nowNanos) {
+  /** Counts {@code grantedBytes} as used, and returns the rate in bytes per second. */
+  double updateRate(long grantedBytes, long nowNanos) {
+    usedBytesPerSecond =
+        usedBytesPerSecond * Math.exp((updateNanos - nowNanos) / 1e9 / USAGE_SECONDS)
+            + grantedBytes / USAGE_SECONDS;
+    // A queue that is shorter than the jitter can be neither measured nor noticed.
+    double targetSeconds = minTargetSeconds + delays.getJitterNanos() / 1e9;
     double stepSeconds = Math.min((nowNanos - updateNanos) / 1e9, MAX_STEP_SECONDS);
     updateNanos = nowNanos;
     double errorSeconds = getDelayNanos(nowNanos) / 1e9 - targetSeconds;
@@ -73,7 +81,7 @@ final class RateController {
                 / INTEGRATION_SQUARE_SECONDS
                 * acceleration,
             MAX_GROWTH_PER_SECOND);
-    if (isLimiting || growth < 0) {
+    if (usedBytesPerSecond > MIN_USED_FRACTION * capacityBytesPerSecond || growth < 0) {
       capacityBytesPerSecond =
           Math.max(capacityBytesPerSecond * Math.exp(growth * stepSeconds), minBytesPerSecond);
     }

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -13,12 +16,16 @@ import org.junit.jupiter.api.Test;
 class RateControllerTest {
   private static final long STEP_NANOS = 1_000_000;
   private static final int FEEDBACK_STEP_COUNT = 10;
+  private static final int PROBE_STEP_COUNT = 4;
 
   private record Result(double utilization, double maxDelayMillis) {}
 
   private final Deque<Long> feedbackNanos = new ArrayDeque<>();
   private long nowNanos;
   private double queuedBytes;
+  private final Random random = new Random(1);
+  private final Map<RateController, Long> grantedBytes = new HashMap<>();
+  private double meanNoiseNanos;
 
   @Test
   void findsTheCapacityOfAnyLink() {
@@ -29,6 +36,16 @@ class RateControllerTest {
       assertThat(result.utilization()).as("at %s B/s", capacity).isGreaterThan(0.95);
       assertThat(result.maxDelayMillis()).as("at %s B/s", capacity).isLessThan(2);
     }
+  }
+
+  @Test
+  void noiseAboveTheTargetDoesNotSlowTheWork() {
+    meanNoiseNanos = 6e6;
+    List<RateController> controllers = createControllers(1);
+    runLink(controllers, 125e6, 0, 3);
+    Result result = runLink(controllers, 125e6, 0, 10);
+    assertThat(result.utilization()).isGreaterThan(0.95);
+    assertThat(result.maxDelayMillis()).isLessThan(12);
   }
 
   @Test
@@ -54,7 +71,7 @@ class RateControllerTest {
   void rateDoesNotRiseWhileItIsUnused() {
     RateController controller = createControllers(1).getFirst();
     for (int step = 0; step < 10_000; step++) {
-      assertThat(controller.updateRate(false, nowNanos += STEP_NANOS)).isEqualTo(16 << 20);
+      assertThat(controller.updateRate(1000, nowNanos += STEP_NANOS)).isEqualTo(16 << 20);
     }
   }
 
@@ -83,8 +100,13 @@ class RateControllerTest {
       long delayNanos = feedbackNanos.size() < FEEDBACK_STEP_COUNT ? 0 : feedbackNanos.remove();
       queuedBytes += clientBytesPerSecond / 1000;
       for (RateController controller : controllers) {
-        controller.recordDelay(delayNanos, nowNanos);
-        queuedBytes += controller.updateRate(true, nowNanos) / 1000;
+        if (step % PROBE_STEP_COUNT == 0) {
+          long noiseNanos = (long) (random.nextExponential() * meanNoiseNanos);
+          controller.recordDelay(delayNanos + noiseNanos, nowNanos);
+        }
+        double rate = controller.updateRate(grantedBytes.getOrDefault(controller, 0L), nowNanos);
+        grantedBytes.put(controller, (long) rate / 1000);
+        queuedBytes += rate / 1000;
       }
       double stepBytes = Math.min(queuedBytes, capacity / 1000);
       queuedBytes -= stepBytes;

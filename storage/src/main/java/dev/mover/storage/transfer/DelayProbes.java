@@ -16,9 +16,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -37,7 +34,6 @@ public final class DelayProbes {
   private static final Duration DISK_INTERVAL = Duration.ofMillis(25);
   private static final Duration IDLE_INTERVAL = Duration.ofSeconds(5);
   private static final int MAX_TARGET_COUNT = 3;
-  private static final int SAMPLE_COUNT = 3;
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
   private static final long TARGET_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -51,7 +47,6 @@ public final class DelayProbes {
   private final RpcClient client;
   private final Path probeFile;
   private final SequencedMap<String, Target> targets = new LinkedHashMap<>();
-  private final Deque<Long> delaysNanos = new ArrayDeque<>();
 
   public DelayProbes(RpcClient client, Path dataDirectory) {
     this.client = client;
@@ -153,10 +148,6 @@ public final class DelayProbes {
       target.base = new BaseDelay(Math.max(0, roundTripNanos - uplink.getDelayNanos()), nowNanos);
     }
     target.isProbing = false;
-    delaysNanos.addLast(target.base.addSample(roundTripNanos, nowNanos));
-    if (delaysNanos.size() > SAMPLE_COUNT) {
-      delaysNanos.removeFirst();
-    }
-    uplink.recordDelay(Collections.min(delaysNanos));
+    uplink.recordDelay(target.base.addSample(roundTripNanos, nowNanos));
   }
 }

@@ -43,6 +43,7 @@ public final class CoordinatorNode implements Closeable {
   private final MoveRegistry moves;
   private final WorkDispatcher dispatcher;
   private final SweepService sweeps;
+  private final LeaderBalancer leaders;
   private final List<PeriodicTask> tasks = new ArrayList<>();
 
   private CoordinatorNode(NodeConfig config, RpcClient client) {
@@ -54,6 +55,8 @@ public final class CoordinatorNode implements Closeable {
     cluster = new ClusterAccess(directory, topology, storage, executor);
     moves = new MoveRegistry(createMovePolicy(settings), executor);
     dispatcher = new WorkDispatcher(config.id(), cluster, moves);
+    leaders =
+        new LeaderBalancer(config.id(), cluster, settings.get(Settings.LEADERS_STABILITY_PERIOD));
     sweeps =
         new SweepService(
             config.id(),
@@ -70,13 +73,7 @@ public final class CoordinatorNode implements Closeable {
     server.register(CoordinatorMethods.RUN_SWEEP, node.sweeps::runSweep);
     server.register(CoordinatorMethods.PLAN_DRAIN, node::planDrain);
     server.register(CoordinatorMethods.GET_LIVE_MOVES, node.moves::describeMoves);
-    NodeMetrics.registerMethod(
-        server,
-        metrics ->
-            metrics.addSample(
-                "coordinator.active.moves",
-                "Moves that the coordinator drives",
-                node.moves.getDrivers().size()));
+    NodeMetrics.registerMethod(server, node::addMetrics);
     node.startTasks(config);
     return node;
   }
@@ -87,6 +84,12 @@ public final class CoordinatorNode implements Closeable {
     moves.close();
     tasks.forEach(PeriodicTask::close);
     cluster.topology().close();
+  }
+
+  private void addMetrics(NodeMetrics metrics) {
+    metrics.addSample(
+        "coordinator.active.moves", "Moves that the coordinator drives", moves.getDrivers().size());
+    leaders.addMetrics(metrics);
   }
 
   private void startTasks(NodeConfig config) {
@@ -104,6 +107,10 @@ public final class CoordinatorNode implements Closeable {
             HEARTBEAT_INTERVAL,
             () -> cluster.directory().sendHeartbeat(heartbeat)));
     tasks.add(PeriodicTask.start("dispatch-work", MIN_DISPATCH_INTERVAL, dispatcher::dispatchWork));
+    if (settings.get(Settings.LEADERS_STABILITY_PERIOD).isPositive()) {
+      tasks.add(
+          PeriodicTask.start("balance-leaders", LeaderBalancer.ROUND_INTERVAL, leaders::runRound));
+    }
     startSchedule("sweep", Settings.SWEEP_INTERVAL, sweeps::sweepIfDue);
     startSchedule(
         "sweep-reservations", Settings.SWEEP_RESERVATION_TIMEOUT, sweeps::sweepReservations);

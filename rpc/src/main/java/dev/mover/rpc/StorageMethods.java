@@ -9,6 +9,7 @@ import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyIds;
 import dev.mover.protocol.CopyRecords;
+import dev.mover.protocol.HandoverRequest;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.ListCopiesRequest;
@@ -64,6 +65,10 @@ public final class StorageMethods {
    */
   public static final RpcMethod<StringValue, Empty> ERASE_LOG =
       new RpcMethod<>("storage.eraseLog", StringValue.parser(), Empty.parser());
+
+  /** Sent to the leader. Refused as INVALID unless the target is healthy and has caught up. */
+  public static final RpcMethod<HandoverRequest, Empty> HAND_OVER_LEADERSHIP =
+      new RpcMethod<>("storage.handOverLeadership", HandoverRequest.parser(), Empty.parser());
 
   /** Has a request body. */
   public static final RpcMethod<WriteRequest, AccessResponse> WRITE =

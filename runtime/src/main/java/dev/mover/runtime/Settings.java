@@ -84,6 +84,12 @@ public final class Settings {
           "15s",
           Durations::parse,
           "Time after SIGTERM in which clones and other reads in progress may finish.");
+  public static final Setting<Duration> LEADERS_STABILITY_PERIOD =
+      define(
+          "leaders.stabilityPeriod",
+          "20s",
+          Durations::parse,
+          "Time for which a leader must have led, and its successor have been healthy, before a coordinator moves the leadership; 0s disables balancing.");
   public static final Setting<Duration> SCRUB_INTERVAL =
       define(
           "scrub.interval",

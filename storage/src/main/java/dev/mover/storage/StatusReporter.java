@@ -1,5 +1,6 @@
 package dev.mover.storage;
 
+import dev.mover.protocol.LeadershipReport;
 import dev.mover.protocol.StorageReport;
 import dev.mover.replication.LogStatus;
 import dev.mover.storage.peer.NamespaceGroup;
@@ -7,6 +8,7 @@ import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.state.NamespaceState;
 import dev.mover.storage.transfer.ReplicaRepairer;
+import java.security.SecureRandom;
 import java.time.Duration;
 
 /** Describes this node for the directory and for operators. */
@@ -20,6 +22,9 @@ final class StatusReporter {
   private final ReplicaSet replicas;
   private final ReplicaRepairer repairer;
   private final DiskSpace diskSpace;
+  private final LatencyProbe latencyProbe;
+  private final long processId = new SecureRandom().nextLong();
+  private volatile boolean isStopping;
   private long sampleNanos = System.nanoTime();
   private long sampleWriteCount;
   private double writesPerSecond;
@@ -39,6 +44,17 @@ final class StatusReporter {
     this.replicas = replicas;
     this.repairer = repairer;
     this.diskSpace = diskSpace;
+    latencyProbe = new LatencyProbe(group);
+  }
+
+  /** One thread calls this periodically. */
+  void sampleLatency() {
+    latencyProbe.startSample();
+  }
+
+  /** Keeps this member from being chosen as a leader. */
+  void markStopping() {
+    isStopping = true;
   }
 
   StorageReport createReport() {
@@ -64,6 +80,13 @@ final class StatusReporter {
         .setWritesPerSecond(sampleWriteRate())
         .setBackup(state.getRecords().describeBackup(status.featureLevel()))
         .setRepairBacklog(repairer.getBacklogCount())
+        .setLeadership(
+            LeadershipReport.newBuilder()
+                .setTerm(status.term())
+                .setAppliedIndex(status.appliedIndex())
+                .setLatencyMicros(latencyProbe.getLatencyMicros())
+                .setProcessId(processId)
+                .setStopping(isStopping))
         .build();
   }
 

@@ -172,6 +172,7 @@ public final class StorageNode implements Closeable {
       return;
     }
     isClosed = true;
+    reporter.markStopping();
     // Leadership moves first, so that no new read starts here.
     group.getLog().close();
     readBatcher.close();
@@ -246,6 +247,8 @@ public final class StorageNode implements Closeable {
         new CatchUpService(group, state, replicas, relays, namespaces, diskSpace)::handleCatchUp);
     server.register(StorageMethods.INSPECT, reports::inspectCopy);
     server.register(StorageMethods.RECONCILE, reconciliation::reconcileNamespace);
+    server.register(
+        StorageMethods.HAND_OVER_LEADERSHIP, new HandoverService(group, state)::handleHandover);
     server.register(StorageMethods.GET_STATUS, request -> reporter.createReport());
     NodeMetrics.registerMethod(
         server, new StorageMetrics(replicas, layout, payloads, state::getLogPinningCount));
@@ -298,6 +301,7 @@ public final class StorageNode implements Closeable {
             () -> {
               adjustIntervals(frequentTasks);
               diskSpace.refresh();
+              reporter.sampleLatency();
               reportSink.send(reporter.createReport(), gate::acceptVerdict);
             }));
   }

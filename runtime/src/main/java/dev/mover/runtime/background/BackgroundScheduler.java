@@ -49,6 +49,7 @@ public final class BackgroundScheduler {
 
   // The monitor guards these fields.
   private long lastSyncNanos;
+  private long syncDurationNanos;
   private @Nullable BaseDelay syncBase;
 
   public PacedQueue getDisk() {
@@ -77,10 +78,16 @@ public final class BackgroundScheduler {
   /** Takes the duration of a durable write, of which most are small. */
   public synchronized void recordSync(long durationNanos) {
     lastSyncNanos = System.nanoTime();
+    syncDurationNanos = durationNanos;
     if (syncBase == null) {
       syncBase = new BaseDelay(durationNanos, lastSyncNanos);
     }
     disk.recordDelay(syncBase.addSample(durationNanos, lastSyncNanos));
+  }
+
+  /** Returns the duration of the latest sync. */
+  public synchronized long getSyncDurationNanos() {
+    return syncDurationNanos;
   }
 
   /** Returns whether no sync has been recorded for {@code age}. */

@@ -76,14 +76,11 @@ final class Sweep {
     cluster.forEachPage(
         DirectoryQuery.newBuilder().setTable(DirectoryQuery.Table.NAMESPACES),
         page -> page.getNamespacesList().forEach(record -> namespaces.add(addNamespace(record))));
-    forEachNamespace(namespaces, candidates::scanNamespace);
-    for (DirectoryQuery.Subset subset : SweepProcedure.CANDIDATE_SUBSETS) {
-      candidates.addSubset(subset);
-    }
+    findCandidates(namespaces, candidates);
     try {
       List<CompletableFuture<Void>> tasks = submitCandidates();
       if (!dryRun) {
-        Thread.startVirtualThread(this::followLeftoverCopies);
+        Thread.startVirtualThread(() -> followEligibleCopies(namespaces));
       }
       awaitTasks(tasks);
       // The members unlink in the background meanwhile.
@@ -114,6 +111,13 @@ final class Sweep {
     return namespace.getName();
   }
 
+  private void findCandidates(List<String> namespaces, SweepCandidates result) throws IOException {
+    forEachNamespace(namespaces, result::scanNamespace);
+    for (DirectoryQuery.Subset subset : SweepProcedure.CANDIDATE_SUBSETS) {
+      result.addSubset(subset);
+    }
+  }
+
   private List<CompletableFuture<Void>> submitCandidates() {
     return candidates.getResources().stream()
         .map(resource -> submitResource(resource, candidates.getRecords(resource)))
@@ -131,7 +135,7 @@ final class Sweep {
     }
   }
 
-  private void followLeftoverCopies() {
+  private void followEligibleCopies(List<String> namespaces) {
     Duration interval = MIN_LISTING_INTERVAL;
     for (sleepUninterruptibly(interval); !isFinished; sleepUninterruptibly(interval)) {
       Stopwatch listingTime = Stopwatch.createStarted();
@@ -140,6 +144,9 @@ final class Sweep {
             DirectoryQuery.newBuilder()
                 .setResourceSubset(DirectoryQuery.Subset.WITH_LEFTOVER_COPIES),
             this::submitIfEligible);
+        if (queue.takeRescanRequest()) {
+          submitAllCandidates(namespaces);
+        }
       } catch (IOException e) {
         LOG.debug("Cannot list the leftover copies", e);
       }
@@ -149,9 +156,21 @@ final class Sweep {
     }
   }
 
+  /** Starts the work of a later sweep, whose own run waits for this one's largest copy. */
+  private void submitAllCandidates(List<String> namespaces) throws IOException {
+    SweepCandidates latest = new SweepCandidates(cluster, report);
+    findCandidates(namespaces, latest);
+    latest.getResources().forEach(this::submitUnlessQueued);
+  }
+
   private void submitIfEligible(ResourceRecord resource) {
-    if (!queue.hasTask(resource.getId())
-        && report.needsProcedure(resource, System.currentTimeMillis())) {
+    if (report.needsProcedure(resource, System.currentTimeMillis())) {
+      submitUnlessQueued(resource);
+    }
+  }
+
+  private void submitUnlessQueued(ResourceRecord resource) {
+    if (!queue.hasTask(resource.getId())) {
       var _ =
           submitResource(resource, Map.of())
               .exceptionally(

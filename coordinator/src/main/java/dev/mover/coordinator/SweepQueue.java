@@ -27,9 +27,22 @@ final class SweepQueue {
   private final Executor executor = WorkerThreads.createBoundedExecutor("sweep", CONCURRENCY);
   private final Map<String, CompletableFuture<Void>> lastTasksByResourceId = new HashMap<>();
   private SweepReport report = new SweepReport();
+  private boolean isRescanRequested;
+
+  /** Asks a running sweep to search for candidates again. */
+  synchronized void requestRescan() {
+    isRescanRequested = true;
+  }
+
+  synchronized boolean takeRescanRequest() {
+    boolean wasRequested = isRescanRequested;
+    isRescanRequested = false;
+    return wasRequested;
+  }
 
   /** Returns the report that receives the procedures that end before {@link #finishReport}. */
   synchronized SweepReport beginReport(boolean dryRun) {
+    isRescanRequested = false;
     report.begin(dryRun);
     return report;
   }

@@ -41,7 +41,11 @@ final class SweepService {
   }
 
   RunSweepResponse runSweep(RunSweepRequest request) throws IOException {
-    return (request.getDryRun() ? dryRuns : sweeps).runTask();
+    if (request.getDryRun()) {
+      return dryRuns.runTask();
+    }
+    sweepQueue.requestRescan();
+    return sweeps.runTask();
   }
 
   /** One thread calls this. The directory's history keeps restarts from postponing the sweep. */

@@ -1,5 +1,6 @@
 package dev.mover.replication;
 
+import com.google.common.math.LongMath;
 import dev.mover.replication.store.LogStore;
 import dev.mover.runtime.Settings;
 import java.util.List;
@@ -17,10 +18,15 @@ final class LogRetention {
   private static final long MAX_ENTRY_COUNT = 1_000_000;
 
   private final MemberContext context;
+  private final ReplicatedStateMachine<?> stateMachine;
   private final LongSupplier durableIndexSupplier;
   private volatile long retentionIndex;
 
-  LogRetention(MemberContext context, LongSupplier durableIndexSupplier) {
+  LogRetention(
+      MemberContext context,
+      ReplicatedStateMachine<?> stateMachine,
+      LongSupplier durableIndexSupplier) {
+    this.stateMachine = stateMachine;
     this.context = context;
     this.durableIndexSupplier = durableIndexSupplier;
   }
@@ -55,10 +61,21 @@ final class LogRetention {
     context.lifecycle().writeLog(() -> store.compactThrough(index));
   }
 
+  /**
+   * Payloads have the larger limit for any member, since a state transfer costs more than they do.
+   */
+  private boolean exceedsPayloadLimit(long neededIndex, long durableIndex, long limitBytes) {
+    return neededIndex < durableIndex
+        && neededIndex
+            < stateMachine.findPayloadWindowStart(
+                durableIndex, LongMath.saturatedMultiply(limitBytes, RESPONSIVE_SIZE_FACTOR));
+  }
+
   private boolean isWithinLimits(FollowerProgress follower, long neededIndex, long durableIndex) {
     long sizeBytes = context.store().getSizeBytes(neededIndex, durableIndex);
     long limitBytes = context.getSetting(Settings.LOG_RETENTION_SIZE);
-    if (durableIndex - neededIndex > MAX_ENTRY_COUNT) {
+    if (durableIndex - neededIndex > MAX_ENTRY_COUNT
+        || exceedsPayloadLimit(neededIndex, durableIndex, limitBytes)) {
       return false;
     }
     return follower.responsive()

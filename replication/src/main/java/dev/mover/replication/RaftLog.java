@@ -232,7 +232,8 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
     status.setMembership(recoveryGate.getCommittedMembership());
     FeatureNegotiator features = new FeatureNegotiator(context, prober);
     features.raiseLevelIfSupported();
-    LogRetention retention = new LogRetention(context, applier::getDurableIndex);
+    LogRetention retention =
+        new LogRetention(context, applier.getStateMachine(), applier::getDurableIndex);
     RaftMember member =
         new RaftMember(
             context,

@@ -44,6 +44,14 @@ public interface ReplicatedStateMachine<R> {
   }
 
   /**
+   * Returns the lowest index such that the commands after it, through {@code lastIndex}, refer to
+   * at most {@code maxBytes} of payloads. Called from any thread; must not block.
+   */
+  default long findPayloadWindowStart(long lastIndex, long maxBytes) {
+    return 0;
+  }
+
+  /**
    * Called before each {@link #transferState} for every stored command above the known commit
    * index. The stored commit index lags, so a previous process may have begun to apply the command.
    */

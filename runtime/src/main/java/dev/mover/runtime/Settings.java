@@ -96,12 +96,6 @@ public final class Settings {
           "1d",
           SettingParsers::parsePositiveDuration,
           "Time between a storage node's passes over its current copies.");
-  public static final Setting<Long> SCRUB_MAX_BANDWIDTH =
-      define(
-          "scrub.maxBandwidth",
-          "32MiB",
-          Sizes::parse,
-          "Average bytes per second that a scrub reads; 0 is unlimited.");
 
   // Replication
 
@@ -203,7 +197,7 @@ public final class Settings {
 
   /** Stored configurations may still name these. They have no effect. */
   private static final Set<String> OBSOLETE_KEYS =
-      Set.of("drain.commitLatencyTarget", "storage.logSyncTarget");
+      Set.of("drain.commitLatencyTarget", "scrub.maxBandwidth", "storage.logSyncTarget");
 
   /** Every setting at its default. Declared after the definitions, which it reads. */
   public static final Settings DEFAULTS = parse(Map.of());

@@ -112,7 +112,8 @@ public final class StorageNode implements Closeable {
     layout = new ReplicaLayout(dataDirectory);
     diskSpace = new DiskSpace(dataDirectory, settings.get(Settings.STORAGE_RESERVED_SPACE));
     payloads = new PayloadStore(dataDirectory);
-    payloadReplicator = new PayloadReplicator(group, payloads, diskSpace);
+    probes = new DelayProbes(client, dataDirectory);
+    payloadReplicator = new PayloadReplicator(group, payloads, diskSpace, probes::recordReceiver);
     replicas =
         new ReplicaSet(
             layout,
@@ -121,7 +122,6 @@ public final class StorageNode implements Closeable {
             payloads,
             diskSpace,
             group::isReady);
-    probes = new DelayProbes(client, dataDirectory);
     relays = new RelayService(client, config.advertisedAddress(), replicas, stores, probes);
     repairer = new ReplicaRepairer(group, replicas, relays, namespaces, diskSpace);
     snapshots = new SnapshotService(group, replicas, probes);
@@ -261,7 +261,7 @@ public final class StorageNode implements Closeable {
         new ReplicaMaintenance(
             replicas, settings.get(Settings.STORAGE_MAX_OPEN_REPLICAS), MemoryBudget.PROCESS);
     ReceiptEvictor receiptEvictor = new ReceiptEvictor(MemoryBudget.PROCESS, System.nanoTime());
-    Scrubber scrubber = new Scrubber(group, replicas, settings.get(Settings.SCRUB_MAX_BANDWIDTH));
+    Scrubber scrubber = new Scrubber(group, replicas);
     startTask("cutover-watchdog", WATCHDOG_INTERVAL, watchdog::checkCutovers);
     tasks.add(PeriodicTask.start("disk-space", WATCHDOG_INTERVAL, diskSpace::refresh));
     startTask(

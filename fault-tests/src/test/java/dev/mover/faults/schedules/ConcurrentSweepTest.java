@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -14,6 +15,7 @@ import dev.mover.faults.fixture.BackgroundClient;
 import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.schedules.TestResource.Kind;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.SweptCopy;
 import dev.mover.runtime.ParallelTasks;
 import dev.mover.runtime.Settings;
 import java.io.IOException;
@@ -108,6 +110,35 @@ class ConcurrentSweepTest extends ScheduleTestBase {
       cluster.sweepUntilReplicaCount(purged, 0);
     }
     assertThat(cluster.getApi(0).list("/moves", Map.of("state", "DIVERGED"))).isEmpty();
+  }
+
+  @Test
+  void aBlockedReclaimHoldsBackNeitherAnotherOldCopyNorALaterSweepsPurge() throws IOException {
+    TestResource blocked = createResource(Kind.VOLUME);
+    TestResource moved = createResource(Kind.REPOSITORY);
+    TestResource deleted = createResource(Kind.REPOSITORY);
+    cluster.moveResource(blocked, DESTINATION);
+    Breakpoint reclaim =
+        cluster.armFailpoint(
+            cluster.getCoordinatorIds(),
+            blocked.qualifyFailpoint("coordinator.before.Reclaim"),
+            Action.BLOCK);
+    var firstSweep = Tasks.startCall(() -> cluster.runSweep(0));
+    reclaim.awaitReached();
+
+    cluster.moveResource(moved, DESTINATION);
+    waitUntilSourceIsDeleted(moved);
+    deleted.closeResource();
+    var secondSweep = Tasks.startCall(() -> cluster.runSweep(0));
+    waitUntilSourceIsDeleted(deleted);
+
+    assertThat(firstSweep).isNotDone();
+    reclaim.releaseThreads();
+    assertThat(
+            Iterables.concat(
+                firstSweep.join().getReclaimedList(), secondSweep.join().getReclaimedList()))
+        .extracting(SweptCopy::getName)
+        .containsOnlyOnce(blocked.getName(), moved.getName(), deleted.getName());
   }
 
   @ParameterizedTest
@@ -238,6 +269,12 @@ class ConcurrentSweepTest extends ScheduleTestBase {
         yield tryReopen(resource) ? Map.of(resource, DESTINATION) : Map.of();
       }
     };
+  }
+
+  private void waitUntilSourceIsDeleted(TestResource resource) throws IOException {
+    ScheduleCluster.waitUntil(
+        "the first copy of " + resource.getName() + " is deleted",
+        () -> cluster.readCopy(resource, SOURCE, 1).getState() == CopyState.DELETED);
   }
 
   private boolean tryReopen(TestResource resource) throws IOException {

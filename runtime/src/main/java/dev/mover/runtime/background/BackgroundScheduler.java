@@ -21,6 +21,9 @@ public final class BackgroundScheduler {
    */
   public static final int REPLICA_CREATION_COST_BYTES = 1 << 20;
 
+  /** The same for opening a replica, and for the small writes and syncs that flush it. */
+  public static final int REPLICA_FLUSH_COST_BYTES = 512 << 10;
+
   private static final int MAX_DISK_OPERATION_COUNT = Integer.getInteger("mover.diskDepth", 4);
   private static final Duration DISK_TARGET_DELAY =
       Duration.ofNanos(Long.getLong("mover.diskTarget", 2000) * 1000);
@@ -61,7 +64,7 @@ public final class BackgroundScheduler {
   }
 
   public <T> T runDiskOperation(long costBytes, DiskOperation<T> operation) throws IOException {
-    disk.beginWork(costBytes, System.nanoTime());
+    disk.beginWork(costBytes, computeDiskPriority(costBytes));
     try {
       return operation.runOperation();
     } finally {
@@ -71,8 +74,28 @@ public final class BackgroundScheduler {
 
   /** Waits before work that the device performs later, such as that of an unlink. */
   public void awaitDisk(long costBytes) {
-    disk.beginWork(costBytes, System.nanoTime());
+    awaitDisk(costBytes, computeDiskPriority(costBytes));
+  }
+
+  public void awaitDisk(long costBytes, long priority) {
+    disk.beginWork(costBytes, priority);
     disk.endWork();
+  }
+
+  /** Returns a priority ahead of all transfers and checks, for work that bounds the log's size. */
+  public static long createLogPriority() {
+    return System.nanoTime() - Duration.ofDays(365).toNanos();
+  }
+
+  /**
+   * A cheap operation passes an expensive one that has waited for less than a second. Otherwise
+   * each of the dozens of operations on a small replica would wait for the whole queue.
+   */
+  private static long computeDiskPriority(long costBytes) {
+    return System.nanoTime()
+        + Duration.ofSeconds(1).toNanos()
+            * Math.min(costBytes, MAX_OPERATION_BYTES)
+            / MAX_OPERATION_BYTES;
   }
 
   /** Takes the duration of a durable write, of which most are small. */

@@ -95,8 +95,8 @@ final class WriteDeadline implements ProgressListener {
     expiryNanos = nowNanos + usableNanos;
   }
 
-  /** Reports a long upload, after which a multiplexed call has no need of a stream. */
-  void finishValidation() throws IOException {
+  /** Reports progress after the validation, when a multiplexed call has no need of a stream. */
+  void reportStreamProgress() throws IOException {
     if (acceptsProgress) {
       reportProgress();
     }

@@ -185,12 +185,14 @@ public final class WriteService {
       List<Payload> files = content.getPayloads();
       payloads.holdPayloads(files);
       try {
-        write.getDeadline().finishValidation();
+        write.getDeadline().reportStreamProgress();
         diskSpace.expectBytes(content.getMaxBodyBytes());
         if (!diskSpace.acceptsContent()) {
           return createRetry(replica.getRecord(), NO_SPACE_MESSAGE);
         }
-        if (!files.isEmpty() && !payloadReplicator.replicatePayloads(files)) {
+        if (!files.isEmpty()
+            && !payloadReplicator.replicatePayloads(
+                files, write.getDeadline()::reportStreamProgress)) {
           return createRetry(
               replica.getRecord(), "a majority of the storage nodes could not store the data");
         }

@@ -11,11 +11,15 @@ import dev.mover.rpc.RpcServer;
 import dev.mover.runtime.Failpoints;
 import dev.mover.runtime.ParallelTasks;
 import dev.mover.runtime.WorkerThreads;
+import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.peer.ReplicatePayloadsRequest;
 import dev.mover.storage.replica.DiskSpace;
+import dev.mover.storage.spi.ProgressListener;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +29,9 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,17 +40,35 @@ import org.slf4j.LoggerFactory;
  * Copies payloads between members. The leader has a majority fetch a payload before it proposes the
  * entry, so the transfer delays no other write. Safety rests on {@link #ensurePayload}: a follower
  * acknowledges no entry whose payload it lacks.
+ *
+ * <p>A follower that has fallen behind by {@link #MAX_BACKLOG_BYTES} takes no new payload, and
+ * fetches the missing ones in log order. If a majority is that far behind, the write waits.
  */
 public final class PayloadReplicator {
   private static final Logger LOG = LoggerFactory.getLogger(PayloadReplicator.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
+  private static final long MAX_BACKLOG_BYTES = 512 << 20;
+  private static final int MAX_CATCH_UP_FETCH_COUNT = 8;
+  private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(250);
+
   private final NamespaceGroup group;
+  private final Consumer<String> receiverListener;
+  private final Semaphore catchUpPermits = new Semaphore(MAX_CATCH_UP_FETCH_COUNT);
   private final DiskSpace diskSpace;
   private final PayloadStore store;
   private final Map<String, CompletableFuture<Boolean>> fetches = new ConcurrentHashMap<>();
 
-  public PayloadReplicator(NamespaceGroup group, PayloadStore store, DiskSpace diskSpace) {
+  /** When this member last sent a metered part of any payload. */
+  private volatile long lastSendNanos;
+
+  /** {@code receiverListener} takes the addresses to which metered bytes may be going. */
+  public PayloadReplicator(
+      NamespaceGroup group,
+      PayloadStore store,
+      DiskSpace diskSpace,
+      Consumer<String> receiverListener) {
+    this.receiverListener = receiverListener;
     this.diskSpace = diskSpace;
     this.group = group;
     this.store = store;
@@ -55,24 +80,31 @@ public final class PayloadReplicator {
         PeerMethods.FETCH_PAYLOAD,
         (payload, exchange) -> {
           exchange.respond(Empty.getDefaultInstance());
-          Files.copy(store.getPath(payload), exchange.getResponseBody());
+          sendPayload(payload, exchange.getResponseBody());
         });
   }
 
   /** Returns whether the payload of the entry at {@code index} is here, and fetches it if not. */
   public boolean ensurePayload(Payload payload, long index) {
-    return store.retainPayload(payload, index)
-        || (startFetch(
-                    payload, () -> group.getPeers().stream().map(NodeAddress::getAddress).toList())
-                .getNow(false)
-            && store.retainPayload(payload, index));
+    if (store.retainPayload(payload, index)) {
+      return true;
+    }
+    if (!fetches.containsKey(payload.getId()) && catchUpPermits.tryAcquire()) {
+      var _ =
+          startFetch(payload, () -> group.getPeers().stream().map(NodeAddress::getAddress).toList())
+              .whenComplete((_, _) -> catchUpPermits.release());
+    }
+    return false;
   }
 
   /** Returns true once a majority of the voters holds {@code payloads}, or false if none can. */
-  public boolean replicatePayloads(List<Payload> payloads) throws InterruptedException {
+  public boolean replicatePayloads(List<Payload> payloads, ProgressListener listener)
+      throws IOException, InterruptedException {
     LogStatus status = group.getStatus();
     ReplicatePayloadsRequest.Builder builder =
-        ReplicatePayloadsRequest.newBuilder().addAllPayloads(payloads);
+        ReplicatePayloadsRequest.newBuilder()
+            .addAllPayloads(payloads)
+            .setMinimumIndex(store.findWindowStart(status.appliedIndex(), MAX_BACKLOG_BYTES));
     List<NodeAddress> followers = new ArrayList<>();
     for (NodeAddress member : status.members()) {
       if (member.getNodeId().equals(group.getNodeId())) {
@@ -87,9 +119,44 @@ public final class PayloadReplicator {
         follower -> WorkerThreads.startTask(() -> results.add(requestFetch(follower, request))));
     int missingCount = status.voterIds().size() / 2;
     for (int index = 0; index < followers.size() && missingCount > 0; index++) {
-      missingCount -= results.take() ? 1 : 0;
+      missingCount -= awaitResult(results, listener) ? 1 : 0;
     }
     return missingCount == 0;
+  }
+
+  /** Payloads are sent in order, so one that is being sent is progress for those behind it too. */
+  private boolean awaitResult(BlockingQueue<Boolean> results, ProgressListener listener)
+      throws IOException, InterruptedException {
+    while (true) {
+      long previousSendNanos = lastSendNanos;
+      Boolean result = results.poll(PROGRESS_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+      if (result != null) {
+        return result;
+      }
+      if (lastSendNanos != previousSendNanos) {
+        listener.reportProgress();
+      }
+    }
+  }
+
+  /** Meters a bulk payload, and one that a follower fetches after the majority has. */
+  private void sendPayload(Payload payload, OutputStream socket) throws IOException {
+    boolean isCatchUp = store.isReferenced(payload);
+    if (!isCatchUp && !BulkPayloads.isBulk(payload)) {
+      Files.copy(store.getPath(payload), socket);
+      return;
+    }
+    List<NodeAddress> peers = group.getPeers();
+    OutputStream output =
+        BackgroundScheduler.PROCESS.paceOutput(socket, BackgroundScheduler.createLogPriority());
+    byte[] buffer = new byte[PayloadStore.BUFFER_BYTES];
+    try (InputStream input = Files.newInputStream(store.getPath(payload))) {
+      for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
+        peers.forEach(peer -> receiverListener.accept(peer.getAddress()));
+        output.write(buffer, 0, count);
+        lastSendNanos = System.nanoTime();
+      }
+    }
   }
 
   private boolean requestFetch(NodeAddress follower, ReplicatePayloadsRequest request) {
@@ -109,6 +176,9 @@ public final class PayloadReplicator {
   }
 
   private Empty fetchRequestedPayloads(ReplicatePayloadsRequest request) throws IOException {
+    if (request.getMinimumIndex() > 0) {
+      group.getLog().awaitApplied(request.getMinimumIndex(), NamespaceGroup.CALL_TIMEOUT);
+    }
     ParallelTasks.runAll(
         request.getPayloadsList(),
         request.getPayloadsCount(),

@@ -13,6 +13,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,10 +27,14 @@ import java.util.zip.CRC32C;
 public final class PayloadStore implements PayloadFiles {
   private static final long UNREFERENCED_TIMEOUT_NANOS = Duration.ofMinutes(5).toNanos();
   private static final String TEMPORARY_SUFFIX = ".tmp";
-  private static final int BUFFER_BYTES = 256 << 10;
+  static final int BUFFER_BYTES = 256 << 10;
 
   /** {@code index} is that of the last entry that refers to the payload, or 0 if none is known. */
-  private record Reference(long index, long createdNanos) {}
+  private record Reference(long index, long sizeBytes, long createdNanos) {
+    Reference withIndex(long nextIndex) {
+      return new Reference(nextIndex, sizeBytes, createdNanos);
+    }
+  }
 
   private final Path directory;
   private final Map<String, Reference> references = new ConcurrentHashMap<>();
@@ -48,7 +53,7 @@ public final class PayloadStore implements PayloadFiles {
       if (name.endsWith(TEMPORARY_SUFFIX)) {
         Files.delete(file);
       } else {
-        references.put(name, new Reference(0, System.nanoTime()));
+        references.put(name, new Reference(0, Files.size(file), System.nanoTime()));
       }
     }
     DurableFiles.syncDirectory(directory);
@@ -86,8 +91,7 @@ public final class PayloadStore implements PayloadFiles {
   public boolean retainPayload(Payload payload, long index) {
     return references.computeIfPresent(
             payload.getId(),
-            (id, reference) ->
-                new Reference(Math.max(index, reference.index()), reference.createdNanos()))
+            (id, reference) -> reference.withIndex(Math.max(index, reference.index())))
         != null;
   }
 
@@ -105,8 +109,7 @@ public final class PayloadStore implements PayloadFiles {
       if (reference.index() == 0) {
         if (System.nanoTime() - reference.createdNanos() > UNREFERENCED_TIMEOUT_NANOS) {
           // An uncommitted entry may refer to it. That entry is settled before the log moves on.
-          references.replace(
-              entry.getKey(), reference, new Reference(appliedIndex + 1, reference.createdNanos()));
+          references.replace(entry.getKey(), reference, reference.withIndex(appliedIndex + 1));
         }
       } else if (reference.index() < firstRetainedIndex
           && references.remove(entry.getKey(), reference)) {
@@ -124,6 +127,31 @@ public final class PayloadStore implements PayloadFiles {
         .orElse(0);
   }
 
+  /**
+   * Returns the lowest index such that the entries after it, through {@code lastIndex}, refer to at
+   * most {@code maxBytes} of payloads.
+   */
+  public long findWindowStart(long lastIndex, long maxBytes) {
+    long totalBytes = 0;
+    for (Reference reference :
+        references.values().stream()
+            .filter(candidate -> candidate.index() <= lastIndex)
+            .sorted(Comparator.comparingLong(Reference::index).reversed())
+            .toList()) {
+      totalBytes += reference.sizeBytes();
+      if (totalBytes > maxBytes) {
+        return reference.index();
+      }
+    }
+    return 0;
+  }
+
+  /** Returns whether an entry refers to the payload. */
+  boolean isReferenced(Payload payload) {
+    Reference reference = references.get(payload.getId());
+    return reference != null && reference.index() > 0;
+  }
+
   /** Keeps {@code payloads} until {@link #releasePayloads}, however far the log is truncated. */
   public void holdPayloads(List<Payload> payloads) {
     payloads.forEach(payload -> heldIds.add(payload.getId()));
@@ -137,7 +165,7 @@ public final class PayloadStore implements PayloadFiles {
   void receivePayload(Payload payload, InputStream content) throws IOException {
     Path temporaryFile = allocateTemporaryPath();
     try {
-      try (OutputStream output = Files.newOutputStream(temporaryFile)) {
+      try (OutputStream output = BulkPayloads.openOutput(temporaryFile, payload)) {
         if (!copyContent(payload.getId(), content, output).equals(payload)) {
           throw new IOException(
               "payload " + payload.getId() + " does not match its size or checksum");
@@ -152,7 +180,8 @@ public final class PayloadStore implements PayloadFiles {
   private void publishFile(Path temporaryFile, Payload payload) throws IOException {
     DurableFiles.syncFile(temporaryFile);
     DurableFiles.rename(temporaryFile, getPath(payload));
-    references.putIfAbsent(payload.getId(), new Reference(0, System.nanoTime()));
+    references.putIfAbsent(
+        payload.getId(), new Reference(0, payload.getSizeBytes(), System.nanoTime()));
   }
 
   private static Payload copyContent(String id, InputStream input, OutputStream output)

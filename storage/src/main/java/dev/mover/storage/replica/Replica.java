@@ -12,6 +12,7 @@ import dev.mover.protocol.replica.ReplicaFault;
 import dev.mover.protocol.replica.ReplicaState;
 import dev.mover.runtime.Failpoints;
 import dev.mover.runtime.WorkerThreads;
+import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.storage.spi.BufferingCopyStore;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
@@ -46,6 +47,8 @@ public final class Replica {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final Executor OLD_COPY_FLUSHES =
       WorkerThreads.createBoundedExecutor("old-copy-flush", 128);
+  private static final Executor OPTIONAL_FLUSHES =
+      WorkerThreads.createBoundedExecutor("optional-flush", 1);
   private static final Executor DEFERRED_APPLIES =
       WorkerThreads.createBoundedExecutor("replica-apply", 64);
 
@@ -332,8 +335,12 @@ public final class Replica {
     if (nextRecord.getPinEpoch() == 0) {
       applier.getJournal().clear();
     }
-    if (nextRecord.getState() == CopyState.RETIRED && files.shouldFlushOldCopy()) {
-      OLD_COPY_FLUSHES.execute(this::flushOldCopy);
+    if (nextRecord.getState() == CopyState.RETIRED && files.hasUnflushedChanges()) {
+      if (files.canDeferFlush()) {
+        OPTIONAL_FLUSHES.execute(this::flushIfStillRetired);
+      } else {
+        OLD_COPY_FLUSHES.execute(this::flushOldCopy);
+      }
     }
     if (changes.isEmpty() && !(hasNewVersion && Copies.isVerified(nextRecord))) {
       return;
@@ -429,6 +436,16 @@ public final class Replica {
         LOG.trace("Changes stay pending", e);
       } finally {
         storeLock.releaseShared();
+      }
+    }
+  }
+
+  /** In a drain, the sweep or a checkpoint reaches most old copies before this does. */
+  private void flushIfStillRetired() {
+    if (getRecord().getState() == CopyState.RETIRED && files.hasUnflushedChanges()) {
+      BackgroundScheduler.PROCESS.awaitDisk(BackgroundScheduler.REPLICA_FLUSH_COST_BYTES);
+      if (getRecord().getState() == CopyState.RETIRED) {
+        flushOldCopy();
       }
     }
   }

@@ -1,6 +1,5 @@
 package dev.mover.storage.replica;
 
-import com.google.common.util.concurrent.RateLimiter;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.storage.spi.PayloadFiles;
@@ -14,8 +13,6 @@ import java.util.function.BooleanSupplier;
  * What the replicas of one node share.
  *
  * @param memberReadiness whether the member has redone its log
- * @param oldCopyFlushLimiter limits the optional flushes of retired copies; the others wait for a
- *     checkpoint, unless a sweep deletes them first
  * @param openReplicas the replicas whose store is open
  * @param faultyReplicas the replicas that have a fault
  */
@@ -27,7 +24,6 @@ record ReplicaContext(
     PayloadFiles payloads,
     DiskSpace diskSpace,
     BooleanSupplier memberReadiness,
-    RateLimiter oldCopyFlushLimiter,
     Set<Replica> openReplicas,
     Set<Replica> faultyReplicas) {
   ResourceStore getStore(ResourceSpec spec) {

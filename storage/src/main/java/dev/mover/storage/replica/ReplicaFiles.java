@@ -228,11 +228,8 @@ final class ReplicaFiles {
         && replica.getFault().isEmpty();
   }
 
-  /** Returns whether a copy that was just retired is flushed now instead of by a checkpoint. */
-  boolean shouldFlushOldCopy() {
-    return isOpen()
-        && replica.getFlushedVersion() < replica.getRecord().getVersion()
-        && (!canDeferFlush() || context.oldCopyFlushLimiter().tryAcquire());
+  boolean hasUnflushedChanges() {
+    return isOpen() && replica.getFlushedVersion() < replica.getRecord().getVersion();
   }
 
   /** Renames the directory to where the record's state requires it. */

@@ -1,7 +1,6 @@
 package dev.mover.storage.replica;
 
 import com.google.common.collect.Maps;
-import com.google.common.util.concurrent.RateLimiter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyId;
@@ -20,8 +19,6 @@ import java.util.function.BooleanSupplier;
 
 /** The replicas of one storage node: one for each copy that is not yet deleted and in the trash. */
 public final class ReplicaSet {
-  private static final int OLD_COPY_FLUSHES_PER_SECOND = 8;
-
   private final ReplicaContext context;
   private final Map<CopyId, Replica> replicas = new ConcurrentHashMap<>();
 
@@ -42,7 +39,6 @@ public final class ReplicaSet {
             payloads,
             diskSpace,
             memberReadiness,
-            RateLimiter.create(OLD_COPY_FLUSHES_PER_SECOND),
             ConcurrentHashMap.newKeySet(),
             ConcurrentHashMap.newKeySet());
   }

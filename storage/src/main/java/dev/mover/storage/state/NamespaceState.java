@@ -203,6 +203,11 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   }
 
   @Override
+  public long findPayloadWindowStart(long lastIndex, long maxBytes) {
+    return payloads.findWindowStart(lastIndex, maxBytes);
+  }
+
+  @Override
   public Checkpoint beginCheckpoint(long index) {
     payloadBytesSinceCheckpoint = 0;
     Supplier<List<CopyCheckpoint>> copies = records.captureCheckpoint();

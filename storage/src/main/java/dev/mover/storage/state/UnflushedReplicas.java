@@ -1,6 +1,5 @@
 package dev.mover.storage.state;
 
-import com.google.common.util.concurrent.RateLimiter;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.NodeAddress;
@@ -9,6 +8,7 @@ import dev.mover.protocol.replica.ReplicaState;
 import dev.mover.protocol.replica.ReplicaState.TruncationRequirement;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.ParallelTasks;
+import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.storage.peer.NamespaceGroup;
@@ -29,9 +29,9 @@ import org.slf4j.LoggerFactory;
  * The replicas whose latest changes are durable only in the log, which must therefore be kept.
  *
  * <p>A buffering store also keeps those changes on the heap. They may take half of their pool's
- * limit between the start of one checkpoint and the next. A checkpoint stops spreading its flushes
- * once half of that has been applied since it began, and when all has, the apply thread waits for
- * them.
+ * limit between the start of one checkpoint and the next. A checkpoint stops waiting for the {@link
+ * BackgroundScheduler} once half of that has been applied since it began, and when all has, the
+ * apply thread waits for them.
  */
 final class UnflushedReplicas {
   private static final Logger LOG = LoggerFactory.getLogger(UnflushedReplicas.class);
@@ -45,17 +45,10 @@ final class UnflushedReplicas {
 
   private static final int MIN_FLUSH_CONCURRENCY = 16;
 
-  /**
-   * A checkpoint spreads its flushes over up to this time, so that requests do not queue behind
-   * them.
-   */
-  private static final double MAX_SPREAD_SECONDS = 20;
-
-  private static final double MIN_FLUSHES_PER_SECOND = 100;
-
   private final NamespaceGroup group;
   private final Map<Replica, Long> requiredVersions = new ConcurrentHashMap<>();
   private final MemoryBudget budget;
+  private final Object schedulerLock = new Object();
   private final AtomicLong bufferedBytes = new AtomicLong();
 
   /** What was buffered when the running checkpoint began. */
@@ -89,14 +82,12 @@ final class UnflushedReplicas {
   /** Flushes the replicas, and returns whether the log entries behind {@code versions} may go. */
   boolean flushReplicas(Map<Replica, Long> versions) throws IOException {
     AtomicInteger failureCount = new AtomicInteger();
-    RateLimiter pace =
-        RateLimiter.create(Math.max(MIN_FLUSHES_PER_SECOND, versions.size() / MAX_SPREAD_SECONDS));
     try {
       ParallelTasks.runAll(
           versions.entrySet(),
           computeFlushConcurrency(versions.size()),
           entry -> {
-            if (flushReplica(entry.getKey(), entry.getValue(), pace)) {
+            if (flushReplica(entry.getKey(), entry.getValue())) {
               requiredVersions.remove(entry.getKey(), entry.getValue());
             } else {
               failureCount.incrementAndGet();
@@ -123,13 +114,10 @@ final class UnflushedReplicas {
         replicaCount / REPLICAS_PER_FLUSH_THREAD, MIN_FLUSH_CONCURRENCY, MAX_FLUSH_CONCURRENCY);
   }
 
-  private boolean flushReplica(Replica replica, long version, RateLimiter pace) {
+  private boolean flushReplica(Replica replica, long version) {
     try {
       if (replica.getState().decideTruncation(version) != TruncationRequirement.NONE) {
-        if (bufferedBytes.get() <= getMaxBufferedBytes() / 2
-            && !budget.isOverLimit(MemoryPool.UNFLUSHED_CHANGES)) {
-          pace.acquire();
-        }
+        awaitScheduler();
         replica.flush();
       }
       return true;
@@ -140,6 +128,17 @@ final class UnflushedReplicas {
       }
       LOG.warn("The log is not truncated because {}", e.getMessage());
       return false;
+    }
+  }
+
+  /** One flush at a time is queued, so that a shortage of memory waits for one grant at most. */
+  private void awaitScheduler() {
+    synchronized (schedulerLock) {
+      if (bufferedBytes.get() <= getMaxBufferedBytes() / 2
+          && !budget.isOverLimit(MemoryPool.UNFLUSHED_CHANGES)) {
+        BackgroundScheduler.PROCESS.awaitDisk(
+            BackgroundScheduler.REPLICA_FLUSH_COST_BYTES, BackgroundScheduler.createLogPriority());
+      }
     }
   }
 

@@ -86,7 +86,7 @@ public final class DelayProbes {
   }
 
   /** Makes the path to {@code address} a candidate for probes. It may be empty. */
-  synchronized void recordReceiver(String address) {
+  public synchronized void recordReceiver(String address) {
     if (!address.isEmpty() && (targets.containsKey(address) || targets.size() < MAX_TARGET_COUNT)) {
       targets.computeIfAbsent(address, _ -> new Target()).lastUseNanos = System.nanoTime();
     }

@@ -1,6 +1,5 @@
 package dev.mover.storage.transfer;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyIds;
 import dev.mover.protocol.CopyRecord;
@@ -8,6 +7,7 @@ import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.StorageMethods;
+import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaHandle;
@@ -16,7 +16,6 @@ import dev.mover.storage.replica.ReplicaUnavailableException;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -24,22 +23,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Rereads this member's current replicas at a limited rate, so that damage is found and repaired.
+ * Rereads this member's current replicas in the background, so that damage is found and repaired.
  */
 public final class Scrubber {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
 
-  /** Opening a replica costs about as much as reading this many bytes. */
-  private static final long REPLICA_OVERHEAD_BYTES = 256 << 10;
-
   private final NamespaceGroup group;
   private final ReplicaSet replicas;
-  private final long maxBytesPerSecond;
 
-  public Scrubber(NamespaceGroup group, ReplicaSet replicas, long maxBytesPerSecond) {
+  public Scrubber(NamespaceGroup group, ReplicaSet replicas) {
     this.group = group;
     this.replicas = replicas;
-    this.maxBytesPerSecond = maxBytesPerSecond;
   }
 
   /** Verifies each current replica once, in random order so that restarts starve none. */
@@ -49,13 +43,9 @@ public final class Scrubber {
     for (Replica replica : candidates) {
       CopyRecord record = replica.getRecord();
       if (group.getStatus().ready() && Copies.isCurrent(record) && record.getVersion() > 0) {
+        BackgroundScheduler.PROCESS.awaitDisk(BackgroundScheduler.REPLICA_FLUSH_COST_BYTES);
         verifyReplica(replica, /* includesStructure= */ true);
         discardOverwrittenData(replica);
-        if (maxBytesPerSecond > 0) {
-          double seconds =
-              (double) (replica.getSizeBytes() + REPLICA_OVERHEAD_BYTES) / maxBytesPerSecond;
-          Uninterruptibles.sleepUninterruptibly(Duration.ofNanos((long) (seconds * 1e9)));
-        }
       }
     }
   }

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Payload;
+import dev.mover.runtime.background.BackgroundScheduler;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +48,35 @@ final class PayloadStoreTest {
     store.releasePayloads(List.of(payload));
     store.deleteUnusedPayloads(8, 10);
     assertThat(store.getPath(payload)).doesNotExist();
+  }
+
+  @Test
+  void windowStartsAtTheLatestEntryThatExceedsItsSize() throws IOException {
+    store.retainPayload(payload, 5);
+    for (long index : List.of(0L, 7L, 9L)) {
+      store.retainPayload(
+          store.addPayload(Files.write(store.allocateTemporaryPath(), new byte[10])), index);
+    }
+
+    assertThat(store.findWindowStart(9, 9)).isEqualTo(9);
+    assertThat(store.findWindowStart(9, 10)).isEqualTo(7);
+    assertThat(store.findWindowStart(8, 10)).isEqualTo(5);
+    assertThat(store.findWindowStart(9, 27)).isZero();
+  }
+
+  @Test
+  void bulkPayloadIsChargedToTheScheduler(@TempDir Path followerDirectory) throws IOException {
+    byte[] content = new byte[16 << 20];
+    new Random(1).nextBytes(content);
+    Payload bulk = store.addPayload(Files.write(store.allocateTemporaryPath(), content));
+    PayloadStore follower = new PayloadStore(followerDirectory);
+    long previousBytes = BackgroundScheduler.PROCESS.getDisk().getGrantedBytes();
+
+    follower.receivePayload(bulk, new ByteArrayInputStream(content));
+
+    assertThat(Files.mismatch(follower.getPath(bulk), store.getPath(bulk))).isEqualTo(-1);
+    assertThat(BackgroundScheduler.PROCESS.getDisk().getGrantedBytes() - previousBytes)
+        .isGreaterThanOrEqualTo(content.length);
   }
 
   @Test

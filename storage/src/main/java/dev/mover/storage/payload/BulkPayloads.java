@@ -1,0 +1,46 @@
+package dev.mover.storage.payload;
+
+import dev.mover.protocol.Payload;
+import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.background.BackgroundScheduler;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Payloads that are large enough to delay other clients, such as those of an import. */
+final class BulkPayloads {
+  private static final long MIN_BULK_BYTES = 16 << 20;
+  private static final int SYNC_INTERVAL_BYTES = 4 << 20;
+
+  private BulkPayloads() {}
+
+  static boolean isBulk(Payload payload) {
+    return payload.getSizeBytes() >= MIN_BULK_BYTES;
+  }
+
+  /**
+   * A bulk payload is synced in metered steps, since one fsync of all of it would stall the log.
+   */
+  static OutputStream openOutput(Path file, Payload payload) throws IOException {
+    if (!isBulk(payload)) {
+      return Files.newOutputStream(file);
+    }
+    return new FileOutputStream(file.toFile()) {
+      private long unsyncedBytes;
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        super.write(bytes, offset, length);
+        unsyncedBytes += length;
+        if (unsyncedBytes >= SYNC_INTERVAL_BYTES) {
+          BackgroundScheduler.PROCESS.awaitDisk(
+              unsyncedBytes, BackgroundScheduler.createLogPriority());
+          DurableFiles.syncFile(getChannel());
+          unsyncedBytes = 0;
+        }
+      }
+    };
+  }
+}

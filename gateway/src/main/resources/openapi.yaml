@@ -704,6 +704,33 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/Identifier'}}}
         default: {$ref: '#/components/responses/Error'}
+  /directory:
+    get:
+      operationId: getDirectory
+      summary: Get the state of the directory's backup in each namespace
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Directory'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /directory/rebuild:
+    post:
+      operationId: rebuildDirectory
+      summary: Rebuild a lost directory from the namespaces
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                dryRun: {type: boolean}
+                lostNamespaces: {type: array, items: {type: string}}
+                acceptDataLoss: {type: boolean}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/DirectoryRebuild'}}}
+        default: {$ref: '#/components/responses/Error'}
   /directory/nodes:
     post:
       operationId: addDirectoryNode
@@ -1117,6 +1144,42 @@ components:
         capacityBytes: {type: integer, format: int64}
         writesPerSecond: {type: number}
         members: {type: array, items: {$ref: '#/components/schemas/Node'}}
+    Directory:
+      type: object
+      required: [rebuildable, featureLevel, epochFloor, namespaces]
+      properties:
+        rebuildable: {type: boolean}
+        featureLevel: {type: integer}
+        epochFloor: {type: integer, format: int64}
+        namespaces: {type: array, items: {$ref: '#/components/schemas/NamespaceBackup'}}
+    NamespaceBackup:
+      type: object
+      required: [name, featureLevel, unnamedCopyCount, backupCurrent]
+      properties:
+        name: {type: string}
+        featureLevel: {oneOf: [{type: integer}, {type: 'null'}]}
+        unnamedCopyCount: {oneOf: [{type: integer, format: int64}, {type: 'null'}]}
+        backupCurrent: {type: boolean}
+    DirectoryRebuild:
+      type: object
+      required: [dryRun, namespaces, closedNamespaces, pausedDrains, resourceCount, closedCount, unnamedCount,
+        unavailableCount, unfinishedMoveCount, heldMoveCount, leftoverCopyCount, divergedCopyCount, revocationCount,
+        epochFloor]
+      properties:
+        dryRun: {type: boolean}
+        namespaces: {type: array, items: {type: string}}
+        closedNamespaces: {type: array, items: {type: string}}
+        pausedDrains: {type: array, items: {type: string}}
+        resourceCount: {type: integer, format: int64}
+        closedCount: {type: integer, format: int64}
+        unnamedCount: {type: integer, format: int64}
+        unavailableCount: {type: integer, format: int64}
+        unfinishedMoveCount: {type: integer, format: int64}
+        heldMoveCount: {type: integer, format: int64}
+        leftoverCopyCount: {type: integer, format: int64}
+        divergedCopyCount: {type: integer, format: int64}
+        revocationCount: {type: integer, format: int64}
+        epochFloor: {type: integer, format: int64}
     NamespaceLoss:
       type: object
       required: [namespace, dryRun, lostCount, recoveredCount, intactCount, pendingCount, resources]

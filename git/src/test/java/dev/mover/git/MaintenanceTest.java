@@ -56,8 +56,16 @@ class MaintenanceTest extends RepositoryFixture {
     }
     pushCommit(push, push.addObject(OBJ_BLOB, createRandomBytes(10)));
     MemoryAccount requests = MemoryBudget.PROCESS.getAccount(MemoryPool.WORK, "requests");
+    // A reservation leaves the pool's headroom free, which a flush must not depend on either.
+    long headroomBytes =
+        MemoryBudget.PROCESS.getMaxBytes(MemoryPool.WORK) - requests.getMaxReservationBytes();
     try (MemoryReservation _ = requests.reserve(requests.getMaxReservationBytes(), Deadline.NONE)) {
-      repository.store.flush();
+      MemoryBudget.PROCESS.addUsage(MemoryPool.WORK, headroomBytes);
+      try {
+        repository.store.flush();
+      } finally {
+        MemoryBudget.PROCESS.addUsage(MemoryPool.WORK, -headroomBytes);
+      }
     }
     assertThat(repository.listPackFiles()).hasSize(1);
     repository.verifyFiles();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.MoreFiles;
 import dev.mover.faults.fixture.TestCluster;
 import dev.mover.faults.injection.FaultCluster;
+import dev.mover.runtime.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,6 +15,12 @@ import org.junit.jupiter.api.Test;
 
 /** All members of the directory start with empty disks. */
 final class ErasedDirectoryTest extends RecoveryTestBase {
+  @Override
+  Settings createSettings() {
+    // A sweep that ran would purge the deleted repository at once.
+    return super.createSettings().with("sweep.deletedRetention", "0s");
+  }
+
   @Test
   void erasedDirectoryRefusesEveryOperationWhileGatewaysKeepServing() throws IOException {
     List<TestResource> resources = createResources(source, 4096);

@@ -22,8 +22,12 @@ Once the writes are flushed and the log is truncated, the only place that has th
 | Rebase: restore the old copy beside the replica, add what differs, check the digest, swap | Chosen. It costs nothing until it is needed, and the damaged files are untouched until their replacement is verified |
 
 A rebase needs space for a second replica, and the later writes and the state file intact on one member. For a repository the
-unit is the pack. A merge never takes a damaged pack, so damage that precedes the writes is always left behind. The same
-damage on every member to a pack that already mixes old and new objects is not repaired.
+unit is the pack. A merge never takes a damaged pack, so damage that precedes the writes is always left behind.
+
+A rebase cannot repair the same damage on every member to a pack that already mixes old and new objects, and a patch by
+chunks cannot use a member that merged its packs differently. A merge copies each entry's compressed data, though, so
+`EntryPatcher` fetches that data by object id from a member or the old copy, encodes the header again, and writes the entry
+if it passes the CRC-32 in the local index. It needs an intact index, and at most 4,096 damaged entries in a pack.
 
 ## A change that cannot be applied
 

@@ -10,6 +10,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -63,10 +66,77 @@ class PatchTest extends RepositoryFixture {
     assertThat(findPack(repository)).hasBinaryContent(expected);
   }
 
+  @Test
+  void mergesAnEntryThatIsDamagedOnEveryReplicaInUnequalPacks() throws IOException {
+    for (int index = 0; index < 10; index++) {
+      client.commitRandomFile("file" + index, index == 0 ? 3 << 20 : 1 << 20);
+      client.runScript("git push -q origin main");
+    }
+    repository.store.flush();
+    createPeers();
+    for (TestRepository peer : peers) {
+      peer.store.runMaintenance(false);
+      assertThat(peer.listPackFiles()).hasSize(1);
+    }
+    flipBit(findLargestPack(repository), 100_000);
+    flipBit(findLargestPack(peers.getFirst()), 1_500_000);
+    flipBit(findLargestPack(peers.getLast()), 2_900_000);
+    assertPatchSucceeds();
+  }
+
+  @Test
+  void restoresEveryByteOfAPackWithDeltasFromUnequalPacks() throws IOException {
+    for (int index = 0; index < 4; index++) {
+      client.runScript("seq %d >file; git add file; git commit -qm change".formatted(200 + index));
+    }
+    createUnequalReplicas();
+    Path pack = findLargestPack(repository);
+    assertThat(client.runScript("git verify-pack -v " + pack)).contains("chain length");
+    byte[] expected = Files.readAllBytes(pack);
+    for (int firstOffset = 0; firstOffset < 50; firstOffset++) {
+      for (int offset = firstOffset; offset < expected.length; offset += 50) {
+        flipBit(pack, offset);
+      }
+      patchFromPeers();
+      assertThat(pack).as("first offset %s", firstOffset).hasBinaryContent(expected);
+    }
+    Files.write(pack, Arrays.copyOf(expected, expected.length / 2));
+    assertPatchSucceeds();
+  }
+
+  @Test
+  void writesNoEntryThatFailsItsChecksum() throws IOException {
+    client.commitRandomFile("file", 8 << 10);
+    createUnequalReplicas();
+    for (TestRepository replica : List.of(repository, peers.getFirst(), peers.getLast())) {
+      long offset = replica.equals(repository) ? 2000 : 4000;
+      Path pack = findLargestPack(replica);
+      for (long next = offset; next < offset + 4000; next++) {
+        flipBit(pack, next);
+      }
+    }
+    byte[] expected = Files.readAllBytes(findLargestPack(repository));
+    patchFromPeers();
+    assertThat(findLargestPack(repository)).hasBinaryContent(expected);
+  }
+
   private void createReplicas(int sizeBytes) throws IOException {
     client.commitRandomFile("file", sizeBytes);
     client.runScript("git push -q origin main");
     repository.store.flush();
+    createPeers();
+  }
+
+  /** The peers flush once, and so merge a later push into the pack that has the history. */
+  private void createUnequalReplicas() throws IOException {
+    client.runScript("git push -q origin main");
+    repository.store.flush();
+    client.commitChange("later");
+    client.runScript("git push -q origin main");
+    createPeers();
+  }
+
+  private void createPeers() throws IOException {
     for (int index = 0; index < 2; index++) {
       TestRepository peer = new TestRepository(temporaryDirectory.resolve("peer-" + index));
       peers.add(peer);
@@ -94,6 +164,11 @@ class PatchTest extends RepositoryFixture {
       sources.add(new TestSource(peer.store));
     }
     repository.store.patchDamage(sources);
+  }
+
+  private static Path findLargestPack(TestRepository replica) throws IOException {
+    return Collections.max(
+        replica.listPackFiles(), Comparator.comparingLong(file -> file.toFile().length()));
   }
 
   private static Path findPack(TestRepository replica) throws IOException {

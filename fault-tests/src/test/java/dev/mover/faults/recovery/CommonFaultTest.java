@@ -2,12 +2,15 @@ package dev.mover.faults.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Bytes;
 import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -71,6 +74,75 @@ final class CommonFaultTest extends RecoveryTestBase {
 
     resource.assertContent();
     awaitCompleteReplicas(resource, destination);
+  }
+
+  @Test
+  void equalDamageToAPackWithOldAndNewObjectsIsPatchedFromTheOldCopy() throws IOException {
+    TestResource repository = createResource(Kind.REPOSITORY, source, 20_000);
+    Path oldPack = TestRepository.findLargestPack(locateReplica(repository, source.awaitLeader()));
+    byte[] oldBytes = Arrays.copyOfRange(Files.readAllBytes(oldPack), 10_000, 10_032);
+    String movePath = moveResource(repository);
+    awaitCompleteReplicas(repository, destination);
+    List<Path> replicas = new ArrayList<>();
+    for (String nodeId : destination.getMemberIds()) {
+      replicas.add(locateReplica(repository, nodeId));
+      waitUntil(
+          nodeId + " has merged the moved pack",
+          () -> {
+            repository.writeData(20_000);
+            Path pack = findPackContaining(locateReplica(repository, nodeId), oldBytes);
+            return Files.size(pack) > 2 * 20_000;
+          });
+    }
+    destination.awaitTruncation();
+    destination.forEachMember(cluster::killNode);
+    for (Path replica : replicas) {
+      Path pack = findPackContaining(replica, oldBytes);
+      TestResource.invertByte(pack, Bytes.indexOf(Files.readAllBytes(pack), oldBytes));
+    }
+    destination.startMembers();
+
+    sweepOldCopy(movePath, "COMPLETED");
+
+    repository.assertContent();
+  }
+
+  private static Path findPackContaining(Path replica, byte[] content) throws IOException {
+    for (Path file : MoreFiles.listFiles(replica.resolve("objects/pack"))) {
+      if (Bytes.indexOf(Files.readAllBytes(file), content) >= 0) {
+        return file;
+      }
+    }
+    throw new IOException("no pack of " + replica + " has the content");
+  }
+
+  @Test
+  void differentDamageIsPatchedBetweenMembersThatMergedDifferently() throws IOException {
+    TestResource repository = createResource(Kind.REPOSITORY, source, 100);
+    String movePath = moveResource(repository);
+    List<Path> replicas = new ArrayList<>();
+    for (String nodeId : destination.getMemberIds()) {
+      replicas.add(locateReplica(repository, nodeId));
+    }
+    // Each member flushes after another number of pushes, and merges what it has by then.
+    destination.setFailpoint("storage.flush", Action.BLOCK);
+    for (String nodeId : destination.getMemberIds()) {
+      repository.writeData(600_000);
+      Path replica = replicas.get(destination.getMemberIds().indexOf(nodeId));
+      cluster.getFailpoints(nodeId).clearAction("storage.flush");
+      waitUntil(nodeId + " has flushed", () -> repository.isReplicaComplete(replica));
+    }
+    awaitCompleteReplicas(repository, destination);
+    List<Long> packSizes = new ArrayList<>();
+    for (int index = 0; index < replicas.size(); index++) {
+      packSizes.add(Files.size(TestRepository.findLargestPack(replicas.get(index))));
+      repository.corruptReplica(replicas.get(index), (index + 1) * 100_000L);
+    }
+    assertThat(packSizes).doesNotHaveDuplicates();
+
+    sweepOldCopy(movePath, "COMPLETED");
+
+    repository.assertContent();
   }
 
   @ParameterizedTest

@@ -1,6 +1,7 @@
 package dev.mover.git.fetch;
 
 import com.google.protobuf.ByteString;
+import dev.mover.git.pack.DeviceReadException;
 import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.WorkingMemory;
 import dev.mover.git.refs.RefState;
@@ -56,7 +57,7 @@ final class FetchRound {
       PackResponse.Content content;
       try {
         content = response.selectContent(() -> attemptRound(preamble), keepalive);
-      } catch (CorruptCopyException e) {
+      } catch (CorruptCopyException | DeviceReadException e) {
         if (!isInPackSection || !output.hasStarted()) {
           throw e;
         }

@@ -6,7 +6,6 @@ import dev.mover.git.pack.PackPlan;
 import dev.mover.git.pack.PackSelection;
 import dev.mover.git.pack.PackWriter;
 import dev.mover.git.proto.ReadHeader;
-import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.ReadFallback;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -29,8 +28,7 @@ final class PeerContinuation {
   }
 
   /** Has a peer write the whole pack for {@code request}, of which no byte has been sent. */
-  void copyPack(CorruptCopyException damage, FetchRequest request, OutputStream output)
-      throws IOException {
+  void copyPack(IOException damage, FetchRequest request, OutputStream output) throws IOException {
     ByteString.Output body = ByteString.newOutput();
     ReadHeader.newBuilder()
         .setOperation(ReadHeader.Operation.SEND_PACK)

@@ -109,7 +109,7 @@ public final class ByteSource {
     FileChannel file = getChannel();
     ByteBuffer buffer = ByteBuffer.wrap(target, 0, length);
     while (buffer.hasRemaining()) {
-      if (file.read(buffer, position + buffer.position()) < 0) {
+      if (readFile(file, buffer, position + buffer.position()) < 0) {
         throw createFormatError("file is shorter than " + sizeBytes + " bytes");
       }
     }
@@ -128,6 +128,16 @@ public final class ByteSource {
     return clientInput
         ? new InvalidRequestException("malformed pack: " + problem)
         : new CorruptCopyException((path == null ? "unflushed pack" : path) + ": " + problem);
+  }
+
+  private static int readFile(FileChannel file, ByteBuffer buffer, long position)
+      throws IOException {
+    try {
+      return file.read(buffer, position);
+    } catch (IOException e) {
+      // A subclass stands for an interrupt or a closed channel.
+      throw e.getClass() == IOException.class ? new DeviceReadException(e) : e;
+    }
   }
 
   private synchronized FileChannel getChannel() throws IOException {

@@ -167,14 +167,19 @@ public final class Pack implements PackData {
     return ((long) cursor.readInt() << 32) | Integer.toUnsignedLong(cursor.readInt());
   }
 
+  int getEntryChecksum(int position, ByteCursor cursor) throws IOException {
+    long checksumTableStart = idTableStart + (long) objectCount * ID_BYTES;
+    cursor.seek(index, checksumTableStart + (long) position * Integer.BYTES);
+    return cursor.readInt();
+  }
+
   /** Checks the entry at {@code offset} against the CRC-32 that the index records for it. */
   void verifyEntry(long offset, ReverseIndex order, ByteCursor dataCursor, ByteCursor indexCursor)
       throws IOException {
     int rank = order.findRank(offset);
-    long checksumTableStart = idTableStart + (long) objectCount * ID_BYTES;
-    indexCursor.seek(index, checksumTableStart + (long) order.getPosition(rank) * Integer.BYTES);
+    int expectedChecksum = getEntryChecksum(order.getPosition(rank), indexCursor);
     dataCursor.seek(data, offset);
-    if (dataCursor.computeChecksum(order.getOffset(rank + 1)) != indexCursor.readInt()) {
+    if (dataCursor.computeChecksum(order.getOffset(rank + 1)) != expectedChecksum) {
       throw data.createFormatError("checksum mismatch in the entry at offset " + offset);
     }
   }

@@ -28,7 +28,9 @@ public final class PackWriter {
 
   private static final int NO_ENTRY = -1;
 
-  /** Supplies the rest of a pack after a stored entry has turned out to be damaged. */
+  /**
+   * Supplies the rest of a pack after a stored entry has turned out to be damaged or unreadable.
+   */
   @FunctionalInterface
   public interface EntryFallback {
     EntryFallback NONE =
@@ -37,8 +39,7 @@ public final class PackWriter {
         };
 
     /** Writes what {@link #writeEntries} writes for {@code ids} from an intact replica. */
-    void writeEntries(
-        CorruptCopyException damage, List<? extends ObjectId> ids, OutputStream output)
+    void writeEntries(IOException damage, List<? extends ObjectId> ids, OutputStream output)
         throws IOException;
   }
 
@@ -103,7 +104,7 @@ public final class PackWriter {
           writeChain(new ArrayDeque<>(List.of(unwrittenBase, index)), encoder);
         }
       }
-    } catch (CorruptCopyException e) {
+    } catch (CorruptCopyException | DeviceReadException e) {
       if (insideEntry) {
         throw e;
       }

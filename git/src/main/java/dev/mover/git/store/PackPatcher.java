@@ -1,8 +1,11 @@
 package dev.mover.git.store;
 
+import com.google.common.collect.Lists;
 import com.google.common.io.ByteStreams;
+import dev.mover.git.pack.EntryPatcher;
 import dev.mover.git.store.ChunkedFile.Chunk;
 import dev.mover.runtime.DurableFiles;
+import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.SnapshotSource;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,8 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Rewrites the damaged chunks of a pack in place, with those of other replicas that hold an equal
- * pack. It writes only what passes the pack's own checksums, so an interruption leaves no more
- * damage than there was.
+ * pack, or else its damaged entries. It writes only what passes the pack's own checksums, so an
+ * interruption leaves no more damage than there was.
  */
 final class PackPatcher {
   private static final Logger LOG = LoggerFactory.getLogger(PackPatcher.class);
@@ -33,6 +36,7 @@ final class PackPatcher {
   /** Returns whether a file of {@code pack} was modified. */
   boolean patchPack(StoredPack pack) throws IOException {
     boolean isModified = false;
+    boolean isDamaged = false;
     for (Chunk chunk : PackDirectory.listChunks(List.of(pack))) {
       Path path = packs.getPath(chunk.file());
       if (!PackFile.isStored(path, chunk)) {
@@ -40,9 +44,32 @@ final class PackPatcher {
         if (content.isPresent()) {
           writeChunk(path, chunk, content.get());
           isModified = true;
+        } else {
+          isDamaged = true;
         }
       }
     }
+    return (isDamaged && patchEntries(packs.openPack(pack.record()))) || isModified;
+  }
+
+  /**
+   * {@code pack} is newly opened, so that nothing is cached from before its chunks were patched.
+   */
+  private boolean patchEntries(StoredPack pack) throws IOException {
+    Path path = packs.getPath(pack.getFiles().getFirst());
+    boolean isModified;
+    pack.pack().retain();
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      isModified =
+          new EntryPatcher(pack.pack(), file, Lists.transform(peers, EntryExchange::new))
+              .patchEntries();
+    } catch (CorruptCopyException e) {
+      LOG.debug("Cannot patch the entries of {}", path, e);
+      return false;
+    } finally {
+      pack.pack().release();
+    }
+    DurableFiles.sync(List.of(path, packs.getDirectory()));
     return isModified;
   }
 
@@ -65,19 +92,14 @@ final class PackPatcher {
       }
       damagedCopies.add(content);
     }
+    // Most packs are one chunk, so three damaged replicas usually differ within the same chunk.
     return damagedCopies.size() < 2
         ? Optional.empty()
         : readChunk(path, chunk)
-            .map(local -> computeMajority(local, damagedCopies.get(0), damagedCopies.get(1)))
+            .map(
+                local ->
+                    EntryPatcher.computeMajority(local, damagedCopies.get(0), damagedCopies.get(1)))
             .filter(chunk::matchesChecksum);
-  }
-
-  /** Most packs are one chunk, so three damaged replicas usually differ within the same chunk. */
-  private static byte[] computeMajority(byte[] first, byte[] second, byte[] third) {
-    for (int index = 0; index < first.length; index++) {
-      first[index] = second[index] == third[index] ? second[index] : first[index];
-    }
-    return first;
   }
 
   private static Optional<byte[]> readChunk(Path path, Chunk chunk) {

@@ -73,6 +73,9 @@ final class RepositorySnapshot implements CopySnapshot {
       switch (request.getRequestCase()) {
         case OVERVIEW -> serveOverview(request.getOverview(), response);
         case CHUNK -> serveChunk(request.getChunk(), response);
+        case ENTRY ->
+            EntryExchange.serveRequest(
+                Lists.transform(state.packs(), StoredPack::pack), request.getEntry(), response);
         case REQUEST_NOT_SET -> throw new InvalidRequestException("unknown snapshot request");
       }
     } catch (UncheckedIOException e) {

@@ -10,7 +10,6 @@ import dev.mover.rpc.RpcException;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.peer.ReadReplicaRequest;
-import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.ReadFallback;
 import java.io.IOException;
 import java.io.InputStream;
@@ -46,7 +45,7 @@ final class PeerReads implements ReadFallback {
   }
 
   @Override
-  public void readFromPeer(CorruptCopyException damage, ByteString request, OutputStream response)
+  public void readFromPeer(IOException damage, ByteString request, OutputStream response)
       throws IOException {
     if (!tryRead(request, response)) {
       throw damage;

@@ -1,7 +1,6 @@
 package dev.mover.storage.replica;
 
 import dev.mover.storage.spi.CopyStore;
-import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.ReadFallback;
 import java.io.IOException;
 import java.io.InputStream;
@@ -56,9 +55,9 @@ final class ReplicaRead implements AutoCloseable {
     }
   }
 
-  private void reportDamage(CorruptCopyException damage) {
+  private void reportDamage(IOException damage) {
     if (!isStoreReplaced()) {
-      replica.reportDamage(damage);
+      replica.reportReadFailure(damage);
     }
   }
 

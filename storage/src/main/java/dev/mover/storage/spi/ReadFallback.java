@@ -16,8 +16,9 @@ public interface ReadFallback {
    * Records {@code damage} for repair, and copies to {@code response} what {@link CopyStore#read}
    * writes for {@code request} on another member whose replica is at least as new as this one.
    *
-   * @throws CorruptCopyException {@code damage}, if no other member can serve the request
+   * @param damage a {@link CorruptCopyException}, or a read error of the device
+   * @throws IOException {@code damage}, if no other member can serve the request
    */
-  void readFromPeer(CorruptCopyException damage, ByteString request, OutputStream response)
+  void readFromPeer(IOException damage, ByteString request, OutputStream response)
       throws IOException;
 }

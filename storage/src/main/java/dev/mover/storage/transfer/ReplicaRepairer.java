@@ -186,15 +186,25 @@ public final class ReplicaRepairer {
   private boolean tryRepair(Replica replica, RepairSource source) {
     CopyRecord record = replica.getRecord();
     return switch (source) {
-      case PEER_PATCHES -> runRepair(replica, "the other members", () -> patchFromPeers(replica));
+      case PEER_PATCHES ->
+          runRepair(
+              replica,
+              "the other members",
+              () -> patchReplica(replica, group.getPeers(), record.getId()));
       case PEERS -> restoreFromAny(replica, group.getPeers(), record.getId());
       case LOG -> runRepair(replica, "the log", replica::redoFromLog);
-      case OLD_COPY ->
-          restoreFromAny(
-              replica,
-              namespaces.getMembers(record.getPredecessor().getNamespace()),
-              Copies.getPredecessorId(record));
+      case OLD_COPY -> repairFromOldCopy(replica, record);
     };
+  }
+
+  /** A restore cannot leave the damage behind if a later write shares its pack. A patch can. */
+  private boolean repairFromOldCopy(Replica replica, CopyRecord record) {
+    List<NodeAddress> members = namespaces.getMembers(record.getPredecessor().getNamespace());
+    CopyId oldCopy = Copies.getPredecessorId(record);
+    return restoreFromAny(replica, members, oldCopy)
+        || (replica.getState().isUsable()
+            && runRepair(
+                replica, "parts of the old copy", () -> patchReplica(replica, members, oldCopy)));
   }
 
   private static boolean runRepair(Replica replica, String source, RepairStep step) {
@@ -211,15 +221,17 @@ public final class ReplicaRepairer {
     return true;
   }
 
-  private void patchFromPeers(Replica replica) throws IOException {
+  private void patchReplica(Replica replica, List<NodeAddress> members, CopyId sourceCopy)
+      throws IOException {
+    boolean isPeer = sourceCopy.equals(replica.getId());
     replica.patchStore(
         store ->
             RemoteSnapshot.patchStore(
                 relays,
                 store,
-                replica.getId(),
-                group.getPeers(),
-                peerRecord -> !replica.getState().isDiverged(peerRecord),
+                sourceCopy,
+                members,
+                record -> !replica.getState().isDiverged(isPeer ? record : replica.getRecord()),
                 diskSpace::checkSpaceForReplication));
   }
 

@@ -27,9 +27,12 @@ down too, so it serves nothing until one registers. It registers the first only 
 node reports earlier use. An erased directory with only erased or new nodes around it cannot be told from a new cluster;
 it becomes lost when an established namespace returns.
 
-Requiring the directory's verdict at every start of a storage node would fence returning disks completely, but would
-make a restart depend on the directory. An established member waits 3 s instead. Old disks and a gateway that are both
-cut off from the directory can therefore still serve each other.
+At first a restarted member waited 3 s for the directory's verdict and then served, so that no restart depended on the
+directory. Returning disks and a gateway that were both cut off from the directory could then acknowledge a push to a copy
+that had been given up. Now a member serves clients only with a verdict, which it also takes from another member. A rolling
+restart therefore needs no directory, and a restart of all members at once does (`CutOffGatewayTest`). Members that never
+stopped still serve a gateway on their side of a partition. Only a lease would prevent that, and it would stop every
+namespace during an outage of the directory.
 
 ## Recovering from an old copy
 

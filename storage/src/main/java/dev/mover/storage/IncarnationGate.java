@@ -2,6 +2,7 @@ package dev.mover.storage;
 
 import com.google.common.base.Ticker;
 import dev.mover.protocol.IncarnationVerdict;
+import dev.mover.protocol.StorageReport;
 import dev.mover.protocol.directory.Namespaces;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcMethod;
@@ -21,13 +22,18 @@ import org.slf4j.LoggerFactory;
  * Keeps a group from answering for a namespace that belongs to another incarnation. Thread-safe.
  *
  * <p>A group with an empty log may be an erased one, so it serves only once the directory has
- * confirmed it. An established group also serves without the directory, but after a start it waits
- * briefly for a verdict, since an operator may have fenced it while it was down.
+ * confirmed it. An established group may have been fenced while it was down. After a start, a
+ * member therefore serves clients only once the directory has confirmed it, or a member that the
+ * directory had confirmed. The other calls come from a rebuild too, so they wait only briefly for a
+ * verdict.
  */
 final class IncarnationGate {
   private static final Logger LOG = LoggerFactory.getLogger(IncarnationGate.class);
   private static final String FENCED_FILE_NAME = "fenced";
   private static final long VERDICT_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private static final Set<RpcMethod<?, ?>> CLIENT_METHODS =
+      Set.of(StorageMethods.WRITE, StorageMethods.READ);
 
   /** The calls that change the namespace's records, or whose answers others take as evidence. */
   private static final Set<RpcMethod<?, ?>> GUARDED_METHODS =
@@ -39,8 +45,6 @@ final class IncarnationGate {
           StorageMethods.INSPECT,
           StorageMethods.RECONCILE,
           StorageMethods.READ_BACKUP,
-          StorageMethods.WRITE,
-          StorageMethods.READ,
           PeerMethods.GET_CHANGES);
 
   private final String namespace;
@@ -74,7 +78,8 @@ final class IncarnationGate {
   }
 
   void checkCall(RpcMethod<?, ?> method) throws RpcException {
-    if (isOpen() || !GUARDED_METHODS.contains(method)) {
+    if (verdict == IncarnationVerdict.CONFIRMED
+        || (!CLIENT_METHODS.contains(method) && (isOpen() || !GUARDED_METHODS.contains(method)))) {
       return;
     }
     throw new RpcException(
@@ -102,6 +107,17 @@ final class IncarnationGate {
       } catch (IOException e) {
         LOG.warn("Cannot write {}; after a restart only the directory fences it", fencedFile, e);
       }
+    }
+  }
+
+  /** Takes over the verdict of another member. One at feature level 1 serves without any. */
+  void acceptPeerReport(StorageReport peer, String incarnationId) {
+    if (peer.getIncarnationId().isEmpty()) {
+      if (peer.getReady() && isEstablished.getAsBoolean()) {
+        acceptVerdict(IncarnationVerdict.CONFIRMED);
+      }
+    } else if (peer.getIncarnationId().equals(incarnationId)) {
+      acceptVerdict(peer.getVerdict());
     }
   }
 

@@ -4,6 +4,7 @@ import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.Empty;
 import dev.mover.protocol.IncarnationVerdict;
+import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.StorageReport;
 import dev.mover.replication.RaftLog;
 import dev.mover.replication.RaftOptions;
@@ -12,6 +13,7 @@ import dev.mover.rpc.HandlerPool;
 import dev.mover.rpc.NamespaceLocator;
 import dev.mover.rpc.NodeMetrics;
 import dev.mover.rpc.RpcClient;
+import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcServer;
 import dev.mover.rpc.StorageMethods;
 import dev.mover.runtime.DurableFiles;
@@ -303,7 +305,28 @@ public final class StorageNode implements Closeable {
               diskSpace.refresh();
               reporter.sampleLatency();
               reportSink.send(reporter.createReport(), gate::acceptVerdict);
+              if (gate.getVerdict() == IncarnationVerdict.UNDECIDED) {
+                group
+                    .getPeers()
+                    .forEach(peer -> Thread.startVirtualThread(() -> fetchVerdict(peer)));
+              }
             }));
+  }
+
+  private void fetchVerdict(NodeAddress peer) {
+    try {
+      gate.acceptPeerReport(
+          group
+              .getClient()
+              .call(
+                  peer.getAddress(),
+                  StorageMethods.GET_STATUS,
+                  Empty.getDefaultInstance(),
+                  HOUSEKEEPING_INTERVAL),
+          group.getStatus().incarnationId());
+    } catch (RpcException _) {
+      // The next report asks again.
+    }
   }
 
   private void adjustIntervals(List<PeriodicTask> frequentTasks) {

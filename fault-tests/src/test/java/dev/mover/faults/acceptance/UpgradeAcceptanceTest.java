@@ -13,7 +13,10 @@ import dev.mover.faults.fixture.Polling;
 import dev.mover.faults.fixture.TestCluster;
 import dev.mover.faults.injection.NodeDisk;
 import dev.mover.runtime.NodeRole;
+import dev.mover.volume.nbd.NbdClient;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,6 +70,7 @@ final class UpgradeAcceptanceTest {
       gateway.postJson("/tokens/revoke", Map.of("token", revoked.token()));
       upgradeUnderLoad(Arrays.stream(roleOrder.split(" ", -1)).map(NodeRole::valueOf).toList());
       assertWrites();
+      assertThat(gateway.postJson("/sweeps", Map.of()).toString()).doesNotContain("DIVERGED");
 
       assertRebuildRestoresNames();
       assertThat(revoked.sendRequest("GET", "/api/v1/nodes", "").statusCode()).isEqualTo(401);
@@ -82,7 +86,8 @@ final class UpgradeAcceptanceTest {
       operations.add(createWriter(name, name.equals("acme/resident") ? "ns-2" : "ns-1"));
     }
     operations.add(index -> gateway.postJson("/repositories", Map.of("name", "created/" + index)));
-    operations.add(index -> moveRepository("acme/moving", index % 2 == 0 ? "ns-2" : "ns-1"));
+    operations.add(index -> moveResource("acme/moving", index % 2 == 0 ? "ns-2" : "ns-1"));
+    operations.add(createVolumeWriter("acme/disk"));
     List<Path> oldReplicas = previous.getReplicaPaths("repo", "acme/held", "ns-1");
     String moveId =
         previous
@@ -146,7 +151,27 @@ final class UpgradeAcceptanceTest {
     };
   }
 
-  private void moveRepository(String name, String namespace) {
+  /** Each call closes, reopens, attaches, reads and overwrites the volume. Some also move it. */
+  private IntConsumer createVolumeWriter(String name) {
+    gateway.postJson("/volumes", Map.of("name", name, "namespace", "ns-1", "sizeBytes", 1 << 20));
+    byte[] content = new byte[20_000];
+    return index -> {
+      gateway.postJson("/volumes/close", Map.of("name", name));
+      gateway.postJson("/volumes/reopen", Map.of("name", name));
+      try (NbdClient client = NbdClient.connect(URI.create(gateway.attachVolume(name).nbdUri()))) {
+        assertThat(client.read(0, content.length)).isEqualTo(content);
+        Arrays.fill(content, (byte) index);
+        client.write(0, content);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      if (index % 4 == 0) {
+        moveResource(name, index % 8 == 0 ? "ns-2" : "ns-1");
+      }
+    };
+  }
+
+  private void moveResource(String name, String namespace) {
     String id =
         gateway.postJson("/moves", Map.of("name", name, "to", namespace)).get("id").asText();
     assertThat(gateway.getJson("/moves/" + id + "?waitMillis=60000").get("state").asText())

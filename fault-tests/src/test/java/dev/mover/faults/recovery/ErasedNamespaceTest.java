@@ -3,9 +3,13 @@ package dev.mover.faults.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.mover.faults.injection.NodeFailpoints.Action;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -42,6 +46,50 @@ final class ErasedNamespaceTest extends RecoveryTestBase {
 
   @Test
   @Order(2)
+  void onlyAnOldCopyThatNoMemberCanReadIsGivenUp() throws IOException {
+    TestResource intact = createResource(TestResource.Kind.VOLUME, destination, 4096);
+    TestResource damaged = createResource(TestResource.Kind.VOLUME, destination, 4096);
+    List<Path> oldReplicas = new ArrayList<>();
+    for (String nodeId : destination.getMemberIds()) {
+      oldReplicas.add(locateReplica(damaged, nodeId));
+    }
+    awaitMove(startMove(intact, source), "SWITCHED");
+    awaitMove(startMove(damaged, source), "SWITCHED");
+    for (Path replica : oldReplicas) {
+      damaged.corruptReplica(replica);
+    }
+    eraseDisks(source);
+    destination.setFailpoint("storage.serveSnapshot", Action.BLOCK);
+
+    Map<String, Boolean> fields = Map.of("acceptDataLoss", true, "skipUnreadableCopies", true);
+    CompletableFuture<JsonNode> report =
+        CompletableFuture.supplyAsync(
+            () -> gateway.postJson("/namespaces/ns-1/declare-lost", fields));
+    waitUntil(
+        "both recoveries are cancelled",
+        () -> {
+          for (JsonNode move : gateway.getJson("/moves").get("items")) {
+            var _ = gateway.tryPostJson("/moves/" + move.get("id").asText() + "/cancel", Map.of());
+          }
+          return report.isDone();
+        });
+
+    assertOutcome(report.join(), "PENDING", intact);
+    assertOutcome(report.join(), "LOST", damaged);
+    destination.forEachMember(id -> cluster.getFailpoints(id).clearAction("storage.serveSnapshot"));
+    assertOutcome(runMover("namespace declare-lost ns-1 --accept-data-loss"), "RECOVERED", intact);
+    ((TestVolume) intact).attachAgain(gateway);
+    intact.assertContent();
+    awaitState(source, "CLOSED");
+    runMover("namespace open ns-1");
+    // A second inversion undoes the first, so that the next test's sweep keeps no copy.
+    for (Path replica : oldReplicas) {
+      damaged.corruptReplica(replica);
+    }
+  }
+
+  @Test
+  @Order(3)
   void declarationRecoversWhatOtherNamespacesHoldAndFreesTheOtherNames() throws IOException {
     List<TestResource> movedIn = createResources(destination, 4096);
     for (TestResource resource : movedIn) {

@@ -60,7 +60,8 @@ abstract class RecoveryTestBase {
     directory = temporaryDirectory;
     cluster =
         FaultCluster.create(
-            directory.resolve("cluster"), new ClusterSpec(2, 1, 1, 3, createSettings()));
+            directory.resolve("cluster"),
+            new ClusterSpec(2, getGatewayCount(), 1, 3, createSettings()));
     network = cluster.getNetwork();
     source = new TestGroup(cluster, "ns-1");
     destination = new TestGroup(cluster, "ns-2");
@@ -88,6 +89,10 @@ abstract class RecoveryTestBase {
     if (cluster != null) {
       cluster.close();
     }
+  }
+
+  int getGatewayCount() {
+    return 1;
   }
 
   Settings createSettings() {

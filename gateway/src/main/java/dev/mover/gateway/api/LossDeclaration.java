@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
@@ -40,6 +41,10 @@ record LossDeclaration(
     ApiRequest request,
     NamespaceRecord namespace) {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Longer than the directory keeps the last heartbeat of a stopped node. */
+  private static final Duration HEARTBEAT_EXPIRY_TIMEOUT = Duration.ofSeconds(8);
+
   private static final int CONCURRENCY = 64;
 
   @FunctionalInterface
@@ -139,11 +144,24 @@ record LossDeclaration(
     return resources;
   }
 
-  /** Asks each member, since the directory's heartbeats may be missing for another reason. */
+  /** Asks each member and the directory, since either it or this gateway may be cut off. */
   private void checkGone() throws IOException {
-    if (!Namespaces.isFenced(namespace)) {
-      ParallelTasks.runAll(namespace.getMembersList(), CONCURRENCY, this::checkMemberGone);
+    if (Namespaces.isFenced(namespace)) {
+      return;
     }
+    ParallelTasks.runAll(namespace.getMembersList(), CONCURRENCY, this::checkMemberGone);
+    Optional<StorageReport> heartbeat =
+        LongPoll.waitUntil(HEARTBEAT_EXPIRY_TIMEOUT, this::findMemberHeartbeat, Optional::isEmpty);
+    if (heartbeat.isPresent()) {
+      throw createRefusal(heartbeat.get());
+    }
+  }
+
+  private Optional<StorageReport> findMemberHeartbeat() throws IOException {
+    return directory.getClusterView().getNamespacesList().stream()
+        .flatMap(status -> status.getReportsList().stream())
+        .filter(this::runsWithData)
+        .findAny();
   }
 
   private void checkMemberGone(NodeAddress member) throws HttpError {
@@ -161,15 +179,23 @@ record LossDeclaration(
     } catch (RpcException e) {
       return;
     }
+    if (runsWithData(report)) {
+      throw createRefusal(report);
+    }
+  }
+
+  private boolean runsWithData(StorageReport report) {
     // A node with an empty disk that has found no group reports no member.
-    if (report.getNamespace().equals(namespace.getName())
+    return report.getNamespace().equals(namespace.getName())
         && report.getMembersCount() > 0
         && report.getVerdict() != IncarnationVerdict.REFUSED
-        && Namespaces.isFromMember(namespace, report)) {
-      throw HttpError.refused(
-          "namespace %s is not lost: node %s runs with its data. If the other members are gone, use `node rebuild-group`"
-              .formatted(namespace.getName(), member.getNodeId()));
-    }
+        && Namespaces.isFromMember(namespace, report);
+  }
+
+  private HttpError createRefusal(StorageReport report) {
+    return HttpError.refused(
+        "namespace %s is not lost: node %s runs with its data. If the other members are gone, use `node rebuild-group`"
+            .formatted(namespace.getName(), report.getNodeId()));
   }
 
   private void checkCoordinators() throws IOException {

@@ -10,6 +10,8 @@ import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
+import dev.mover.protocol.InspectRequest;
+import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.LiveMovesRequest;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceStatus;
@@ -20,6 +22,7 @@ import dev.mover.protocol.directory.Namespaces;
 import dev.mover.protocol.directory.Placement;
 import dev.mover.protocol.directory.Resources;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.namespace.ReclaimRules;
 import dev.mover.rpc.NamespaceLocator;
 import dev.mover.rpc.StorageMethods;
 import dev.mover.runtime.RandomIds;
@@ -37,6 +40,7 @@ import java.util.stream.Collectors;
  */
 final class LostResourceSettler {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration INSPECTION_TIMEOUT = Duration.ofHours(1);
 
   /** Longer than the default drain.stallTimeout, after which a recovery aborts with its cause. */
   private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(3);
@@ -130,12 +134,32 @@ final class LostResourceSettler {
       if (move.getCommitted()) {
         return;
       }
+      // The destination or a cancellation may be the cause. A sweep deletes a copy that is given
+      // up.
+      if (!isUnreadable(resource, oldCopy.getRoute())) {
+        throw HttpError.refused(
+            "the recovery from %s failed (%s), but its copy may be intact; start every member there and repeat the command"
+                .formatted(oldCopy.getRoute().getNamespace(), move.getFailureReason()));
+      }
       if (!skipUnreadableCopies) {
         throw HttpError.refused(
             "cannot recover the copy in %s: %s. --skip-unreadable-copies gives it up"
                 .formatted(oldCopy.getRoute().getNamespace(), move.getFailureReason()));
       }
     }
+  }
+
+  private boolean isUnreadable(ResourceRecord resource, Route route) throws IOException {
+    InspectRequest inspection =
+        InspectRequest.newBuilder()
+            .setCopy(Copies.createId(resource.getId(), route.getEpoch()))
+            .setDepth(InspectRequest.Depth.CONTENT)
+            .build();
+    InspectResponse response =
+        locator
+            .getClient(route.getNamespace())
+            .call(StorageMethods.INSPECT, inspection, INSPECTION_TIMEOUT);
+    return ReclaimRules.isUnreadable(response.getRecord(), response.getReportsList());
   }
 
   private Optional<ResourceLoss> predictMove(ResourceRecord resource, MoveRecord move)

@@ -65,6 +65,20 @@ public final class ReclaimRules {
         : copy;
   }
 
+  /** Returns whether an inspection of its content proves that no member can supply {@code copy}. */
+  public static boolean isUnreadable(CopyRecord copy, List<ReplicaReport> reports) {
+    return copy.getState() == CopyState.DELETED
+        || reports.stream().noneMatch(report -> maySupplyCopy(copy, report));
+  }
+
+  private static boolean maySupplyCopy(CopyRecord copy, ReplicaReport report) {
+    return switch (report.getCondition()) {
+      case MISSING, MODIFIED -> false;
+      case INTACT -> report.getVersion() == copy.getVersion() && !isMismatch(copy, report);
+      case UNREACHABLE, CONDITION_UNSPECIFIED, UNRECOGNIZED -> true;
+    };
+  }
+
   /** Returns whether an inspection of a DELETED copy proves that no member has files of it. */
   public static boolean isUnlinked(List<ReplicaReport> reports) {
     return !reports.isEmpty()

@@ -185,3 +185,62 @@ These remain:
 - The load generator encodes packs and pushes itself, which keeps it independent of the code that it checks.
 - The fault tests have two `Polling` classes and two `TestResource` fixtures.
 - `CopyRecord.verified_members` is stored but never read.
+
+## The fixes for data loss and wrong answers after 006c4ee
+
+A model that had written none of these fixes checked them. It ran today's process tests against nodes and the command line
+of 006c4ee (`-Dmover.nodeClassPath`, `-Dmover.launcher`), there with 40 s instead of 120 s for each wait. Where a test failed only
+for lack of a field, a message or a command, it ran the scenario through the command line. "Script" is the reporter's reproduction,
+which was run on both builds. Each result is from one run.
+
+| Case | Test | At 006c4ee |
+|---|---|---|
+| An erased directory | `ErasedDirectoryTest` | Command line: an existing name is created again, the drain is COMPLETED, and the namespace is removed |
+| An erased namespace | `ErasedNamespaceTest` | Command line: it takes a repository, `audit` is clean, a deletion times out, and the drain stays RUNNING |
+| A drain and a removal need evidence | `NamespaceRemovalTest` | COMPLETED beside an unrecorded replica |
+| `directory rebuild`, `namespace declare-lost`, `node add` | `DirectoryRebuildTest`, `ErasedNamespaceTest`, `RedundancyTest` | No such commands |
+| A group of one member receives copies | `RedundancyTest` | The creation is not refused |
+| `node replace` removes the old member too early | `RedundancyTest`, `MembershipTest` | **Not shown.** Both need a new call, and the fault was found by reading |
+| A damaged pack on the leader | `DamagedCloneTest`, `DamagedLeaderTest` | The clone fails for 2 of 5 kinds of damage; a volume read gets `EIO` |
+| A destination damaged before `Seal`; different damage on each member | `CommonFaultTest` | The old copy is not swept within the wait |
+| A slow clone blocks a repair | `DamagedLeaderTest` | No repair within the wait |
+| An old replica edited after its report | `ReplicaUnlinkTest` | COMPLETED in 4 of 4 variants |
+| An edit under a missed write | `OldCopyRecoveryTest` | COMPLETED in 2 of 2 variants |
+| Torn block reads | `ReadAtomicityTest` | Not repeated; [its author measured it](volume-read-atomicity.md) |
+| `git pack-refs` | `StockMaintenanceTest` | Script fails |
+| The duration `1M` | `QuantitiesTest` | Script fails |
+| qcow2 as raw; `--overwrite` of an attached volume | `ClientProtocolAcceptanceTest` | Script fails, and the test at its first refusal |
+| A nested repository, LFS pointers, the dry run | `RepositoryImportTest` | Five scripts fail |
+| Linked work trees; a mistyped `set-head` | `RepositoryImportTest` | Not run |
+| Details of the git protocol | `ProtocolDetailsTest`, `GitServiceTest` | Script fails |
+| Content in a removed namespace's log | `NamespaceRemovalTest` | Not shown: the test fails earlier |
+| A name is free while a replica remains | `ReplicaUnlinkTest` | Fails in 2 of 2 variants |
+
+### Further faults
+
+| Fault | Fix | Test |
+|---|---|---|
+| **`--skip-unreadable-copies` gave up an intact old copy**, which the sweep would delete, if its recovery aborted for any reason, such as a cancellation or a full destination. The option had no test | Every member's replica is inspected first | `ErasedNamespaceTest` |
+| **A gateway that could not reach a running namespace declared it lost** | The directory's heartbeats must agree | `CutOffGatewayTest` |
+| Returning disks served a gateway that had missed the declaration | [A verdict before any client](lost-groups.md#how-an-erased-group-is-recognised) | `CutOffGatewayTest` |
+| Damage on every member was permanent if their packs were merged differently, or if it was equal and its pack held later writes | [Patches by entry](replica-repair.md#repair-from-the-old-copy-after-later-writes) | `CommonFaultTest`, `PatchTest` |
+| `EIO` after the first byte of a response failed the clone | Another member continues it | `PackWriterTest` |
+
+The first version of the patch read a peer's entry through its block cache, which an existing test exposed: the cache had
+bytes that the file no longer had, so the checked read and the written one could differ. A move that is the first to find
+damage on every member still aborts, since it does not wait for the repair.
+
+No loss was found by reading `namespace remove`, the erasure of logs, the rebuild or the check before an unlink.
+`previous_hashes` and `released_attachment` need no feature level: the leader computes both, and an old member ignores them.
+`UpgradeAcceptanceTest` now also closes, reopens, overwrites and moves a volume during the upgrade.
+
+### Replaced tests
+
+| Test | Finding |
+|---|---|
+| A sweep against an empty directory, now `ErasedDirectoryTest` | Weaker: the retention protected its deleted repository. It is zero now |
+| A removed namespace's name is refused | The name may now be reused. `IncarnationTransitionsTest` still refuses the old disks |
+| `DirectoryClusterTest`, `SweepProcedureTest`, `deletionFinishesAfterCrashBeforeUnlink` | Stricter |
+| A reconnect beside a stopped NBD write | It no longer requires an immediate close, but completes the stale write and requires that it has no effect |
+| `AuthorizationAcceptanceTest` | As strict, with one more route |
+| A flush without free memory, in `MaintenanceTest` | Weaker: it left the pool's headroom free. Corrected |

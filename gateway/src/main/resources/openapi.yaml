@@ -1016,7 +1016,9 @@ components:
       type: object
       required: [namespace, state, to, concurrency, maxBytesPerSecond, totalCount, remainingCount, activeCount,
         movedCount, failedCount, movedBytes, activeBytes, plannedBytes, estimatedRemainingMillis,
-        startedAtMillis, finishedAtMillis, failureReason, failures]
+        startedAtMillis, finishedAtMillis, failureReason, failures, bytesPerSecond, verdict, safeToSwitchOff,
+        staysInUse, summary, nextCommand, resourceCount, resourceBytes, oldCopyCount, divergedCount, oldCopyBytes,
+        blockers]
       properties:
         namespace: {type: string}
         state: {type: string, enum: [RUNNING, PAUSED, CANCELLED, COMPLETED, FAILED]}
@@ -1036,6 +1038,31 @@ components:
         finishedAtMillis: {type: integer, format: int64}
         failureReason: {oneOf: [{type: string}, {type: 'null'}]}
         failures: {type: array, items: {$ref: '#/components/schemas/DrainFailure'}}
+        bytesPerSecond: {type: integer, format: int64}
+        verdict: {type: string, enum: [MOVING, RECLAIMING, BLOCKED, IN_USE, EMPTY]}
+        safeToSwitchOff: {type: boolean}
+        staysInUse: {type: boolean}
+        summary: {type: string}
+        nextCommand: {oneOf: [{type: string}, {type: 'null'}]}
+        resourceCount: {type: integer, format: int64}
+        resourceBytes: {oneOf: [{type: integer, format: int64}, {type: 'null'}]}
+        oldCopyCount: {type: integer, format: int64}
+        divergedCount: {type: integer, format: int64}
+        oldCopyBytes: {oneOf: [{type: integer, format: int64}, {type: 'null'}]}
+        blockers: {type: array, items: {$ref: '#/components/schemas/Blocker'}}
+    Blocker:
+      type: object
+      required: [kind, reason, command, count, names]
+      properties:
+        kind:
+          type: string
+          enum: [NAMESPACE_LOST, REMOVAL_UNFINISHED, NO_MAJORITY, NO_COORDINATOR, MEMBER_DOWN, REPLICA_SHORTAGE,
+            NO_DESTINATION, MOVE_HELD, MOVE_NOT_CONVERGING, DRAIN_PAUSED, DRAIN_FAILED, DIVERGED, KEPT_BY_SWEEP,
+            UNEXPLAINED_DATA, NO_EVIDENCE, SWEEP_PENDING, RETENTION]
+        reason: {type: string}
+        command: {oneOf: [{type: string}, {type: 'null'}]}
+        count: {type: integer, format: int64}
+        names: {type: array, items: {type: string}}
     DrainFailure:
       type: object
       required: [name, reason, attemptCount, permanent]

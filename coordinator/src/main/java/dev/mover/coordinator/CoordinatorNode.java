@@ -96,6 +96,7 @@ public final class CoordinatorNode implements Closeable {
     NodeHeartbeat heartbeat =
         NodeHeartbeat.newBuilder()
             .setRole("coordinator")
+            .setOldCopyRetentionMillis(settings.get(Settings.SWEEP_OLD_COPY_RETENTION).toMillis())
             .setNode(
                 NodeAddress.newBuilder()
                     .setNodeId(config.id())

@@ -14,6 +14,7 @@ import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.Route;
 import dev.mover.protocol.RunSweepResponse;
 import dev.mover.protocol.directory.Namespaces;
+import dev.mover.protocol.plan.ClusterHealth;
 import dev.mover.protocol.plan.Reply;
 import dev.mover.protocol.plan.Step;
 import dev.mover.protocol.plan.SweepPolicy;
@@ -57,6 +58,8 @@ final class Sweep {
   private final SweepCandidates candidates;
   private final Set<String> unreachableNamespaces = ConcurrentHashMap.newKeySet();
 
+  private volatile ClusterHealth health = ClusterHealth.UNKNOWN;
+
   /** No procedure begins once this is set. */
   private volatile boolean isFinished;
 
@@ -77,6 +80,9 @@ final class Sweep {
         DirectoryQuery.newBuilder().setTable(DirectoryQuery.Table.NAMESPACES),
         page -> page.getNamespacesList().forEach(record -> namespaces.add(addNamespace(record))));
     findCandidates(namespaces, candidates);
+    health =
+        new ClusterHealth(
+            cluster.topology().probeNamespaces(cluster.topology().refresh(), _ -> true));
     try {
       List<CompletableFuture<Void>> tasks = submitCandidates();
       if (!dryRun) {
@@ -209,7 +215,7 @@ final class Sweep {
 
   private SweepProcedure runProcedure(ResourceRecord resource, Map<Route, CopyRecord> records)
       throws IOException {
-    SweepProcedure procedure = new SweepProcedure(resource, records, policy, dryRun);
+    SweepProcedure procedure = new SweepProcedure(resource, records, policy, health, dryRun);
     Optional<Step> step = procedure.planNext(System.currentTimeMillis());
     while (step.isPresent()) {
       procedure.acceptReply(step.get(), executeStep(step.get()));

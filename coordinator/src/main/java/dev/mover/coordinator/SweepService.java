@@ -6,12 +6,16 @@ import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.RunSweepRequest;
 import dev.mover.protocol.RunSweepResponse;
 import dev.mover.protocol.SweepRecord;
+import dev.mover.protocol.SweptCopy;
 import dev.mover.protocol.plan.Reply;
 import dev.mover.protocol.plan.Step;
 import dev.mover.protocol.plan.SweepPolicy;
 import dev.mover.runtime.RandomIds;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +23,9 @@ import org.slf4j.LoggerFactory;
 final class SweepService {
   private static final Logger LOG = LoggerFactory.getLogger(SweepService.class);
   private static final String OWNERSHIP_KEY = "sweep";
+
+  /** The directory retains 200 reports. */
+  private static final int MAX_KEPT_SAMPLE_BYTES = 16 << 10;
 
   private final String nodeId;
   private final ClusterAccess cluster;
@@ -76,11 +83,30 @@ final class SweepService {
         .anyMatch(sweep -> sweep.getFinishedAtMillis() <= thresholdMillis);
   }
 
+  /** Prefers the copies whose reason no dry run can reproduce. */
+  private static List<SweptCopy> sampleKeptCopies(RunSweepResponse response) {
+    List<SweptCopy> copies = new ArrayList<>(response.getKeptList());
+    copies.sort(Comparator.comparing(copy -> !copy.getFailedCheck()));
+    int sizeBytes = 0;
+    for (int index = 0; index < copies.size(); index++) {
+      sizeBytes += copies.get(index).getSerializedSize();
+      if (sizeBytes > MAX_KEPT_SAMPLE_BYTES) {
+        return copies.subList(0, index);
+      }
+    }
+    return copies;
+  }
+
   private RunSweepResponse sweepAndRecord() throws IOException {
     RunSweepResponse response =
         new Sweep(cluster, policy, sweepQueue, /* dryRun= */ false).sweepCluster();
     RunSweepResponse summary =
-        response.toBuilder().clearReclaimed().clearKept().clearUnexplained().build();
+        response.toBuilder()
+            .clearReclaimed()
+            .clearKept()
+            .addAllKept(sampleKeptCopies(response))
+            .clearUnexplained()
+            .build();
     SweepRecord.Builder record =
         SweepRecord.newBuilder()
             .setId(RandomIds.generateId())

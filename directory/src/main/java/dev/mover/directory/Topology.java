@@ -9,16 +9,19 @@ import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.rpc.GroupClient;
 import dev.mover.rpc.NamespaceLocator;
+import dev.mover.rpc.NamespaceProber;
 import dev.mover.rpc.RpcClient;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.PeriodicTask;
 import java.io.Closeable;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -91,6 +94,12 @@ public final class Topology implements NamespaceLocator, Closeable {
                   ? received
                   : known);
     }
+  }
+
+  /** Returns the namespaces of {@code cluster}, after asking the members of the selected ones. */
+  public List<NamespaceStatus> probeNamespaces(ClusterView cluster, Predicate<String> isSelected)
+      throws IOException {
+    return NamespaceProber.probeNamespaces(rpcClient, cluster.getNamespacesList(), isSelected);
   }
 
   /** Returns the view as of the last refresh. */

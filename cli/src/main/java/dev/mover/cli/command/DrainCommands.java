@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.cli.CommandSupport;
 import dev.mover.cli.Converters.BandwidthConverter;
 import dev.mover.cli.Converters.CountConverter;
+import dev.mover.cli.Converters.DurationConverter;
 import dev.mover.cli.UsageException;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.api.RequestFields;
@@ -96,12 +97,31 @@ final class DrainCommands extends CommandSupport {
     }
   }
 
-  @Command(name = "show", description = "Show a drain's progress and failed resources.")
+  @Command(
+      name = "show",
+      description =
+          "Show what remains, what blocks it, and whether the namespace is safe to switch off.")
   void showDrain(
       @Parameters(paramLabel = "NS") String namespace,
       @Option(names = "--wait", description = WAIT_DESCRIPTION) boolean wait)
       throws IOException {
     printDrain(connect().get(getPath(namespace)), wait);
+  }
+
+  @Command(
+      name = "finish",
+      description =
+          "Wait until the namespace is empty and safe to switch off, and sweep whenever old copies are eligible.")
+  void finishDrain(
+      @Parameters(paramLabel = "NS") String namespace,
+      @Option(
+              names = "--timeout",
+              paramLabel = "DURATION",
+              converter = DurationConverter.class,
+              description = "Exit with status 1 after this time (default: no limit).")
+          @Nullable Duration timeout)
+      throws IOException {
+    new DrainFinisher(connect(), getOutput(), timeout).finishDrain(getPath(namespace));
   }
 
   @Command(name = "list", description = "List the latest drain of each namespace.")
@@ -111,9 +131,11 @@ final class DrainCommands extends CommandSupport {
             consumer -> connect().forEachItem("/drains", Map.of(), consumer),
             "namespace",
             "state",
+            "verdict",
             "movedCount",
             "remainingCount",
             "failedCount",
+            "oldCopyCount",
             "movedBytes",
             "startedAtMillis");
   }
@@ -158,7 +180,7 @@ final class DrainCommands extends CommandSupport {
       throws IOException {
     String namespace = initialStatus.path("namespace").asText();
     JsonNode drain = wait ? awaitDrain(client, output, namespace) : initialStatus;
-    output.printDetails(drain);
+    DrainReport.printDrain(output, drain);
     String state = drain.path("state").asText();
     if (wait && !state.equals("COMPLETED")) {
       throw new IOException(

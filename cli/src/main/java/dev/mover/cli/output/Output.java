@@ -50,6 +50,11 @@ public final class Output {
     standardOutput.flush();
   }
 
+  /** Prints one line that may contain users' text. */
+  public void printText(String text) {
+    printLine(FieldFormats.replaceControlCharacters(text));
+  }
+
   /** Prints one line on stderr, in both output formats. */
   public void printNotice(String text) {
     standardError.println(FieldFormats.replaceControlCharacters(text));

@@ -27,14 +27,15 @@ public record ApiRoutes(
 
   public List<ApiRoute> createRoutes(GatewayMetrics metrics) {
     Coordinators coordinators = new Coordinators(client, topology, directory);
+    DrainInspector drains = new DrainInspector(directory, topology, coordinators);
     return Stream.of(
             new CreateRoutes(new ResourceCreator(directory, topology)).getRoutes(),
             new ListingRoutes(directory, topology).getRoutes(),
             new ResourceWriteRoutes(directory, authorizer, router, tokens, nbdEndpoint).getRoutes(),
             new MoveRoutes(directory, topology, coordinators).getRoutes(),
-            new DrainRoutes(directory, cache, coordinators).getRoutes(),
+            new DrainRoutes(directory, cache, coordinators, drains).getRoutes(),
             new DivergenceRoutes(directory, topology, router).getRoutes(),
-            new RebalanceRoutes(directory, topology).getRoutes(),
+            new RebalanceRoutes(directory, topology, drains).getRoutes(),
             new SweepRoutes(directory, coordinators).getRoutes(),
             new MonitoringRoutes(client, directory, topology, metrics).getRoutes(),
             new NamespaceRoutes(directory, topology, coordinators).getRoutes(),

@@ -10,6 +10,7 @@ import dev.mover.protocol.LiveMovesRequest;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.rpc.CoordinatorMethods;
+import dev.mover.rpc.NamespaceProber;
 import dev.mover.rpc.RpcClient;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcMethod;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +28,9 @@ import org.slf4j.LoggerFactory;
 final class Coordinators {
   private static final Logger LOGGER = LoggerFactory.getLogger(Coordinators.class);
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
+
+  /** {@code moves} are by destination copy. */
+  record Survey(boolean hasCoordinator, Map<CopyId, LiveMove> moves) {}
 
   private final RpcClient client;
   private final Topology topology;
@@ -57,6 +62,12 @@ final class Coordinators {
 
   /** Returns the progress of moves by destination copy, from the coordinators that answer. */
   Map<CopyId, LiveMove> fetchLiveMoves(LiveMovesRequest request) throws IOException {
+    return surveyMoves(request).moves();
+  }
+
+  /** A coordinator that is only slow counts as running until its heartbeat expires. */
+  Survey surveyMoves(LiveMovesRequest request) throws IOException {
+    AtomicInteger downCount = new AtomicInteger();
     Map<CopyId, LiveMove> moves = new ConcurrentHashMap<>();
     List<NodeAddress> coordinators = topology.getCoordinators();
     ParallelTasks.runAll(
@@ -74,8 +85,11 @@ final class Coordinators {
                 .forEach(move -> moves.put(move.getCopy(), move));
           } catch (RpcException e) {
             LOGGER.debug("No move progress from {}", coordinator.getNodeId(), e);
+            if (NamespaceProber.isDown(e)) {
+              downCount.incrementAndGet();
+            }
           }
         });
-    return moves;
+    return new Survey(downCount.get() < coordinators.size(), moves);
   }
 }

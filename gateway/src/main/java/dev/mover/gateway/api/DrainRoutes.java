@@ -16,7 +16,6 @@ import dev.mover.rpc.CoordinatorMethods;
 import dev.mover.runtime.RandomIds;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,16 +33,21 @@ final class DrainRoutes {
 
   private static final int MAX_DESTINATION_COUNT = 1000;
   private static final int MAX_NAME_COUNT = 100_000;
-  private static final int INLINE_FAILURE_COUNT = 100;
 
   private final DirectoryClient directory;
   private final DirectoryCache cache;
   private final Coordinators coordinators;
+  private final DrainInspector inspector;
 
-  DrainRoutes(DirectoryClient directory, DirectoryCache cache, Coordinators coordinators) {
+  DrainRoutes(
+      DirectoryClient directory,
+      DirectoryCache cache,
+      Coordinators coordinators,
+      DrainInspector inspector) {
     this.directory = directory;
     this.cache = cache;
     this.coordinators = coordinators;
+    this.inspector = inspector;
   }
 
   List<ApiRoute> getRoutes() {
@@ -96,7 +100,7 @@ final class DrainRoutes {
         createStart(options)
             .addAllResourceIds(options.getResourceIdsList())
             .setPlannedBytes(requireFittingPlan(options).getTotalBytes());
-    return describeDrain(
+    return inspector.describeDrain(
         DirectoryCalls.executeOrThrow(directory, request.createCommand().setStartDrain(start))
             .getDrain());
   }
@@ -151,13 +155,13 @@ final class DrainRoutes {
         .setActiveBytes(DrainView.sumTransferredBytes(fetchLiveMoves(update.getNamespace())))
         .setReplaceDestinations(parameters.hasField("to"))
         .addAllDestinations(parameters.getStrings("to", MAX_DESTINATION_COUNT));
-    return describeDrain(
+    return inspector.describeDrain(
         DirectoryCalls.executeOrThrow(directory, request.createCommand().setUpdateDrain(update))
             .getDrain());
   }
 
   private DrainView showDrain(ApiRequest request) throws IOException {
-    return describeDrain(
+    return inspector.describeDrain(
         LongPoll.waitUntil(
             LongPoll.parseTimeout(request),
             () -> getDrain(request.pathVariable()),
@@ -167,11 +171,7 @@ final class DrainRoutes {
   private Page<DrainView> listDrains(ApiRequest request) throws IOException {
     DirectoryPage page =
         directory.query(request.createPageQuery().setTable(DirectoryQuery.Table.DRAINS).build());
-    List<DrainView> drains = new ArrayList<>();
-    for (DrainRecord drain : page.getDrainsList()) {
-      drains.add(describeDrain(drain));
-    }
-    return Page.of(drains.stream(), page);
+    return Page.of(inspector.describeDrains(page.getDrainsList()).stream(), page);
   }
 
   private Page<DrainView.FailureView> listFailures(ApiRequest request) throws IOException {
@@ -185,19 +185,6 @@ final class DrainRoutes {
     return directory
         .findDrain(namespace)
         .orElseThrow(() -> HttpError.notFound("namespace '" + namespace + "' has no drain"));
-  }
-
-  private DrainView describeDrain(DrainRecord drain) throws IOException {
-    DirectoryQuery failures =
-        DirectoryQuery.newBuilder()
-            .setDrainFailures(drain.getNamespace())
-            .setLimit(INLINE_FAILURE_COUNT)
-            .build();
-
-    return DrainView.from(
-        drain,
-        directory.query(failures).getDrainFailuresList(),
-        drain.getActiveCount() == 0 ? List.of() : fetchLiveMoves(drain.getNamespace()));
   }
 
   private Collection<LiveMove> fetchLiveMoves(String namespace) throws IOException {

@@ -1,10 +1,12 @@
 package dev.mover.gateway.api;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.google.common.base.Strings;
 import dev.mover.protocol.DrainFailure;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.LiveMove;
 import dev.mover.protocol.plan.DrainEstimator;
+import dev.mover.protocol.plan.DrainStatus;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * The JSON form of a drain.
  *
  * @param activeBytes the bytes that the unfinished moves have transferred
+ * @param bytesPerSecond the mean since the drain was started, resumed or updated; 0 unless it is
+ *     running
  * @param estimatedRemainingMillis whole seconds; null unless the drain is running
  * @param failureReason why the drain as a whole cannot complete, or null
  */
@@ -30,11 +34,13 @@ record DrainView(
     long movedBytes,
     long activeBytes,
     long plannedBytes,
+    long bytesPerSecond,
     @Nullable Long estimatedRemainingMillis,
     long startedAtMillis,
     long finishedAtMillis,
     @Nullable String failureReason,
-    List<FailureView> failures) {
+    List<FailureView> failures,
+    @JsonUnwrapped DrainStatus status) {
 
   record FailureView(String name, String reason, int attemptCount, boolean permanent) {
     static FailureView from(DrainFailure failure) {
@@ -47,7 +53,10 @@ record DrainView(
   }
 
   static DrainView from(
-      DrainRecord drain, List<DrainFailure> failures, Collection<LiveMove> liveMoves) {
+      DrainRecord drain,
+      DrainStatus status,
+      List<DrainFailure> failures,
+      Collection<LiveMove> liveMoves) {
     long activeBytes = sumTransferredBytes(liveMoves);
     return new DrainView(
         drain.getNamespace(),
@@ -63,11 +72,13 @@ record DrainView(
         drain.getMovedBytes(),
         activeBytes,
         drain.getPlannedBytes(),
+        DrainEstimator.computeBytesPerSecond(drain, activeBytes, System.currentTimeMillis()),
         estimateRemainingMillis(drain, activeBytes),
         drain.getStartedAtMillis(),
         drain.getFinishedAtMillis(),
         Strings.emptyToNull(drain.getFailureReason()),
-        failures.stream().map(FailureView::from).toList());
+        failures.stream().map(FailureView::from).toList(),
+        status);
   }
 
   static long sumTransferredBytes(Collection<LiveMove> liveMoves) {

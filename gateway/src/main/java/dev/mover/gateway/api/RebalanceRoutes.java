@@ -34,10 +34,13 @@ final class RebalanceRoutes {
 
   private final DirectoryClient directory;
   private final NamespaceLocator namespaces;
+  private final DrainInspector inspector;
 
-  RebalanceRoutes(DirectoryClient directory, NamespaceLocator namespaces) {
+  RebalanceRoutes(
+      DirectoryClient directory, NamespaceLocator namespaces, DrainInspector inspector) {
     this.directory = directory;
     this.namespaces = namespaces;
+    this.inspector = inspector;
   }
 
   List<ApiRoute> getRoutes() {
@@ -106,8 +109,7 @@ final class RebalanceRoutes {
     return new RebalanceView(
         targetBytes,
         plan,
-        DrainView.from(
-            DirectoryCalls.executeOrThrow(directory, start).getDrain(), List.of(), List.of()));
+        inspector.describeDrain(DirectoryCalls.executeOrThrow(directory, start).getDrain()));
   }
 
   @CanIgnoreReturnValue

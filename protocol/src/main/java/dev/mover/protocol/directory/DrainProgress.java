@@ -38,10 +38,6 @@ final class DrainProgress {
     this.tables = tables;
   }
 
-  static boolean isUnfinished(DrainRecordOrBuilder drain) {
-    return drain.getState() == State.RUNNING || drain.getState() == State.PAUSED;
-  }
-
   /** Returns whether {@code drain} should begin a move of {@code resource}. */
   boolean isCandidate(DrainRecordOrBuilder drain, ResourceRecord resource) {
     String key = joinKey(drain.getNamespace(), resource.getId());
@@ -146,7 +142,7 @@ final class DrainProgress {
     tables
         .drains
         .find(namespace)
-        .filter(DrainProgress::isUnfinished)
+        .filter(Drains::isUnfinished)
         .ifPresent(
             drain ->
                 tables.drains.put(
@@ -202,7 +198,7 @@ final class DrainProgress {
 
   private void addFailure(
       DrainRecord.Builder drain, ResourceRecord resource, String reason, boolean permanent) {
-    if (!isUnfinished(drain) || !isCandidate(drain, resource)) {
+    if (!Drains.isUnfinished(drain) || !isCandidate(drain, resource)) {
       return;
     }
     String key = joinKey(drain.getNamespace(), resource.getId());

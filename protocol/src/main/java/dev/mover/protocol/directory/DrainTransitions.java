@@ -55,7 +55,7 @@ final class DrainTransitions {
     requireIdentifier("drain id", start.getDrainId());
     DrainRecord previous = tables.drains.find(namespace).orElse(DrainRecord.getDefaultInstance());
     require(
-        !DrainProgress.isUnfinished(previous),
+        !Drains.isUnfinished(previous),
         "namespace %s already has a %s drain",
         namespace,
         previous.getState());
@@ -102,7 +102,7 @@ final class DrainTransitions {
       return;
     }
     require(
-        DrainProgress.isUnfinished(drain)
+        Drains.isUnfinished(drain)
             || (drain.getState() == State.FAILED && action != UpdateDrain.Action.PAUSE),
         "the drain of %s is %s",
         namespace,

@@ -1,14 +1,20 @@
 package dev.mover.protocol.directory;
 
 import dev.mover.protocol.DrainRecord;
+import dev.mover.protocol.DrainRecordOrBuilder;
 
 /** Predicates on drain records. */
 public final class Drains {
   private Drains() {}
 
+  public static boolean isUnfinished(DrainRecordOrBuilder drain) {
+    return drain.getState() == DrainRecord.State.RUNNING
+        || drain.getState() == DrainRecord.State.PAUSED;
+  }
+
   /** Returns whether only the evidence from the namespace's own log and disks is missing. */
   public static boolean awaitsConfirmation(DrainRecord drain) {
-    return DrainProgress.isUnfinished(drain)
+    return isUnfinished(drain)
         && drain.getNeedsConfirmation()
         && drain.getRemainingCount() == 0
         && drain.getActiveCount() == 0;

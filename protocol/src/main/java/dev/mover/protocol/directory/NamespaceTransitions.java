@@ -30,7 +30,7 @@ final class NamespaceTransitions {
         tables
             .drains
             .find(name)
-            .filter(drain -> DrainProgress.isUnfinished(drain) && !drain.getPartial())
+            .filter(drain -> Drains.isUnfinished(drain) && !drain.getPartial())
             .isPresent();
     require(
         state != State.OPEN || !draining,

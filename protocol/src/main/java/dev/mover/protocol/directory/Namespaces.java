@@ -14,6 +14,13 @@ public final class Namespaces {
         || namespace.getCondition() == Condition.DECLARED_LOST;
   }
 
+  /** Returns whether the namespace holds no resource, and none can arrive. */
+  public static boolean isVacated(NamespaceRecord namespace) {
+    return namespace.getState() == NamespaceRecord.State.CLOSED
+        && namespace.getResourceCount() == 0
+        && namespace.getInboundMoveCount() == 0;
+  }
+
   /** Returns whether the recorded incarnation never serves again. */
   public static boolean isFenced(NamespaceRecord namespace) {
     return namespace.getCondition() == Condition.DECLARED_LOST

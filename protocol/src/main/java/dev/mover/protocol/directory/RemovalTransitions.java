@@ -163,9 +163,7 @@ final class RemovalTransitions {
     tables
         .drains
         .find(name)
-        .filter(
-            drain ->
-                DrainProgress.isUnfinished(drain) || drain.getState() == DrainRecord.State.FAILED)
+        .filter(drain -> Drains.isUnfinished(drain) || drain.getState() == DrainRecord.State.FAILED)
         .ifPresent(
             drain ->
                 tables.drains.put(

@@ -82,6 +82,17 @@ public final class DrainEstimator {
         correction * estimateMillis(limits, remainingCount, drain.getPlannedBytes() - copiedBytes));
   }
 
+  /** Returns the rate at which bytes have arrived since the baseline of a running drain, or 0. */
+  public static long computeBytesPerSecond(DrainRecord drain, long activeBytes, long nowMillis) {
+    DrainRecord.ProgressSample baseline = drain.getRateBaseline();
+    long copiedBytes = Math.max(0, drain.getMovedBytes() + activeBytes - baseline.getCopiedBytes());
+    double elapsedMillis =
+        Math.max(SMOOTHING_MILLIS, (double) (nowMillis - baseline.getTimeMillis()));
+    return drain.getState() == DrainRecord.State.RUNNING
+        ? Math.round(1000.0 * copiedBytes / elapsedMillis)
+        : 0;
+  }
+
   private static PlanDrainResponse.Destination describeDestination(
       NamespaceStatus status, Map<String, LongSummaryStatistics> placed) {
     String name = status.getRecord().getName();

@@ -24,6 +24,7 @@ public final class NamespaceContents {
   private final List<String> examples = new ArrayList<>();
   private final List<String> unreachableNodeIds = new ArrayList<>();
   private long itemCount;
+  private boolean isUnlinking;
 
   private NamespaceContents(boolean isRemoval) {
     this.isRemoval = isRemoval;
@@ -52,7 +53,11 @@ public final class NamespaceContents {
       }
     }
     if (isRemoval) {
-      if (itemCount == 0 && scan.getDirectoryCount() > 0) {
+      scan.getKeptReplicasList()
+          .forEach(
+              kept -> addItem(kept.getReport().getPath() + " on " + kept.getReport().getNodeId()));
+      isUnlinking = itemCount == 0 && scan.getDirectoryCount() > 0;
+      if (isUnlinking) {
         addItem(scan.getDirectoryCount() + " replicas that are not unlinked yet");
       }
       unreachableNodeIds.addAll(scan.getUnreachableNodesList());
@@ -75,6 +80,23 @@ public final class NamespaceContents {
         : Optional.of(
             "the disks of %s cannot be checked; start or replace each"
                 .formatted(String.join(", ", unreachableNodeIds)));
+  }
+
+  /** Returns {@link #findObstacle} with its remedy. */
+  Optional<Blocker> findBlocker() {
+    if (isUnlinking) {
+      return Optional.of(Blocker.SWEEP_PENDING);
+    }
+    return findObstacle()
+        .map(
+            obstacle ->
+                itemCount == 0
+                    ? new Blocker(Blocker.Kind.NO_EVIDENCE, obstacle, null)
+                    : new Blocker(
+                        Blocker.Kind.UNEXPLAINED_DATA,
+                        obstacle
+                            + ". No sweep deletes it: review each path, then move it out of the data directory",
+                        "mover audit"));
   }
 
   private void addItem(String description) {

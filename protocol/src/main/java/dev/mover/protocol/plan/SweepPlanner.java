@@ -45,12 +45,15 @@ import java.util.stream.Collectors;
  * follows an inspection that finds no replica on any member.
  *
  * @param inspections the inspections that this sweep has made
+ * @param dryRun reads the record of the current copy in place of inspecting its files
  */
 record SweepPlanner(
     ResourceRecord resource,
     Map<Route, CopyRecord> records,
     Map<Route, InspectResponse> inspections,
     SweepPolicy policy,
+    ClusterHealth health,
+    boolean dryRun,
     long nowMillis) {
 
   /** Returns Wait if the copy is kept, and Done if it needs no further cleanup. */
@@ -153,11 +156,10 @@ record SweepPlanner(
       case ABSENT, STAGING, ACTIVE, PAUSED, UNRECOGNIZED -> keepUnexplained("as moved", copy);
       case SEALED -> new Plan.Wait("its move has not retired it yet");
       case RETIRED ->
-          waitUntilExpired("retained", copy.getRetiredAtMillis(), policy.oldCopyRetention())
-              .or(this::planCurrentCopyCheck)
+          planReclaimChecks(address, copy)
               .orElseGet(() -> address.planCommand(command -> command.setQuarantine(quarantine)));
       case QUARANTINED ->
-          planCurrentCopyCheck()
+          planReclaimChecks(address, copy)
               .orElseGet(
                   () ->
                       address.planCommand(
@@ -171,6 +173,13 @@ record SweepPlanner(
                           .setCopy(copy.getId())
                           .setReason(describeDivergence(copy))));
     };
+  }
+
+  private Optional<Plan> planReclaimChecks(CopyAddress address, CopyRecord copy) {
+    return new ReclaimPreconditions(policy, health, nowMillis)
+        .findBlocker(resource, address.namespace(), copy)
+        .<Plan>map(blocker -> new Plan.Wait(blocker.formatLine()))
+        .or(this::planCurrentCopyCheck);
   }
 
   /** Returns empty once the resource is purged or its current copy has all its replicas intact. */
@@ -188,16 +197,23 @@ record SweepPlanner(
     if (current.getPurged()) {
       return Optional.empty();
     }
+    CopyAddress address = new CopyAddress(resource.getId(), route);
+    if (dryRun && !Copies.isCurrent(current)) {
+      return Optional.of(
+          records.containsKey(route)
+              ? keepForCurrentCopy(route, current.getState().name())
+              : address.planRead());
+    }
     InspectResponse inspection = inspections.get(route);
     if (inspection == null) {
-      CopyAddress address = new CopyAddress(resource.getId(), route);
       return Optional.of(Plan.runStep(new Step.Inspect(address.namespace(), address.id())));
     }
     List<ReplicaReport> reports = inspection.getReportsList();
     Redundancy redundancy = new Redundancy(reports.size(), inspection.getConfiguredReplicaCount());
     if (!redundancy.isFull()) {
       return Optional.of(
-          new Plan.Wait("the current copy's " + redundancy.describeShortage(route.getNamespace())));
+          new Plan.Wait(
+              ClusterHealth.describeShortage(route.getNamespace(), redundancy).formatLine()));
     }
     String defects = describeReports(reports, ReplicaReport.Condition.INTACT);
     if (Copies.isCurrent(current) && !reports.isEmpty() && defects.isEmpty()) {
@@ -205,8 +221,11 @@ record SweepPlanner(
     }
     String condition =
         Copies.isCurrent(current) ? "not intact: " + defects : current.getState().name();
-    return Optional.of(
-        new Plan.Wait("the current copy in %s is %s".formatted(route.getNamespace(), condition)));
+    return Optional.of(keepForCurrentCopy(route, condition));
+  }
+
+  private static Plan keepForCurrentCopy(Route route, String condition) {
+    return new Plan.Wait("the current copy in %s is %s".formatted(route.getNamespace(), condition));
   }
 
   /** A period of zero has always passed, whatever the skew between the two clocks. */

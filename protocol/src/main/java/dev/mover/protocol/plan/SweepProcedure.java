@@ -56,6 +56,7 @@ public final class SweepProcedure {
   }
 
   private final SweepPolicy policy;
+  private final ClusterHealth health;
   private final boolean dryRun;
   private final String name;
   private final Map<Route, CopyRecord> records;
@@ -77,6 +78,16 @@ public final class SweepProcedure {
       Map<Route, CopyRecord> knownRecords,
       SweepPolicy policy,
       boolean dryRun) {
+    this(resource, knownRecords, policy, ClusterHealth.UNKNOWN, dryRun);
+  }
+
+  public SweepProcedure(
+      ResourceRecord resource,
+      Map<Route, CopyRecord> knownRecords,
+      SweepPolicy policy,
+      ClusterHealth health,
+      boolean dryRun) {
+    this.health = health;
     this.resource = resource;
     this.name = resource.getName();
     this.records = new HashMap<>(knownRecords);
@@ -102,16 +113,17 @@ public final class SweepProcedure {
       if (initialState == null && records.containsKey(route)) {
         initialState = getState(route);
       }
-      switch (new SweepPlanner(resource, records, inspections, policy, nowMillis).planCopy(route)) {
+      switch (new SweepPlanner(resource, records, inspections, policy, health, dryRun, nowMillis)
+          .planCopy(route)) {
         case Plan.Done _ -> {}
         case Plan.Wait(String reason) -> {
-          keepCopy(route, reason);
+          keepCopy(route, reason, nowMillis);
           revisitAtMillis = Math.min(revisitAtMillis, findEligibilityMillis(route, nowMillis));
         }
         case Plan.Run(List<Step> steps) -> {
           Step step = steps.getFirst();
           if (step.equals(previousStep)) {
-            keepCopy(route, previousFailure);
+            keepCopy(route, previousFailure, nowMillis);
           } else if (dryRun && !isAllowedInDryRun(route, step)) {
             reportDryRun(route, step, nowMillis);
           } else {
@@ -132,7 +144,15 @@ public final class SweepProcedure {
         Route route = getRoute(step, result.getRecord());
         records.put(route, result.getRecord());
         inspections.remove(route);
-        previousFailure = result.getRejection();
+        boolean lacksReport =
+            step instanceof Step.Execute execute
+                && execute.command().hasReclaim()
+                && getState(route) == CopyState.QUARANTINED;
+        previousFailure =
+            lacksReport
+                ? "a node of %s did not report its files; `mover node list` shows which nodes are down"
+                    .formatted(route.getNamespace())
+                : result.getRejection();
       }
       case Reply.InspectReply(InspectResponse response) -> {
         Route route = getRoute(step, response.getRecord());
@@ -229,9 +249,9 @@ public final class SweepProcedure {
     if (!(step instanceof Step.UpdateDirectory(DirectoryCommand command))) {
       reclaimedCopies.add(describeCopy(route, getState(route), describeEligibility(route)));
     } else if (command.hasRecordDiverged()) {
-      keepCopy(route, command.getRecordDiverged().getReason());
+      keepCopy(route, command.getRecordDiverged().getReason(), nowMillis);
     } else if (command.getRecordDeleted().getReplicasRemain()) {
-      keepCopy(route, "purged, but not yet unlinked on every member");
+      keepCopy(route, "purged, but not yet unlinked on every member", nowMillis);
     } else if (command.hasSetClosed()) {
       resource = Resources.applyClosedHint(resource, command.getSetClosed(), nowMillis).build();
       pendingRoutes.addLast(route);
@@ -246,8 +266,18 @@ public final class SweepProcedure {
     };
   }
 
-  private void keepCopy(Route route, String reason) {
-    keptCopies.add(describeCopy(route, getState(route), reason));
+  private void keepCopy(Route route, String reason, long nowMillis) {
+    CopyRecord copy = records.getOrDefault(route, CopyRecord.getDefaultInstance());
+    boolean failedCheck =
+        visitedLeftovers.contains(route)
+            && copy.getState() != CopyState.SEALED
+            && new ReclaimPreconditions(policy, health, nowMillis)
+                .findBlocker(resource, route.getNamespace(), copy)
+                .isEmpty();
+    keptCopies.add(
+        describeCopy(route, copy.getState(), reason).toBuilder()
+            .setFailedCheck(failedCheck)
+            .build());
   }
 
   private CopyState getState(Route route) {

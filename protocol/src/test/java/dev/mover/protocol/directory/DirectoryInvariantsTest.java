@@ -161,7 +161,7 @@ class DirectoryInvariantsTest {
                           move.getCommitted()
                               && move.getSource().getNamespace().equals(namespace)));
     }
-    if (DrainProgress.isUnfinished(drain)) {
+    if (Drains.isUnfinished(drain)) {
       assertThat(drain.getActiveCount() + drain.getRemainingCount())
           .isGreaterThan(drain.getFailedCount());
     }

@@ -293,6 +293,7 @@ paths:
       parameters:
       - {name: state, in: query, schema: {$ref: '#/components/schemas/MoveState'}}
       - {name: namespace, in: query, schema: {type: string}}
+      - {name: name, in: query, schema: {type: string}}
       - {name: latest, in: query, schema: {type: boolean}}
       - {name: limit, in: query, schema: {type: integer, format: int64}}
       - {name: cursor, in: query, schema: {type: string}}

@@ -1,5 +1,6 @@
 import { createBadge, createNote, createSvgElement } from "./dom.js";
 import { formatTime } from "./format.js";
+import { splitAtGaps } from "./series.js";
 
 const PLOT = { left: 76, right: 394, top: 8, bottom: 118 };
 
@@ -17,10 +18,13 @@ export function createBar(segments) {
   );
 }
 
-/** Plots each series, `{label, color, connected, points: [{timeMillis, value}]}`, against time. */
+/**
+ * Plots each series, `{label, color, connected, points: [{timeMillis, value}]}`, against time. A
+ * null value is a gap.
+ */
 export function createChart(seriesList, formatValue, emptyText) {
   const points = seriesList.flatMap((series) => series.points);
-  if (points.length === 0) {
+  if (points.every((point) => point.value === null)) {
     return createNote(emptyText);
   }
   const startMillis = Math.min(...points.map((point) => point.timeMillis));
@@ -37,7 +41,7 @@ export function createChart(seriesList, formatValue, emptyText) {
       [0, 0.5, 1].map((fraction) => createGridLine(fraction, formatValue(maxValue * fraction))),
       createLabel(PLOT.left, PLOT.bottom + 16, "start", formatTime(startMillis)),
       createLabel(PLOT.right, PLOT.bottom + 16, "end", formatTime(endMillis)),
-      seriesList.map((series) => createSeries(series, series.points.map(projectPoint))),
+      seriesList.map((series) => createSeries(series, projectPoint)),
     ),
     seriesList.map((series) => createBadge(series.label, series.color)),
   ];
@@ -47,12 +51,15 @@ function projectFraction(fraction) {
   return PLOT.bottom - (PLOT.bottom - PLOT.top) * fraction;
 }
 
-function createSeries({ color, connected }, coordinates) {
+function createSeries({ color, connected, points }, projectPoint) {
+  const segments = splitAtGaps(points).map((segment) => segment.map(projectPoint));
+  const createLine = (segment) => createSvgElement("polyline", { points: segment.join(" ") });
+  const r = connected ? 1.2 : 2;
   return createSvgElement(
     "g",
     { class: color },
-    connected ? createSvgElement("polyline", { points: coordinates.join(" ") }) : [],
-    coordinates.map(([cx, cy]) => createSvgElement("circle", { cx, cy, r: connected ? 1.2 : 2 })),
+    connected ? segments.map(createLine) : [],
+    segments.flat().map(([cx, cy]) => createSvgElement("circle", { cx, cy, r })),
   );
 }
 

@@ -1,5 +1,7 @@
 // Element constructors. A string child always becomes a text node, never markup.
 
+const MAX_CLICK_MILLIS = 3000;
+
 function fillElement(element, attributes, children) {
   Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
   element.append(...children.flat(Infinity));
@@ -19,6 +21,11 @@ export function createBadge(text, color) {
   return createElement("span", { class: `badge ${color}` }, text);
 }
 
+/** `action` names the button's handler in main.js. */
+export function createButton(label, action, attributes) {
+  return createElement("button", { type: "button", "data-action": action, ...attributes }, label);
+}
+
 export function createNote(text) {
   return createElement("p", { class: "note" }, text);
 }
@@ -28,30 +35,91 @@ export function createTable(rows, columns, emptyText) {
   if (rows.length === 0) {
     return emptyText ? createNote(emptyText) : [];
   }
-  const createRow = (tag, cells) =>
+  const headings = Object.keys(columns);
+  const createRow = (row) =>
     createElement(
       "tr",
-      {},
-      cells.map((cell) => createElement(tag, {}, cell)),
+      row.id ? { "data-key": row.id } : {},
+      headings.map((label) => createElement("td", { "data-label": label }, columns[label](row))),
     );
-  const renderCells = (row) => Object.values(columns).map((renderCell) => renderCell(row));
+  const headerCells = headings.map((heading) => createElement("th", {}, heading));
   return createElement(
     "table",
     {},
-    createElement("thead", {}, createRow("th", Object.keys(columns))),
-    createElement(
-      "tbody",
-      {},
-      rows.map((row) => createRow("td", renderCells(row))),
-    ),
+    createElement("thead", {}, createElement("tr", {}, headerCells)),
+    createElement("tbody", {}, rows.map(createRow)),
   );
 }
 
-/** Keeps unchanged content, so that a refresh does not clear the focus or the text selection. */
+/** The content that waits for the end of a click, by panel id; null while there is no click. */
+let deferredContent = null;
+
+/** Keeps a row from moving away between the press and the release of a pointer. */
+export function deferUpdatesDuringClicks() {
+  let timer;
+  const scheduleUpdates = (delayMillis) => {
+    clearTimeout(timer);
+    timer = setTimeout(() => {
+      const contentById = deferredContent;
+      deferredContent = null;
+      contentById?.forEach((content, id) => setContent(id, content));
+    }, delayMillis);
+  };
+  document.addEventListener("pointerdown", () => {
+    deferredContent ??= new Map();
+    scheduleUpdates(MAX_CLICK_MILLIS); // A menu consumes the release.
+  });
+  document.addEventListener("pointerup", () => scheduleUpdates(0));
+}
+
+/** Updates a panel in place, which keeps its focus, text selection and typed input. */
 export function setContent(id, content) {
-  const container = document.getElementById(id);
-  const replacement = fillElement(container.cloneNode(), {}, [content]);
-  if (!container.isEqualNode(replacement)) {
-    container.replaceChildren(...replacement.childNodes);
+  if (deferredContent) {
+    deferredContent.set(id, content);
+  } else {
+    updateChildren(document.getElementById(id), createElement("div", {}, content));
   }
+}
+
+/** Identifies each child by its `data-key` or node name, and its index among those that share it. */
+function indexChildren(parent) {
+  const groups = Map.groupBy(parent.childNodes, (node) => node.dataset?.key ?? node.nodeName);
+  return new Map(
+    [...groups].flatMap(([key, nodes]) => nodes.map((node, index) => [`${key}:${index}`, node])),
+  );
+}
+
+function updateChildren(parent, template) {
+  const templatesByKey = indexChildren(template);
+  const nodesByTemplate = new Map();
+  for (const [key, node] of indexChildren(parent)) {
+    if (templatesByKey.has(key)) {
+      nodesByTemplate.set(templatesByKey.get(key), node);
+      updateNode(node, templatesByKey.get(key));
+    } else {
+      node.remove();
+    }
+  }
+  [...template.childNodes].forEach((child, index) => {
+    const node = nodesByTemplate.get(child) ?? child;
+    if (parent.childNodes[index] !== node) {
+      parent.insertBefore(node, parent.childNodes[index] ?? null);
+    }
+  });
+}
+
+function updateNode(node, template) {
+  if (node.isEqualNode(template)) {
+    return;
+  }
+  if (node.nodeType === Node.TEXT_NODE) {
+    node.data = template.data;
+    return;
+  }
+  node
+    .getAttributeNames()
+    .filter((name) => !template.hasAttribute(name))
+    .forEach((name) => node.removeAttribute(name));
+  [...template.attributes].forEach(({ name, value }) => node.setAttribute(name, value));
+  updateChildren(node, template);
 }

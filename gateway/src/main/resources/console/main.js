@@ -1,154 +1,158 @@
-// Sign-in and polling. The console only reads.
+// The session, the operator's actions, and the warning about stale data.
 
-import { createNote, setContent } from "./dom.js";
-import { formatTime } from "./format.js";
-import { parsePushBuckets } from "./series.js";
-import * as views from "./views.js";
+import { AuthenticationError, TOKEN_KEY, fetchJson, postJson } from "./api.js";
+import { createNote, deferUpdatesDuringClicks, setContent } from "./dom.js";
+import { formatDuration, formatTime } from "./format.js";
+import { pollers, resetState, state } from "./panels.js";
+import { renderDiff } from "./views.js";
 
-const TOKEN_KEY = "mover.token";
-const POLL_INTERVAL_MILLIS = 2000;
-const POLL_TIMEOUT_MILLIS = 30_000;
-const MAX_SAMPLE_COUNT = 300;
-const MOVE_LIMIT = 200;
+const AGE_INTERVAL_MILLIS = 250;
+const COMMAND_TIMEOUT_MILLIS = 30_000;
 
-let samples = [];
-let pollTimer;
-/** The latest request of each kind. The response to an earlier one is ignored. */
-const latestRequests = new Map();
+/** The latest on-demand request of each panel. */
+const controllersByPanelId = new Map();
 
-class AuthenticationError extends Error {}
+function getElement(id) {
+  return document.getElementById(id);
+}
 
-async function fetchResponse(path, signal) {
-  const headers = { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` };
-  const response = await fetch(`/api/v1${path}`, { headers, signal });
-  if (!response.ok) {
-    const body = await response.json().catch(() => null);
-    const message = body?.error?.message ?? `HTTP status ${response.status}`;
-    throw [401, 403].includes(response.status)
-      ? new AuthenticationError(message)
-      : new Error(message);
+function hasToken() {
+  return sessionStorage.getItem(TOKEN_KEY) !== null;
+}
+
+function showDataAge() {
+  const allPollers = Object.values(pollers);
+  const refusal = allPollers.find(({ error }) => error instanceof AuthenticationError)?.error;
+  if (refusal) {
+    signOut();
+    setContent("error", `The token was refused: ${refusal.message}`);
   }
-  return response;
+  if (!hasToken()) {
+    return;
+  }
+  for (const poller of allPollers) {
+    poller.panelIds.forEach((id) => getElement(id).classList.toggle("stale", poller.isStale()));
+  }
+  const ageMillis = Math.max(...allPollers.map((poller) => poller.getAgeMillis()));
+  const stalePollers = allPollers.filter((poller) => poller.isStale());
+  setContent("stale", stalePollers.length ? describeStaleData(stalePollers, ageMillis) : []);
+  if (!document.querySelector("main").hidden) {
+    setContent("updated", `Updated ${formatTime(Date.now() - ageMillis)} UTC`);
+  }
 }
 
-async function fetchJson(path, signal) {
-  return (await fetchResponse(path, signal)).json();
+function describeStaleData(stalePollers, ageMillis) {
+  const age = formatDuration(Math.max(1, Math.floor(ageMillis / 1000)) * 1000);
+  const labels = stalePollers.map((poller) => poller.label).join(", ");
+  const cause = stalePollers.find((poller) => poller.error)?.error.message;
+  return `No update for ${age} (${labels}); retrying. ${cause ?? "The gateway has not answered."}`;
 }
 
-/** Returns a function that tells whether this is still the latest request of its kind. */
-function beginRequest(kind) {
-  const request = Symbol(kind);
-  latestRequests.set(kind, request);
-  return () => latestRequests.get(kind) === request;
+/** Displays the content that `loadContent(signal)` promises, unless a later request replaces it. */
+async function loadPanel(id, loadContent) {
+  controllersByPanelId.get(id)?.abort();
+  controllersByPanelId.set(id, new AbortController());
+  const { signal } = controllersByPanelId.get(id);
+  setContent(id, createNote("Loading…"));
+  const content = await loadContent(signal).catch((error) => createNote(error.message));
+  if (!signal.aborted) {
+    setContent(id, content);
+    getElement(id).scrollIntoView({ block: "nearest" });
+  }
 }
 
-function fetchOverview() {
-  const signal = AbortSignal.timeout(POLL_TIMEOUT_MILLIS);
-  const state = document.getElementById("move-filter").value;
-  return Promise.all([
-    fetchJson("/namespaces", signal),
-    fetchJson("/drains", signal),
-    fetchJson(`/moves?latest=true&limit=${MOVE_LIMIT}`, signal),
-    state && fetchJson(`/moves?state=${state}&limit=${MOVE_LIMIT}`, signal),
-    fetchJson(`/moves?state=DIVERGED&limit=${MOVE_LIMIT}`, signal),
-    fetchJson("/sweeps?limit=20", signal),
-    fetchResponse("/metrics", signal).then((response) => response.text()),
-  ]);
+async function selectDetails(id, selection) {
+  Object.assign(state, selection);
+  pollers[id].stopPolling();
+  setContent(id, createNote("Loading…"));
+  await pollers[id].startPolling();
+  getElement(id).scrollIntoView({ block: "nearest" });
 }
 
-function showOverview([namespaces, drains, latestMoves, filteredMoves, diverged, sweeps, metrics]) {
-  const sample = {
-    timeMillis: Date.now(),
-    drains: drains.items,
-    pushBuckets: parsePushBuckets(metrics),
-  };
-  samples = [...samples, sample].slice(-MAX_SAMPLE_COUNT);
-  setContent("namespaces", views.renderNamespaces(namespaces.items));
-  setContent("drains", views.renderDrains(samples));
-  setContent("throughput", views.renderThroughput(samples));
-  setContent("latency", views.renderLatency(samples));
-  setContent("cutovers", views.renderCutovers(latestMoves.items));
-  setContent(
-    "moves",
-    views.renderMoves(filteredMoves || { items: latestMoves.items.toReversed() }),
-  );
-  setContent("diverged", views.renderDivergedMoves(diverged));
-  setContent("sweeps", views.renderSweeps(sweeps.items));
-  setContent("updated", `Updated ${formatTime(sample.timeMillis)} UTC`);
+async function sendDrainCommand(namespace, command, fields = {}) {
   setContent("error", []);
-  document.querySelector("main").hidden = false;
-}
-
-async function pollOverview() {
-  clearTimeout(pollTimer);
-  const isLatest = beginRequest("overview");
   try {
-    const overview = await fetchOverview();
-    if (isLatest()) {
-      showOverview(overview);
-    }
+    const path = `/drains/${encodeURIComponent(namespace)}/${command}`;
+    await postJson(path, fields, AbortSignal.timeout(COMMAND_TIMEOUT_MILLIS));
   } catch (error) {
-    if (isLatest() && error instanceof AuthenticationError) {
-      signOut();
-      setContent("error", `The token was refused: ${error.message}`);
-    } else if (isLatest()) {
-      setContent("error", `The data is out of date; retrying. ${error.message}`);
-    }
+    setContent("error", `'drain ${command} ${namespace}' was not confirmed: ${error.message}`);
   }
-  if (isLatest()) {
-    pollTimer = setTimeout(pollOverview, POLL_INTERVAL_MILLIS);
+  if (hasToken()) {
+    pollers.drains.startPolling();
   }
 }
 
-/** A diff reads every file of the old copy, so details are loaded only on request. */
-async function showDetails({ panel, moveId }) {
-  const isLatest = beginRequest(panel);
-  const path = `/moves/${encodeURIComponent(moveId)}`;
-  setContent(panel, createNote("Loading…"));
-  const request =
-    panel === "diff"
-      ? fetchJson(`${path}/diff`).then(views.renderDiff)
-      : fetchJson(path).then(views.renderTimeline);
-  const content = await request.catch((error) => createNote(error.message));
-  if (isLatest()) {
-    setContent(panel, content);
-    document.getElementById(panel).scrollIntoView({ block: "nearest" });
+function submitLimits(event) {
+  event.preventDefault();
+  const { bandwidth, concurrency } = event.target.elements;
+  if (bandwidth.value || concurrency.value) {
+    sendDrainCommand(event.target.dataset.namespace, "update", {
+      // Rounding down could give 0, which removes the limit.
+      maxBytesPerSecond: bandwidth.value ? Math.ceil(bandwidth.valueAsNumber * 2 ** 20) : undefined,
+      concurrency: concurrency.value ? concurrency.valueAsNumber : undefined,
+    });
+    event.target.reset();
   }
 }
+
+/** The handlers of buttons by `data-action`. Each takes the button's dataset. */
+const ACTIONS = {
+  pause: ({ namespace }) => sendDrainCommand(namespace, "pause"),
+  resume: ({ namespace }) => sendDrainCommand(namespace, "resume"),
+  cancel: ({ namespace }) =>
+    confirm(`Cancel the drain of ${namespace}? Resources that have moved stay where they are.`) &&
+    sendDrainCommand(namespace, "cancel"),
+  timeline: ({ moveId }) => selectDetails("timeline", { moveId }),
+  resource: ({ kind, name }) => selectDetails("resource", { resource: name && { kind, name } }),
+  // A diff reads every file of the old copy, and an audit every record, so neither is polled.
+  diff: ({ moveId }) =>
+    loadPanel("diff", (signal) =>
+      fetchJson(`/moves/${encodeURIComponent(moveId)}/diff`, {}, signal).then(renderDiff),
+    ),
+  audit: () =>
+    loadPanel("audit-progress", async (signal) => {
+      state.audit = await fetchJson("/audit", {}, signal);
+      await pollers.sweeps.startPolling();
+      return [];
+    }),
+};
 
 function applySession() {
-  const hasToken = sessionStorage.getItem(TOKEN_KEY) !== null;
-  document.getElementById("sign-in").hidden = hasToken;
-  document.getElementById("sign-out").hidden = !hasToken;
-  if (hasToken) {
-    pollOverview();
+  getElement("sign-in").hidden = hasToken();
+  getElement("sign-out").hidden = !hasToken();
+  document.querySelector("main").hidden = true;
+  document
+    .querySelectorAll("main div[id], #updated, #error, #stale")
+    .forEach((panel) => setContent(panel.id, []));
+  controllersByPanelId.forEach((controller) => controller.abort());
+  getElement("search").value = "";
+  resetState();
+  for (const poller of Object.values(pollers)) {
+    poller.stopPolling();
+    if (hasToken()) {
+      poller.startPolling();
+    }
   }
 }
 
 function signIn(event) {
   event.preventDefault();
-  sessionStorage.setItem(TOKEN_KEY, document.getElementById("token").value.trim());
+  sessionStorage.setItem(TOKEN_KEY, getElement("token").value.trim());
   event.target.reset();
   applySession();
 }
 
 function signOut() {
   sessionStorage.removeItem(TOKEN_KEY);
-  clearTimeout(pollTimer);
-  latestRequests.clear();
-  samples = [];
-  document.querySelector("main").hidden = true;
-  document
-    .querySelectorAll("main div[id], #updated, #error")
-    .forEach((panel) => panel.replaceChildren());
   applySession();
 }
 
-document.getElementById("sign-in").addEventListener("submit", signIn);
-document.getElementById("sign-out").addEventListener("click", signOut);
-document.getElementById("move-filter").addEventListener("change", pollOverview);
-document.addEventListener(
-  "click",
-  ({ target }) => target.dataset.panel && showDetails(target.dataset),
-);
+getElement("sign-in").addEventListener("submit", signIn);
+getElement("sign-out").addEventListener("click", signOut);
+getElement("drains").addEventListener("submit", submitLimits);
+getElement("search").addEventListener("input", () => pollers.matches.startPolling());
+getElement("move-filter").addEventListener("change", () => pollers.moves.startPolling());
+document.addEventListener("click", ({ target: { dataset } }) => ACTIONS[dataset.action]?.(dataset));
+deferUpdatesDuringClicks();
+setInterval(showDataAge, AGE_INTERVAL_MILLIS);
 applySession();

@@ -1,7 +1,8 @@
 // Rates and quantiles from the samples that this page has taken, oldest first. A sample is
-// `{timeMillis, drains, pushBuckets}`.
+// `{timeMillis, drains}` or `{timeMillis, pushBuckets}`.
 
 const RATE_SAMPLE_COUNT = 5;
+const MAX_SAMPLE_INTERVAL_MILLIS = 4000;
 const PUSH_BUCKET =
   /^mover_write_duration_seconds_bucket\{kind="repository",.*le="([^"]+)"\} (\S+)$/gm;
 
@@ -15,12 +16,34 @@ export function parsePushBuckets(metricsText) {
   return buckets;
 }
 
-/** Returns one point for each interval in which a push finished. */
-export function computeLatencies(samples, quantile) {
-  return samples.slice(1).flatMap(({ timeMillis, pushBuckets }, index) => {
-    const value = computeQuantile(samples[index].pushBuckets, pushBuckets, quantile);
-    return value === null ? [] : [{ timeMillis, value }];
+function isGap(earlier, later) {
+  return later.timeMillis - earlier.timeMillis > MAX_SAMPLE_INTERVAL_MILLIS;
+}
+
+/** Returns the runs of points or samples without a null value or a missed sample between them. */
+export function splitAtGaps(points) {
+  const segments = [];
+  points.forEach((point, index) => {
+    const previous = points[index - 1];
+    if (point.value === null) {
+      return;
+    }
+    if (!previous || previous.value === null || isGap(previous, point)) {
+      segments.push([]);
+    }
+    segments.at(-1).push(point);
   });
+  return segments;
+}
+
+/** Returns one point for each interval. Its value is null if no push finished, or after a gap. */
+export function computeLatencies(samples, quantile) {
+  return samples.slice(1).map((sample, index) => ({
+    timeMillis: sample.timeMillis,
+    value: isGap(samples[index], sample)
+      ? null
+      : computeQuantile(samples[index].pushBuckets, sample.pushBuckets, quantile),
+  }));
 }
 
 /** Interpolates linearly within a bucket. Returns null if the count has not increased. */
@@ -40,18 +63,18 @@ function computeQuantile(before, after, quantile) {
 
 /** Returns the bytes per second of all running drains at each sample. */
 export function computeThroughputs(samples) {
-  return samples.flatMap(({ timeMillis, drains }, index) => {
+  return samples.map(({ timeMillis, drains }, index) => {
     const rates = drains
       .filter((drain) => drain.state === "RUNNING")
       .map((drain) => computeThroughput(samples.slice(0, index + 1), drain))
       .filter((rate) => rate !== null);
-    return rates.length ? [{ timeMillis, value: rates.reduce((sum, rate) => sum + rate) }] : [];
+    return { timeMillis, value: rates.length ? rates.reduce((sum, rate) => sum + rate) : null };
   });
 }
 
 export function computeThroughput(samples, drain) {
   const getBytes = (status) => status.movedBytes + status.activeBytes;
-  return computeRate(samples.slice(-RATE_SAMPLE_COUNT), drain, getBytes);
+  return computeRate(splitAtGaps(samples.slice(-RATE_SAMPLE_COUNT)).at(-1), drain, getBytes);
 }
 
 /** Returns the increase per second, or null if fewer than two samples have the drain. */

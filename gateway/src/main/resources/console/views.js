@@ -1,7 +1,7 @@
 // Each function turns API objects into the content of one panel.
 
 import { createBar, createChart } from "./charts.js";
-import { createBadge, createElement, createNote, createTable } from "./dom.js";
+import { createBadge, createButton, createElement, createNote, createTable } from "./dom.js";
 import {
   formatBandwidth,
   formatCount,
@@ -9,14 +9,15 @@ import {
   formatSize,
   formatTimestamp,
 } from "./format.js";
-import {
-  computeLatencies,
-  computeThroughput,
-  computeThroughputs,
-} from "./series.js";
+import { computeLatencies, computeThroughputs } from "./series.js";
+
+const MAX_KEPT_ROW_COUNT = 200;
 
 const STATE_COLORS = {
-  RUNNING: "active",
+  MOVING: "active",
+  RECLAIMING: "active",
+  BLOCKED: "failed",
+  EMPTY: "healthy",
   COPYING: "active",
   CUTOVER: "warning",
   HELD: "warning",
@@ -34,15 +35,43 @@ const STATE_COLORS = {
   UNREACHABLE: "failed",
 };
 
-function renderState(state) {
+export function renderState(state) {
   return createBadge(state, STATE_COLORS[state] ?? "muted");
 }
 
-function formatOptional(value, formatValue) {
+export function formatOptional(value, formatValue) {
   return value === null ? "–" : formatValue(value);
 }
 
-export function renderNamespaces(namespaces) {
+export function renderHealth(nodes) {
+  const { directory = [], coordinator = [], gateway = [] } = Object.groupBy(nodes, getRole);
+  const countReady = (members) => members.filter((node) => node.ready).length;
+  const hasMajority = countReady(directory) * 2 > directory.length;
+  const roles = [
+    ["Directory", directory, !hasMajority && "No majority: creates and new moves wait"],
+    [
+      "Coordinators",
+      coordinator,
+      !countReady(coordinator) && "No coordinator is running: no move or sweep makes progress",
+    ],
+    ["Gateways", gateway],
+  ];
+  return createTable(roles, {
+    Role: ([label]) => label,
+    Nodes: ([, members, outage]) => [
+      outage ? createBadge(outage, "failed") : [],
+      members.map(renderMember),
+    ],
+  });
+}
+
+function getRole(node) {
+  return node.role;
+}
+
+/** `nodes` have just been probed, whereas a namespace's members are as of their heartbeats. */
+export function renderNamespaces(namespaces, nodes) {
+  const nodesById = new Map(nodes.map((node) => [node.id, node]));
   const columns = {
     Name: (namespace) => namespace.name,
     State: ({ available, state }) =>
@@ -51,7 +80,7 @@ export function renderNamespaces(namespaces) {
     Copies: (namespace) => formatCount(namespace.copyCount),
     "Writes/s": (namespace) => formatCount(namespace.writesPerSecond),
     Disk: renderDisk,
-    Replicas: (namespace) => namespace.members.map(renderMember),
+    Replicas: ({ members }) => members.map((node) => renderMember(nodesById.get(node.id) ?? node)),
   };
   return createTable(namespaces, columns, "No storage node has registered a namespace.");
 }
@@ -74,45 +103,9 @@ function renderMember({ id, ready, leader, repairBacklog }) {
     : createBadge(label, "healthy");
 }
 
-export function renderDrains(samples) {
-  const drains = samples.at(-1).drains;
-  const columns = {
-    Namespace: (drain) => drain.namespace,
-    State: (drain) => renderState(drain.state),
-    Progress: ({ movedCount, failedCount, totalCount }) => [
-      createBar([
-        { fraction: movedCount / totalCount, color: "active" },
-        { fraction: failedCount / totalCount, color: "failed" },
-      ]),
-      `${formatCount(movedCount)} of ${formatCount(totalCount)}`,
-    ],
-    Active: (drain) => `${drain.activeCount} of ${drain.concurrency}`,
-    Failed: (drain) => formatCount(drain.failedCount),
-    Copied: (drain) => formatSize(drain.movedBytes + drain.activeBytes),
-    Throughput: (drain) =>
-      formatOptional(
-        drain.state === "RUNNING" ? computeThroughput(samples, drain) : null,
-        formatBandwidth,
-      ),
-    Limit: (drain) => formatOptional(drain.maxBytesPerSecond || null, formatBandwidth),
-    ETA: (drain) => formatOptional(drain.estimatedRemainingMillis, formatDuration),
-  };
-  return [
-    createTable(drains, columns, "No drain has been started."),
-    createTable(
-      drains.flatMap((drain) => drain.failures),
-      {
-        "Failed resource": (failure) => failure.name,
-        Attempts: (failure) => failure.attemptCount,
-        Reason: (failure) => failure.reason,
-      },
-    ),
-  ];
-}
-
 function createLineSeries(name, color, points, formatValue) {
   return {
-    label: `${name} ${formatValue(points.at(-1)?.value ?? 0)}`,
+    label: `${name} ${formatOptional(points.at(-1)?.value ?? null, formatValue)}`,
     color,
     points,
     connected: true,
@@ -150,8 +143,8 @@ export function renderCutovers(moves) {
   );
 }
 
-function renderMoveButton(move, panel) {
-  return createElement("button", { "data-panel": panel, "data-move-id": move.id }, move.name);
+function renderMoveButton(move, action) {
+  return createButton(move.name, action, { "data-move-id": move.id });
 }
 
 /** Draws the time spent queued, copying and in cutover. */
@@ -173,10 +166,19 @@ function renderPhases(move) {
 }
 
 function renderTruncation(page) {
-  return page.nextCursor ? createNote("The oldest are shown; 'mover move list' has all.") : [];
+  return page.nextCursor ? createNote("Only the oldest are shown; 'mover move list' has all.") : [];
 }
 
-export function renderMoves(page) {
+export function renderMovePage(page) {
+  return [renderTruncation(page), renderMoves(page.items)];
+}
+
+export function renderLatestMoves(moves, limit) {
+  const note = createNote(`Only the latest ${limit} are shown; 'mover move list' has all.`);
+  return [moves.length > limit ? note : [], renderMoves(moves.slice(-limit).reverse())];
+}
+
+export function renderMoves(moves) {
   const columns = {
     Name: (move) => renderMoveButton(move, "timeline"),
     Route: (move) => `${move.from} → ${move.to}`,
@@ -186,7 +188,7 @@ export function renderMoves(page) {
     Cutover: (move) => formatOptional(getCutoverMillis(move), formatDuration),
     Detail: (move) => move.detail,
   };
-  return [createTable(page.items, columns, "No moves."), renderTruncation(page)];
+  return createTable(moves, columns, "No moves.");
 }
 
 export function renderTimeline(move) {
@@ -199,7 +201,8 @@ export function renderTimeline(move) {
     [renderState(move.state), move.finishedAtMillis],
   ];
   return [
-    createElement("h3", {}, `Move ${move.id} of ${move.name}`),
+    createElement("h3", {}, `Move ${move.id} of ${move.name}`, createButton("Close", "timeline")),
+    createElement("p", {}, renderState(move.state), `${formatSize(move.transferredBytes)} copied`),
     createTable(
       events.filter(([, timeMillis]) => timeMillis),
       {
@@ -219,7 +222,7 @@ export function renderDivergedMoves(page) {
     Found: (move) => formatTimestamp(move.finishedAtMillis),
     Reason: (move) => move.detail,
   };
-  return [createTable(page.items, columns, "No old copy has diverged."), renderTruncation(page)];
+  return [renderTruncation(page), createTable(page.items, columns, "No old copy has diverged.")];
 }
 
 export function renderDiff(diff) {
@@ -252,7 +255,35 @@ export function renderDiff(diff) {
   ];
 }
 
-export function renderSweeps(sweeps) {
+/** `sweep` is the latest sweep or audit, if there is one. */
+export function renderKeptCopies(sweep) {
+  if (!sweep) {
+    return createNote("No sweep has run.");
+  }
+  const { dryRun, startedAtMillis, keptCount, reclaimedCount, unexplainedCount } = sweep;
+  const copies = sweep.kept.slice(0, MAX_KEPT_ROW_COUNT);
+  const paths = sweep.unexplained.slice(0, MAX_KEPT_ROW_COUNT);
+  const shownCount = copies.length + paths.length;
+  return [
+    createNote(
+      `${dryRun ? "Audit" : "Sweep"} of ${formatTimestamp(startedAtMillis)}: ` +
+        `${formatCount(reclaimedCount)} ${dryRun ? "eligible" : "reclaimed"}, ` +
+        `${formatCount(keptCount)} kept, ${formatCount(unexplainedCount)} unexplained.`,
+    ),
+    shownCount < keptCount + unexplainedCount
+      ? createNote(`Only ${shownCount} are shown; 'mover audit' has more.`)
+      : [],
+    sweep.errors.map(createNote),
+    createTable(copies, {
+      Name: (copy) => copy.name || copy.resourceId,
+      Namespace: (copy) => copy.namespace,
+      Reason: (copy) => copy.reason,
+    }),
+    createTable(paths, { Node: (entry) => entry.node, "Unexplained path": (entry) => entry.path }),
+  ];
+}
+
+export function renderSweeps({ items, nextCursor }) {
   const columns = {
     Started: (sweep) => formatTimestamp(sweep.startedAtMillis),
     Duration: (sweep) => formatDuration(sweep.finishedAtMillis - sweep.startedAtMillis),
@@ -262,5 +293,6 @@ export function renderSweeps(sweeps) {
     Unexplained: (sweep) => formatCount(sweep.unexplainedCount),
     Errors: (sweep) => sweep.errors.join("; "),
   };
-  return createTable(sweeps, columns, "No sweep has run.");
+  const note = createNote(`Only the latest ${items.length} are shown; 'mover sweep list' has more.`);
+  return [nextCursor ? note : [], createTable(items, columns, "No sweep has run.")];
 }

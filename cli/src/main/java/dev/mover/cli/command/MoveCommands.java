@@ -150,10 +150,16 @@ final class MoveCommands extends CommandSupport {
               names = "--namespace",
               paramLabel = "NS",
               description = "Only moves out of this namespace.")
-          @Nullable String namespace)
+          @Nullable String namespace,
+      @Option(names = "--name", paramLabel = "NAME", description = "Only moves of this resource.")
+          @Nullable String name)
       throws IOException {
     Map<String, Object> query =
-        new RequestFields().add("state", state).add("namespace", namespace).toMap();
+        new RequestFields()
+            .add("state", state)
+            .add("namespace", namespace)
+            .add("name", name)
+            .toMap();
     getOutput()
         .printList(
             consumer -> connect().forEachItem("/moves", query, consumer),

@@ -127,6 +127,24 @@ class ConsoleAcceptanceTest extends ClusterTestBase {
   }
 
   @Test
+  void aSearchSaysWhenItsResultsAreTruncated() {
+    for (int number = 10; number <= 30; number++) {
+      gateway.postJson("/repositories", Map.of("name", "search/" + number));
+    }
+    signIn(gateway.token());
+    browser.waitForText("#health", "leader");
+
+    browser.typeText("#search", "search/");
+    browser.waitForText("#matches", "Only the first 20 matches");
+    browser.typeText("#search", "3");
+    browser.waitForText("#matches", "search/30");
+    assertThat(browser.getText("#matches")).doesNotContain("Only");
+    browser.typeText("#search", "&limit=<b>% é");
+    browser.waitForText("#matches", "No name begins with this text");
+    assertThat(browser.takeErrors()).isEmpty();
+  }
+
+  @Test
   void theLatestMovesAreTheLastOnesBegun() {
     createRepository("console/latest");
     cluster.moveResource("console/latest", "ns-2");

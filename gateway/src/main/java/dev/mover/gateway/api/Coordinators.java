@@ -30,7 +30,9 @@ final class Coordinators {
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
 
   /** {@code moves} are by destination copy. */
-  record Survey(boolean hasCoordinator, Map<CopyId, LiveMove> moves) {}
+  record Survey(boolean hasCoordinator, Map<CopyId, LiveMove> moves) {
+    static final Survey SKIPPED = new Survey(/* hasCoordinator= */ true, Map.of());
+  }
 
   private final RpcClient client;
   private final Topology topology;

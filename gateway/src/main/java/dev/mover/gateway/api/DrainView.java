@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param activeBytes the bytes that the unfinished moves have transferred
  * @param bytesPerSecond the mean since the drain was started, resumed or updated; 0 unless it is
  *     running
- * @param estimatedRemainingMillis whole seconds; null unless the drain is running
+ * @param estimatedRemainingMillis whole seconds; null unless the drain is running and can make
+ *     progress
  * @param failureReason why the drain as a whole cannot complete, or null
  */
 record DrainView(
@@ -73,7 +74,9 @@ record DrainView(
         activeBytes,
         drain.getPlannedBytes(),
         DrainEstimator.computeBytesPerSecond(drain, activeBytes, System.currentTimeMillis()),
-        estimateRemainingMillis(drain, activeBytes),
+        status.verdict() == DrainStatus.Verdict.BLOCKED && liveMoves.isEmpty()
+            ? null
+            : estimateRemainingMillis(drain, activeBytes),
         drain.getStartedAtMillis(),
         drain.getFinishedAtMillis(),
         Strings.emptyToNull(drain.getFailureReason()),

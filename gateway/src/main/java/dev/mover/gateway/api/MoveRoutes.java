@@ -3,11 +3,9 @@ package dev.mover.gateway.api;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
 import dev.mover.gateway.http.HttpError;
-import dev.mover.protocol.CopyId;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
-import dev.mover.protocol.LiveMove;
 import dev.mover.protocol.LiveMovesRequest;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.directory.Moves;
@@ -38,7 +36,7 @@ final class MoveRoutes {
     return List.of(
         ApiRoute.forPost("/moves", this::startMove, "name", "to", "hold"),
         ApiRoute.forGet(
-            "/moves", this::listMoves, "state", "namespace", "latest", "limit", "cursor"),
+            "/moves", this::listMoves, "state", "namespace", "name", "latest", "limit", "cursor"),
         ApiRoute.forGet("/moves/{id}", this::showMove, "waitMillis"),
         ApiRoute.forPost("/moves/{id}/release", this::releaseMove),
         ApiRoute.forPost("/moves/{id}/cancel", this::cancelMove, "waitMillis"),
@@ -123,22 +121,28 @@ final class MoveRoutes {
       filter.setState(state);
     }
     filter.setLatest(request.parameters().getBooleanOrDefault("latest", false));
-    if (filter.getLatest() && (state != null || !namespace.isEmpty())) {
+    if (filter.getLatest()
+        && (state != null || !namespace.isEmpty() || request.parameters().hasField("name"))) {
       throw HttpError.invalidArgument(
-          "field 'latest' cannot be combined with 'state' or 'namespace'");
+          "field 'latest' cannot be combined with 'name', 'state' or 'namespace'");
     }
+    String resourceId =
+        request.parameters().hasField("name")
+            ? DirectoryCalls.getResource(directory, request.parameters().getString("name")).getId()
+            : null;
     DirectoryPage page = directory.query(request.createPageQuery().setMoves(filter).build());
     if (page.getMovesCount() == 0) {
       DirectoryCalls.checkNamespaceFilter(topology, namespace);
     }
-    Map<CopyId, LiveMove> liveMoves =
+    Coordinators.Survey survey =
         page.getMovesList().stream().anyMatch(Moves::isUnfinished)
-            ? coordinators.fetchLiveMoves(
+            ? coordinators.surveyMoves(
                 LiveMovesRequest.newBuilder().setSourceNamespace(namespace).build())
-            : Map.of();
+            : Coordinators.Survey.SKIPPED;
     return Page.of(
         page.getMovesList().stream()
-            .map(move -> MoveView.of(move, liveMoves))
+            .filter(move -> resourceId == null || move.getResourceId().equals(resourceId))
+            .map(move -> describeMove(move, survey))
             .filter(move -> state == null || move.state() == state),
         page);
   }
@@ -146,8 +150,17 @@ final class MoveRoutes {
   private MoveView describeMove(MoveRecord move) throws IOException {
     LiveMovesRequest request =
         LiveMovesRequest.newBuilder().setResourceId(move.getResourceId()).build();
-    return MoveView.of(
-        move, Moves.isUnfinished(move) ? coordinators.fetchLiveMoves(request) : Map.of());
+    return describeMove(
+        move,
+        Moves.isUnfinished(move) ? coordinators.surveyMoves(request) : Coordinators.Survey.SKIPPED);
+  }
+
+  private static MoveView describeMove(MoveRecord move, Coordinators.Survey survey) {
+    MoveRecord.Builder described = move.toBuilder();
+    if (Moves.isUnfinished(move) && !survey.hasCoordinator()) {
+      described.getProgressBuilder().setDetail("no coordinator is running; start one");
+    }
+    return MoveView.of(described.build(), survey.moves());
   }
 
   private MoveRecord getMove(ApiRequest request) throws IOException {

@@ -30,7 +30,18 @@ public final class ConsoleService implements HttpService {
     }
     loadFile("/console/console.css", "console.css", "text/css");
     for (String name :
-        List.of("main.js", "views.js", "charts.js", "dom.js", "format.js", "series.js")) {
+        List.of(
+            "main.js",
+            "api.js",
+            "poller.js",
+            "panels.js",
+            "drain-views.js",
+            "resource-views.js",
+            "views.js",
+            "charts.js",
+            "dom.js",
+            "format.js",
+            "series.js")) {
       loadFile("/console/" + name, name, "text/javascript");
     }
   }

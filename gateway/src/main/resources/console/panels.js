@@ -1,0 +1,144 @@
+// What each panel requests, and which views display it.
+
+import { fetchAllItems, fetchJson, fetchResponse } from "./api.js";
+import { setContent } from "./dom.js";
+import { renderDrains } from "./drain-views.js";
+import { renderResource, renderSearchResults } from "./resource-views.js";
+import { parsePushBuckets } from "./series.js";
+import { Poller } from "./poller.js";
+import * as views from "./views.js";
+
+const MAX_SAMPLE_COUNT = 300;
+const MOVE_LIMIT = 200;
+const SWEEP_LIMIT = 20;
+const SEARCH_LIMIT = 20;
+const HISTORY_PAGE_SIZE = 10_000;
+const PATHS_BY_KIND = { repository: "/repositories", volume: "/volumes" };
+
+/** The samples and the operator's selections. */
+export const state = {};
+
+export function resetState() {
+  Object.assign(state, {
+    drainSamples: [],
+    pushSamples: [],
+    moveId: null,
+    resource: null,
+    history: null,
+    audit: null,
+  });
+}
+
+function appendSample(samples, fields) {
+  return [...samples, { timeMillis: Date.now(), ...fields }].slice(-MAX_SAMPLE_COUNT);
+}
+
+function fetchMove(moveId, signal) {
+  return moveId && fetchJson(`/moves/${encodeURIComponent(moveId)}`, {}, signal);
+}
+
+async function fetchHealth(signal) {
+  return [await fetchAllItems("/nodes", {}, signal), await fetchAllItems("/namespaces", {}, signal)];
+}
+
+function showHealth([nodes, namespaces]) {
+  setContent("health", views.renderHealth(nodes));
+  setContent("namespaces", views.renderNamespaces(namespaces, nodes));
+  document.querySelector("main").hidden = false;
+}
+
+function showDrains(drains) {
+  state.drainSamples = appendSample(state.drainSamples, { drains });
+  setContent("drains", renderDrains(state.drainSamples));
+  setContent("throughput", views.renderThroughput(state.drainSamples));
+}
+
+function showLatency(metrics) {
+  state.pushSamples = appendSample(state.pushSamples, { pushBuckets: parsePushBuckets(metrics) });
+  setContent("latency", views.renderLatency(state.pushSamples));
+}
+
+async function fetchMoves(signal) {
+  const filter = document.getElementById("move-filter").value;
+  return [
+    // The additional move shows whether the list is truncated.
+    await fetchJson("/moves", { latest: true, limit: MOVE_LIMIT + 1 }, signal),
+    filter && (await fetchJson("/moves", { state: filter, limit: MOVE_LIMIT }, signal)),
+    await fetchJson("/moves", { state: "DIVERGED", limit: MOVE_LIMIT }, signal),
+  ];
+}
+
+function showMoves([latest, filtered, diverged]) {
+  setContent("cutovers", views.renderCutovers(latest.items));
+  setContent(
+    "moves",
+    filtered ? views.renderMovePage(filtered) : views.renderLatestMoves(latest.items, MOVE_LIMIT),
+  );
+  setContent("diverged", views.renderDivergedMoves(diverged));
+}
+
+function showSweeps(page) {
+  const [sweep] = page.items;
+  const isAuditLater = state.audit && !(sweep?.finishedAtMillis > state.audit.startedAtMillis);
+  setContent("sweeps", views.renderSweeps(page));
+  setContent("kept", views.renderKeptCopies(isAuditLater ? state.audit : sweep));
+}
+
+function searchResources(signal) {
+  const prefix = document.getElementById("search").value.trim();
+  const paths = prefix ? Object.values(PATHS_BY_KIND) : [];
+  return Promise.all(paths.map((path) => fetchJson(path, { prefix, limit: SEARCH_LIMIT }, signal)));
+}
+
+/** Listing a resource's moves reads the whole history, so it is repeated only after a change. */
+async function fetchResource(signal) {
+  if (!state.resource) {
+    return null;
+  }
+  const { kind, name } = state.resource;
+  const query = { name, replicas: false };
+  const resource = await fetchJson(`${PATHS_BY_KIND[kind]}/show`, query, signal);
+  const key = JSON.stringify(resource, ["id", "epoch", "moveId", "copies", "state"]);
+  if (state.history?.key !== key) {
+    const moves = await fetchAllItems("/moves", { name, limit: HISTORY_PAGE_SIZE }, signal);
+    state.history = { key, moves };
+  }
+  const { moves } = state.history;
+  const lastMove = await fetchMove(moves.at(-1)?.id, signal);
+  return { resource, moves: lastMove ? moves.with(-1, lastMove) : moves };
+}
+
+/** Returns the poller of one panel, which is empty while `fetchData` gives null. */
+function createPanelPoller(id, fetchData, renderData) {
+  return new Poller(id, [id], fetchData, (data) => setContent(id, data ? renderData(data) : []));
+}
+
+export const pollers = {
+  health: new Poller("health", ["health", "namespaces"], fetchHealth, showHealth),
+  drains: new Poller(
+    "drains",
+    ["drains", "throughput"],
+    (signal) => fetchAllItems("/drains", {}, signal),
+    showDrains,
+  ),
+  latency: new Poller(
+    "push latency",
+    ["latency"],
+    async (signal) => (await fetchResponse("/metrics", { signal })).text(),
+    showLatency,
+  ),
+  moves: new Poller("moves", ["moves", "cutovers", "diverged"], fetchMoves, showMoves),
+  sweeps: new Poller(
+    "sweeps",
+    ["sweeps", "kept"],
+    (signal) => fetchJson("/sweeps", { limit: SWEEP_LIMIT }, signal),
+    showSweeps,
+  ),
+  matches: createPanelPoller("matches", searchResources, renderSearchResults),
+  resource: createPanelPoller("resource", fetchResource, renderResource),
+  timeline: createPanelPoller(
+    "timeline",
+    (signal) => fetchMove(state.moveId, signal),
+    views.renderTimeline,
+  ),
+};

@@ -1,0 +1,39 @@
+// The results of a search, and one resource's copies and moves.
+
+import { createButton, createElement, createNote, createTable } from "./dom.js";
+import { formatCount } from "./format.js";
+import { renderMoves, renderState } from "./views.js";
+
+/** `pages` has one page for each kind of resource, or none if nothing was typed. */
+export function renderSearchResults(pages) {
+  const resources = pages
+    .flatMap((page) => page.items)
+    .sort((left, right) => left.name.localeCompare(right.name));
+  const columns = {
+    Name: ({ name, kind }) =>
+      createButton(name, "resource", { "data-name": name, "data-kind": kind }),
+    Kind: ({ kind, closed }) =>
+      closed ? `${kind}, ${kind === "volume" ? "closed" : "deleted"}` : kind,
+    Namespace: ({ namespace, moveId }) => (moveId ? `${namespace}, moving` : namespace),
+  };
+  return [
+    pages.some((page) => page.nextCursor)
+      ? createNote(`Only the first ${resources.length} matches are shown; type more of the name.`)
+      : [],
+    createTable(resources, columns, pages.length > 0 && "No name begins with this text."),
+  ];
+}
+
+export function renderResource({ resource, moves }) {
+  const title = `${resource.name} is in ${resource.namespace}`;
+  return [
+    createElement("h3", {}, title, createButton("Close", "resource")),
+    createTable(resource.copies, {
+      "Copy in": (copy) => copy.namespace,
+      Epoch: (copy) => copy.epoch,
+      State: (copy) => renderState(copy.state),
+      Version: (copy) => formatCount(copy.version),
+    }),
+    renderMoves(moves.toReversed()),
+  ];
+}

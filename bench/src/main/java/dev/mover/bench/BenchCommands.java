@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
       SoakCommand.class,
       PushCommand.class,
       IsolationCommand.class,
+      ClonesCommand.class,
       PeersCommand.class,
       MonorepoCommand.class,
       ShardCommands.class

@@ -74,14 +74,15 @@ final class PeersCommand extends TemporaryClusterCommand {
     if (isAnySelected(Peer.RSYNC, Peer.BATCHED_RSYNC, Peer.CLONE)) {
       measureDrains(DrainPeers.create(workload, cluster, console, results));
     }
-    getOutput()
-        .printResult(
-            measurements,
-            measurements.stream()
-                .sorted(Comparator.comparing(Measurement::measure))
-                .map(PeersCommand::formatMeasurement)
-                .collect(Collectors.joining("\n")));
+    getOutput().printResult(measurements, formatMeasurements(measurements));
     return Optional.empty();
+  }
+
+  static String formatMeasurements(List<Measurement> measurements) {
+    return measurements.stream()
+        .sorted(Comparator.comparing(Measurement::measure))
+        .map(PeersCommand::formatMeasurement)
+        .collect(Collectors.joining("\n"));
   }
 
   private void measureGitServers(

@@ -8,6 +8,7 @@ import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.mover.bench.client.CommitPack;
+import dev.mover.bench.client.PackChecker;
 import dev.mover.bench.client.PackEncoder;
 import dev.mover.bench.client.SmartHttpClient;
 import dev.mover.bench.client.SmartHttpClient.BufferedPack;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mover.bench.client.ObjectSink;
 import dev.mover.bench.client.PackEncoder;
+import dev.mover.bench.client.SmartHttpClient;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
@@ -25,7 +26,7 @@ import org.eclipse.jgit.lib.TreeFormatter;
  * 1.9 trees, 1.3 blobs and 70 KB of inflated content. As in a pack that git wrote, the commits come
  * first, and older versions of a path are deltas against newer ones. The pack is held in memory.
  */
-final class DeltaPackGenerator {
+public final class DeltaPackGenerator {
   private static final int PACK_BYTES_PER_FILE = 128 << 10;
   private static final int MIN_FILE_COUNT = 8;
   private static final int MAX_FILE_COUNT = 4800;
@@ -80,6 +81,18 @@ final class DeltaPackGenerator {
       generator.trees.forEach(chain -> chain.finish(deflater));
       generator.blobs.forEach(chain -> chain.finish(deflater));
       return new PackedHistory.Content(generator.createManifest(refCount), generator::writePack);
+    }
+  }
+
+  /** Creates main in an empty repository, with a pack of about {@code sizeBytes}. */
+  public static void pushHistory(SmartHttpClient client, String repository, long sizeBytes)
+      throws IOException {
+    PackedHistory.Content content = generateContent(1, sizeBytes, 1);
+    ObjectId tip = ObjectId.fromString(content.manifest().headCommit());
+    var command = new SmartHttpClient.RefCommand("refs/heads/main", ObjectId.zeroId(), tip);
+    Map<String, String> rejections = client.push(repository, List.of(command), content.pack());
+    if (!rejections.isEmpty()) {
+      throw new IOException("the push to " + repository + " was refused: " + rejections);
     }
   }
 

@@ -2,6 +2,11 @@ package dev.mover.git.fetch;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import com.google.common.hash.Funnels;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import dev.mover.git.wire.PacketLines;
 import dev.mover.storage.spi.InvalidRequestException;
@@ -75,7 +80,20 @@ final class FetchRequest {
 
   /** Writes everything that determines the pack and its framing. */
   void writeArguments(OutputStream output) throws IOException {
-    String suffix = options.isEmpty() ? "" : " " + String.join(" ", options);
+    writeLines(output, options);
+  }
+
+  /** Returns a hash of everything that determines the objects of the pack. */
+  HashCode hashSelectionArguments() throws IOException {
+    Hasher hasher = Hashing.sha256().newHasher();
+    writeLines(
+        Funnels.asOutputStream(hasher),
+        Sets.intersection(ImmutableSet.of("thin-pack", "include-tag"), options));
+    return hasher.hash();
+  }
+
+  private void writeLines(OutputStream output, Set<String> optionNames) throws IOException {
+    String suffix = optionNames.isEmpty() ? "" : " " + String.join(" ", optionNames);
     for (ObjectId id : wants) {
       PacketLines.writeLine(output, "want " + id.name() + suffix);
       suffix = "";

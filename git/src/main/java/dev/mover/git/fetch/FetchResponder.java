@@ -3,9 +3,11 @@ package dev.mover.git.fetch;
 import dev.mover.git.fetch.CommitGraph.Node;
 import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.PackSelection;
+import dev.mover.git.refs.Ref;
 import dev.mover.git.refs.RefState;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -157,6 +159,40 @@ final class FetchResponder {
     if (commonCommits.isEmpty() && !requestedCommits.isEmpty() && !request.changesDepth()) {
       reader.getMemory().expectBytes(reader.countStoredObjects() * CLONE_BYTES_PER_OBJECT);
     }
+    ObjectSelection selection = new ObjectSelection(request, reader);
+    boolean isFullClone =
+        commonCommits.isEmpty()
+            && !requestedCommits.isEmpty()
+            && !request.changesDepth()
+            && request.clientShallows.isEmpty()
+            && request.filter.equals(ObjectFilter.NONE);
+    if (isFullClone) {
+      selectWholeHistory(selection);
+    }
+    for (ObjectId want : request.wants) {
+      selection.addRequestedObject(want);
+    }
+    if (!isFullClone) {
+      selectMissingCommits(selection, shallowUpdate, keepalive);
+    }
+    if (request.hasOption("include-tag")) {
+      selection.addFollowingTags(state.refs());
+    }
+    return selection.createContent();
+  }
+
+  /** Only the history of HEAD is cached, because most clones include it. */
+  private void selectWholeHistory(ObjectSelection selection) throws IOException {
+    Ref head = state.refs().findRef(state.headTarget());
+    List<Node> tips = new ArrayList<>(requestedCommits);
+    int headIndex = head == null ? -1 : tips.indexOf(head.getId());
+    Collections.swap(tips, 0, Math.max(headIndex, 0));
+    selection.addHistory(tips, /* updatesBitmap= */ headIndex >= 0, graph);
+  }
+
+  private void selectMissingCommits(
+      ObjectSelection selection, ShallowUpdate shallowUpdate, Keepalive keepalive)
+      throws IOException {
     Set<ObjectId> shallowCommits = new HashSet<>(request.clientShallows);
     shallowCommits.addAll(shallowUpdate.shallow());
     List<Node> wants = new ArrayList<>(requestedCommits);
@@ -167,11 +203,6 @@ final class FetchResponder {
     }
     List<Node> commits =
         new CommitSelection(graph, shallowCommits, keepalive).selectCommits(wants, haves);
-
-    ObjectSelection selection = new ObjectSelection(request, reader);
-    for (ObjectId want : request.wants) {
-      selection.addRequestedObject(want);
-    }
     Set<Node> bases = findClientParents(commits, shallowCommits);
     if (!shallowCommits.isEmpty() && !commits.isEmpty()) {
       bases.addAll(haves.subList(0, Math.min(haves.size(), MAX_SHALLOW_BASE_COUNT)));
@@ -184,10 +215,6 @@ final class FetchResponder {
       keepalive.sendIfDue();
       selection.addCommit(commit, peeledWants.contains(commit));
     }
-    if (request.hasOption("include-tag")) {
-      selection.addFollowingTags(state.refs());
-    }
-    return selection.createContent();
   }
 
   private Set<Node> findClientParents(List<Node> commits, Set<ObjectId> shallowCommits)

@@ -5,6 +5,8 @@ import dev.mover.git.pack.DeviceReadException;
 import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.WorkingMemory;
 import dev.mover.git.refs.RefState;
+import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.background.ProcessorPermit;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
 import java.io.BufferedOutputStream;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class FetchRound {
   private static final int PACKET_BYTES_PER_OBJECT = 2048;
+  private static final int MIN_SCHEDULED_BYTES = 4 << 20;
+  private static final int SCHEDULED_BUFFER_BYTES = 128 << 10;
 
   /** Writes the sections that precede the pack, which are the same in every attempt. */
   @FunctionalInterface
@@ -53,10 +57,11 @@ final class FetchRound {
   }
 
   void sendResponse(Preamble preamble) throws IOException {
-    try (PackResponse response = new PackResponse(reader)) {
+    try (PackResponse response = new PackResponse(reader);
+        SharedSelection shared = SharedSelection.open(request, state, reader)) {
       PackResponse.Content content;
       try {
-        content = response.selectContent(() -> attemptRound(preamble), keepalive);
+        content = response.selectContent(() -> selectContent(preamble, shared), keepalive);
       } catch (CorruptCopyException | DeviceReadException e) {
         if (!isInPackSection || !output.hasStarted()) {
           throw e;
@@ -84,7 +89,21 @@ final class FetchRound {
     }
   }
 
-  private Optional<PackResponse.Content> attemptRound(Preamble preamble) throws IOException {
+  private Optional<PackResponse.Content> selectContent(Preamble preamble, SharedSelection shared)
+      throws IOException {
+    while (true) {
+      Optional<PackResponse.Content> content = attemptRound(preamble, shared);
+      if (content.isPresent() || !isInPackSection) {
+        return content;
+      }
+      reader.releaseMemory();
+      shared.awaitSelection(keepalive);
+    }
+  }
+
+  /** Returns nothing if no pack follows, or if an equal fetch is selecting the objects. */
+  private Optional<PackResponse.Content> attemptRound(Preamble preamble, SharedSelection shared)
+      throws IOException {
     ByteString.Output sections = ByteString.newOutput(0);
     PacketOutput sectionOutput = new PacketOutput(sections);
     FetchResponder responder = new FetchResponder(request, state, reader, sectionOutput);
@@ -102,7 +121,8 @@ final class FetchRound {
     isInPackSection = true;
     reader.setProgressListener(keepalive::sendIfDue);
     try {
-      return Optional.of(responder.selectObjects(shallowUpdate, keepalive));
+      return Optional.ofNullable(
+          shared.trySelectContent(reader, () -> responder.selectObjects(shallowUpdate, keepalive)));
     } catch (WorkingMemory.ShortageException e) {
       keepalive.announceWait();
       throw e;
@@ -125,11 +145,19 @@ final class FetchRound {
                 request.hasOption("side-band-64k")
                     ? SideBandOutputStream.MAX_BUF
                     : SideBandOutputStream.SMALL_BUF);
-    OutputStream pack =
-        sideband
-            ? new SideBandOutputStream(PacketOutput.DATA_BAND, packetBytes, output.drainBuffer())
-            : new BufferedOutputStream(output.drainBuffer());
-    writer.writePack(pack, peers.createEntryFallback(offsetDeltas));
-    pack.flush();
+    OutputStream client = output.drainBuffer();
+    boolean isLong = content.plan().getStoredBytes() >= MIN_SCHEDULED_BYTES;
+    try (ProcessorPermit permit = isLong ? BackgroundScheduler.PROCESS.awaitProcessor() : null) {
+      OutputStream target =
+          permit == null
+              ? client
+              : new BufferedOutputStream(permit.wrapOutput(client), SCHEDULED_BUFFER_BYTES);
+      OutputStream pack =
+          sideband
+              ? new SideBandOutputStream(PacketOutput.DATA_BAND, packetBytes, target)
+              : new BufferedOutputStream(target);
+      writer.writePack(pack, peers.createEntryFallback(offsetDeltas));
+      pack.flush();
+    }
   }
 }

@@ -11,10 +11,16 @@ import dev.mover.git.pack.ObjectLocation;
 import dev.mover.git.pack.ObjectParser;
 import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.PackSelection;
+import dev.mover.git.pack.ReachabilityBitmap;
 import dev.mover.git.pack.TreeWalker;
 import dev.mover.git.refs.RefRange;
 import dev.mover.git.refs.RefTable;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
 import org.eclipse.jgit.lib.AnyObjectId;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
@@ -92,6 +98,33 @@ final class ObjectSelection {
     selectionWalker.walkTree(commit.tree, 0);
   }
 
+  /**
+   * Adds the whole history of {@code tips} to an empty selection without a filter. The walk stops
+   * at the cached bitmap if the first tip descends from the bitmap's tip.
+   *
+   * @param updatesBitmap whether to cache the first tip's history for later clones
+   */
+  void addHistory(List<Node> tips, boolean updatesBitmap, CommitGraph graph) throws IOException {
+    Node firstTip = tips.getFirst();
+    ReachabilityBitmap bitmap = ReachabilityBitmap.findCached(reader);
+    if (bitmap != null) {
+      selection.addBitmap(bitmap);
+    }
+    if (bitmap == null || !bitmap.tip().equals(firstTip)) {
+      List<Node> commits = addAncestors(List.of(firstTip), graph);
+      if (bitmap != null
+          && commits.stream().noneMatch(commit -> commit.parents.contains(bitmap.tip()))) {
+        selection.clear();
+        commits = addAncestors(List.of(firstTip), graph);
+      }
+      addTrees(commits);
+      if (updatesBitmap) {
+        selection.cacheBitmap(firstTip);
+      }
+    }
+    addTrees(addAncestors(tips, graph));
+  }
+
   /** Adds the annotated tags whose targets are in the pack. */
   void addFollowingTags(RefTable refs) throws IOException {
     for (RefRange range : refs.selectPrefix(Constants.R_TAGS)) {
@@ -106,6 +139,30 @@ final class ObjectSelection {
           addTagChain(range.getRef(index).getId());
         }
       }
+    }
+  }
+
+  /**
+   * Adds the commits that are reachable from {@code tips} and absent; returns them newest first.
+   */
+  private List<Node> addAncestors(List<Node> tips, CommitGraph graph) throws IOException {
+    List<Node> commits = new ArrayList<>();
+    Deque<ObjectId> pending = new ArrayDeque<>(tips);
+    while (!pending.isEmpty()) {
+      ObjectId id = pending.remove();
+      if (!selection.containsObject(id)) {
+        selection.addObject(id);
+        commits.add(graph.getCommit(id));
+        pending.addAll(commits.getLast().parents);
+      }
+    }
+    commits.sort(Comparator.comparingLong(commit -> -commit.timeSeconds));
+    return commits;
+  }
+
+  private void addTrees(List<Node> commits) throws IOException {
+    for (Node commit : commits) {
+      selectionWalker.walkTree(commit.tree, 0);
     }
   }
 

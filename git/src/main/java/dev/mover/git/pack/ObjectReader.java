@@ -134,6 +134,11 @@ public final class ObjectReader implements AutoCloseable {
     }
   }
 
+  /** Returns the packs that are files, in lookup order. */
+  public List<Pack> getPacks() {
+    return packs;
+  }
+
   /** Returns the number of objects in the packs that are files, duplicates included. */
   public long countStoredObjects() {
     return packs.stream().mapToLong(Pack::getObjectCount).sum();

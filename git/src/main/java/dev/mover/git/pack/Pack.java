@@ -37,6 +37,7 @@ public final class Pack implements PackData {
 
   private final AtomicInteger missCount = new AtomicInteger();
   private volatile @Nullable CachedValue<ObjectIdFilter> filter;
+  private volatile @Nullable CachedValue<ReachabilityBitmap> bitmap;
 
   private Pack(
       ByteSource data, ByteSource index, int objectCount, long idTableStart, int bytesPerId) {
@@ -203,6 +204,16 @@ public final class Pack implements PackData {
   /** A compact index, which exists only in memory, has no checksums. */
   boolean hasGitIndex() {
     return idTableStart != 0;
+  }
+
+  @Nullable ReachabilityBitmap findBitmap() {
+    return findValue(bitmap);
+  }
+
+  void cacheBitmap(ReachabilityBitmap newBitmap) {
+    bitmap =
+        CachedValue.create(
+            newBitmap, Math.max(newBitmap.getHeapBytes(), CachedValue.MIN_EVICTABLE_BYTES));
   }
 
   ReverseIndex getReverseIndex() throws IOException {

@@ -82,9 +82,14 @@ final class PackEncoder extends OutputStream {
   }
 
   void writeWholeObject(GitObject object) throws IOException {
-    DeflaterOutputStream compressed =
-        beginWholeObject(object.type(), object.content().length, 4096);
-    compressed.write(object.content());
+    beginEntry(object.type(), object.content().length);
+    writeDeflated(object.content());
+  }
+
+  /** Ends an entry whose header is written. */
+  void writeDeflated(byte[] data) throws IOException {
+    DeflaterOutputStream compressed = openDeflater(4096);
+    compressed.write(data);
     compressed.finish();
   }
 
@@ -92,6 +97,10 @@ final class PackEncoder extends OutputStream {
   DeflaterOutputStream beginWholeObject(int type, long sizeBytes, int bufferBytes)
       throws IOException {
     beginEntry(type, sizeBytes);
+    return openDeflater(bufferBytes);
+  }
+
+  private DeflaterOutputStream openDeflater(int bufferBytes) {
     if (deflater == null) {
       deflater = new Deflater(Deflater.BEST_SPEED);
     } else {

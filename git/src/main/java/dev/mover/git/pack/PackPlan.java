@@ -93,7 +93,9 @@ public final class PackPlan {
 
   /** Returns the heap that this plan and a {@link PackWriter} without offset deltas take. */
   public long getHeapBytes() {
-    return (long) runKeys.length * BYTES_PER_RUN + getObjectCount() / Byte.SIZE;
+    return (long) runKeys.length * BYTES_PER_RUN
+        + getObjectCount() / Byte.SIZE
+        + DeltaRebaser.getHeapBytes(getObjectCount());
   }
 
   Pack getPack(int index) {

@@ -2,10 +2,13 @@ package dev.mover.git.pack;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import org.eclipse.jgit.lib.AnyObjectId;
 import org.eclipse.jgit.lib.MutableObjectId;
+import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,7 @@ public final class PackSelection {
   private long[] slots = new long[16];
 
   private int objectCount;
+  private int reservedCount;
 
   /** Most tests for an object are followed by its addition, which needs the same lookup. */
   private final MutableObjectId lastId = new MutableObjectId();
@@ -50,16 +54,54 @@ public final class PackSelection {
   public ObjectLocation addObject(AnyObjectId id) throws IOException {
     ObjectLocation location =
         lastLocation != null && lastId.equals(id) ? lastLocation : reader.locateObject(id);
-    long value = encodeSlot(location);
-    int index = findSlot(value);
-    if (slots[index] == 0) {
-      reader.getMemory().reserveBytes(BYTES_PER_OBJECT);
-      slots[index] = value;
-      if (++objectCount > slots.length / 2) {
-        growSlots();
+    addLocation(location);
+    return location;
+  }
+
+  /** Adds the objects of {@link ReachabilityBitmap#findCached}. */
+  public void addBitmap(ReachabilityBitmap bitmap) throws IOException {
+    // A walk would have detected a damaged id, which a delta's header may repeat.
+    reader.verifyIndexes();
+    for (int index = 0; index < bitmap.packs().size(); index++) {
+      BitSet positions = bitmap.positions().get(index);
+      for (int position = -1; (position = positions.nextSetBit(position + 1)) >= 0; ) {
+        addLocation(new ObjectLocation(bitmap.packs().get(index), position));
       }
     }
-    return location;
+    for (ObjectId id : bitmap.otherIds()) {
+      addLocation(reader.locateObject(id));
+    }
+  }
+
+  /** Caches this selection, which must be exactly what is reachable from {@code tip}. */
+  public void cacheBitmap(ObjectId tip) throws IOException {
+    List<Pack> bitmapPacks = ReachabilityBitmap.selectPacks(reader);
+    if (bitmapPacks.isEmpty()) {
+      return;
+    }
+    List<BitSet> positions = bitmapPacks.stream().map(_ -> new BitSet()).toList();
+    List<ObjectId> otherIds = new ArrayList<>();
+    ByteCursor cursor = new ByteCursor();
+    for (long slot : slots) {
+      if (slot != 0) {
+        ObjectLocation location = decodeSlot(slot);
+        int packIndex = bitmapPacks.indexOf(location.pack());
+        if (packIndex >= 0) {
+          positions.get(packIndex).set(location.position());
+        } else {
+          otherIds.add(location.pack().getId(location.position(), cursor));
+        }
+      }
+    }
+    bitmapPacks
+        .getLast()
+        .cacheBitmap(new ReachabilityBitmap(tip.copy(), bitmapPacks, positions, otherIds));
+  }
+
+  /** Removes every object. The memory stays reserved for later ones. */
+  public void clear() {
+    Arrays.fill(slots, 0);
+    objectCount = 0;
   }
 
   /** Returns the compact form of the selection, which does not refer to this object. */
@@ -67,10 +109,31 @@ public final class PackSelection {
     PackPlan.Builder plan = new PackPlan.Builder(reader, packs, objectCount);
     for (long slot : slots) {
       if (slot != 0) {
-        plan.addEntry(packs.get((int) ((slot - 1) >>> Integer.SIZE)), (int) (slot - 1));
+        ObjectLocation location = decodeSlot(slot);
+        plan.addEntry(location.pack(), location.position());
       }
     }
     return plan.build();
+  }
+
+  private void addLocation(ObjectLocation location) throws IOException {
+    long value = encodeSlot(location);
+    int index = findSlot(value);
+    if (slots[index] != 0) {
+      return;
+    }
+    if (objectCount == reservedCount) {
+      reader.getMemory().reserveBytes(BYTES_PER_OBJECT);
+      reservedCount++;
+    }
+    slots[index] = value;
+    if (++objectCount > slots.length / 2) {
+      growSlots();
+    }
+  }
+
+  private ObjectLocation decodeSlot(long slot) {
+    return new ObjectLocation(packs.get((int) ((slot - 1) >>> Integer.SIZE)), (int) (slot - 1));
   }
 
   private long encodeSlot(ObjectLocation location) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a pack by copying stored entries without recompressing them. A delta is reused if its base
- * is in the new pack or the receiver has it; otherwise the object is written whole.
+ * is in the new pack or the receiver has it; otherwise it gets a new base, or is written whole.
  */
 public final class PackWriter {
   /** The heap that offset deltas need for each object of the pack. */
@@ -54,6 +54,7 @@ public final class PackWriter {
   private final PackPlan plan;
   private final Predicate<ObjectId> receiverHas;
   private final BitSet writtenEntries;
+  private final DeltaRebaser rebaser;
   private final ByteCursor dataCursor = new ByteCursor();
   private final ByteCursor indexCursor = new ByteCursor();
 
@@ -77,6 +78,7 @@ public final class PackWriter {
     this.plan = plan;
     this.receiverHas = receiverHas;
     writtenEntries = new BitSet(plan.getObjectCount());
+    rebaser = new DeltaRebaser(reader, plan, this::findWrittenEntry);
     offsets = offsetDeltas ? new long[plan.getObjectCount()] : null;
   }
 
@@ -156,21 +158,32 @@ public final class PackWriter {
     }
     boolean baseUnavailable = baseId != null && base == NO_ENTRY && !receiverHas.test(baseId);
     GitObject whole = baseUnavailable ? reader.readEntry(pack, header.offset()) : null;
+    DeltaRebaser.NewDelta delta = whole == null ? null : rebaser.createDelta(index, header, whole);
+    long sizeBytes = header.sizeBytes();
+    if (delta != null) {
+      base = delta.baseIndex();
+      baseId = readId(plan.getPack(base), plan.getRank(base));
+      sizeBytes = delta.instructions().length;
+    }
     long offset = encoder.getPosition();
     insideEntry = true;
-    if (whole != null) {
+    if (whole != null && delta == null) {
       encoder.writeWholeObject(whole);
     } else {
       if (base != NO_ENTRY && offsets != null) {
-        encoder.beginEntry(OBJ_OFS_DELTA, header.sizeBytes());
+        encoder.beginEntry(OBJ_OFS_DELTA, sizeBytes);
         encoder.writeBaseDistance(offset - offsets[base]);
       } else if (baseId != null) {
-        encoder.beginEntry(OBJ_REF_DELTA, header.sizeBytes());
+        encoder.beginEntry(OBJ_REF_DELTA, sizeBytes);
         baseId.copyRawTo(encoder);
       } else {
-        encoder.beginEntry(header.type(), header.sizeBytes());
+        encoder.beginEntry(header.type(), sizeBytes);
       }
-      dataCursor.copyTo(encoder, order.getOffset(rank + 1));
+      if (delta != null) {
+        encoder.writeDeflated(delta.instructions());
+      } else {
+        dataCursor.copyTo(encoder, order.getOffset(rank + 1));
+      }
     }
     insideEntry = false;
     recordEntry(index, offset, encoder.getEntryChecksum());
@@ -185,6 +198,11 @@ public final class PackWriter {
     if (indexer != null) {
       indexer.recordEntry(readId(plan.getPack(index), plan.getRank(index)), offset, checksum);
     }
+  }
+
+  private int findWrittenEntry(Pack pack, long offset) throws IOException {
+    int index = plan.findIndex(pack, reader.getReverseIndex(pack).findRank(offset));
+    return index != NO_ENTRY && writtenEntries.get(index) ? index : NO_ENTRY;
   }
 
   private int findEntry(ObjectId id) throws IOException {

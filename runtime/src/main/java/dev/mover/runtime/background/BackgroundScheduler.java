@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,10 @@ public final class BackgroundScheduler {
   private final PacedQueue uplink =
       new PacedQueue(UPLINK_TARGET_DELAY, 16 << 20, Integer.MAX_VALUE);
 
+  /** The other half is for the kernel's copies of the responses, and for small requests. */
+  private final Semaphore processors =
+      new Semaphore(Math.max(2, Runtime.getRuntime().availableProcessors() / 2), /* fair= */ true);
+
   // The monitor guards these fields.
   private long lastSyncNanos;
   private long syncDurationNanos;
@@ -61,6 +66,11 @@ public final class BackgroundScheduler {
 
   public PacedQueue getUplink() {
     return uplink;
+  }
+
+  /** Waits before the computation of a long response. */
+  public ProcessorPermit awaitProcessor() {
+    return new ProcessorPermit(processors);
   }
 
   public <T> T runDiskOperation(long costBytes, DiskOperation<T> operation) throws IOException {

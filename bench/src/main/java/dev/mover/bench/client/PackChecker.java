@@ -1,4 +1,4 @@
-package dev.mover.bench.isolation;
+package dev.mover.bench.client;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -8,7 +8,7 @@ import java.util.Arrays;
 import org.eclipse.jgit.lib.Constants;
 
 /** Checks the object count and the trailer of a pack, without keeping it. */
-final class PackChecker extends OutputStream {
+public final class PackChecker extends OutputStream {
   private static final int TRAILER_BYTES = Constants.OBJECT_ID_LENGTH;
   private static final int OBJECT_COUNT_OFFSET = 8;
 
@@ -20,7 +20,7 @@ final class PackChecker extends OutputStream {
   private byte[] suffix = {};
 
   /** {@code pause} runs when the header has arrived. */
-  PackChecker(Runnable pause) {
+  public PackChecker(Runnable pause) {
     this.pause = pause;
   }
 
@@ -47,7 +47,7 @@ final class PackChecker extends OutputStream {
             .array();
   }
 
-  void checkPack(int expectedCount) throws IOException {
+  public void checkPack(int expectedCount) throws IOException {
     int objectCount = header.getInt(OBJECT_COUNT_OFFSET);
     if (objectCount != expectedCount || !Arrays.equals(checksum.digest(), suffix)) {
       throw new IOException("a pack of " + objectCount + " objects is incomplete or corrupt");

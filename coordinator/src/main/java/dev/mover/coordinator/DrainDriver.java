@@ -1,6 +1,7 @@
 package dev.mover.coordinator;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.mover.protocol.CatchUpRequest;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResult;
@@ -84,7 +85,7 @@ final class DrainDriver {
   /** Drives a move of this drain, whichever coordinator began it. */
   synchronized void driveMove(MoveRecord move) {
     scheduler.adoptMove(move);
-    moves.startDriver(move, this::getBytesPerSecond, () -> finishMove(move.getId()));
+    moves.startDriver(move, this::getBandwidth, () -> finishMove(move.getId()));
   }
 
   void requestStop() {
@@ -178,7 +179,11 @@ final class DrainDriver {
     }
   }
 
-  private synchronized long getBytesPerSecond() {
-    return scheduler.getBytesPerSecondPerDestination(drain);
+  private synchronized CatchUpRequest getBandwidth() {
+    return CatchUpRequest.newBuilder()
+        .setBandwidthGroup(drain.getId())
+        .setGroupMaxBytesPerSecond(drain.getMaxBytesPerSecond())
+        .setMaxBytesPerSecond(scheduler.getBytesPerSecondPerDestination(drain))
+        .build();
   }
 }

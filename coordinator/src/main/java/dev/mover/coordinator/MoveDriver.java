@@ -16,7 +16,7 @@ import dev.mover.protocol.plan.Step;
 import dev.mover.runtime.Sizes;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,22 +34,26 @@ final class MoveDriver {
 
   private final MoveRecord move;
   private final StepExecutor executor;
-  private final LongSupplier maxBytesPerSecond;
+  private final Supplier<CatchUpRequest> bandwidth;
   private final MoveProcedure procedure;
   private final Wakeup wakeup = new Wakeup();
   private final long startedAtMillis = System.currentTimeMillis();
   private final Stopwatch sinceStart = Stopwatch.createStarted();
   private volatile boolean stopRequested;
+  private volatile long maxBytesPerSecond;
   private Plan plan = new Plan.Wait("starting");
   private String failure = "";
   private long retryDelayMillis;
 
-  /** {@code maxBytesPerSecond} is read before each round of the transfer; 0 is unlimited. */
+  /** {@code bandwidth} supplies the bandwidth fields of each CatchUp request. */
   MoveDriver(
-      MoveRecord move, MovePolicy policy, StepExecutor executor, LongSupplier maxBytesPerSecond) {
+      MoveRecord move,
+      MovePolicy policy,
+      StepExecutor executor,
+      Supplier<CatchUpRequest> bandwidth) {
     this.move = move;
     this.executor = executor;
-    this.maxBytesPerSecond = maxBytesPerSecond;
+    this.bandwidth = bandwidth;
     this.procedure = new MoveProcedure(move, policy, startedAtMillis);
   }
 
@@ -105,10 +109,13 @@ final class MoveDriver {
   synchronized LiveMove describeMove() {
     MoveProgress progress = procedure.getProgress();
     long elapsedMillis = Math.max(1, sinceStart.elapsed().toMillis());
+    String warning = procedure.cannotConverge() ? describeNonConvergence(progress) : "";
     return LiveMove.newBuilder()
         .setCopy(Copies.createId(move.getResourceId(), move.getDestination().getEpoch()))
         .setSourceNamespace(move.getSource().getNamespace())
-        .setWaitingFor(failure.isEmpty() ? describePlan(progress) : failure)
+        .setWaitingFor(
+            !warning.isEmpty() ? warning : failure.isEmpty() ? describePlan(progress) : failure)
+        .setConvergenceWarning(warning)
         .setInCutover(procedure.isInCutover())
         .setTransferredBytes(progress.getTransferredBytes())
         .setTotalBytes(progress.getTotalBytes())
@@ -117,6 +124,17 @@ final class MoveDriver {
         .setPauseCount(progress.getPauseCount())
         .setStartedAtMillis(startedAtMillis)
         .build();
+  }
+
+  private String describeNonConvergence(MoveProgress progress) {
+    String cause =
+        "%s cannot converge: its writers outrun the copy although they are limited to %s/s"
+            .formatted(
+                move.getResourceName(), Sizes.format(progress.getWriterLimitBytesPerSecond()));
+    return maxBytesPerSecond == 0
+        ? cause + "; stop some of them until it has moved"
+        : "%s; raise the drain's limit of %s/s with 'mover drain update %s --max-bandwidth SIZE', or stop some of the writers"
+            .formatted(cause, Sizes.format(maxBytesPerSecond), move.getSource().getNamespace());
   }
 
   private String describePlan(MoveProgress progress) {
@@ -152,7 +170,7 @@ final class MoveDriver {
   }
 
   private void executeStep(Step step) {
-    Reply reply = executor.executeStep(step, this::getBandwidth);
+    Reply reply = executor.executeStep(step, this::readBandwidth);
     synchronized (this) {
       procedure.acceptReply(step, reply, getTimeMillis());
     }
@@ -165,11 +183,10 @@ final class MoveDriver {
     }
   }
 
-  private CatchUpRequest getBandwidth() {
-    return CatchUpRequest.newBuilder()
-        .setBandwidthGroup(move.getDrainId())
-        .setMaxBytesPerSecond(maxBytesPerSecond.getAsLong())
-        .build();
+  private CatchUpRequest readBandwidth() {
+    CatchUpRequest request = bandwidth.get();
+    maxBytesPerSecond = request.getGroupMaxBytesPerSecond();
+    return request;
   }
 
   private synchronized Duration computeRetryDelay() {

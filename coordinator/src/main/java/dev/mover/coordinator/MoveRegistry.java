@@ -2,6 +2,7 @@ package dev.mover.coordinator;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.mover.protocol.CatchUpRequest;
 import dev.mover.protocol.LiveMovesRequest;
 import dev.mover.protocol.LiveMovesResponse;
 import dev.mover.protocol.MoveRecord;
@@ -15,7 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** The moves that this coordinator is driving, each on its own virtual thread. Thread-safe. */
 final class MoveRegistry implements Closeable {
@@ -43,7 +44,8 @@ final class MoveRegistry implements Closeable {
    *
    * @param onExit runs on another thread once the move has no driver
    */
-  synchronized void startDriver(MoveRecord move, LongSupplier maxBytesPerSecond, Runnable onExit) {
+  synchronized void startDriver(
+      MoveRecord move, Supplier<CatchUpRequest> bandwidth, Runnable onExit) {
     if (closed) {
       return;
     }
@@ -53,7 +55,7 @@ final class MoveRegistry implements Closeable {
     } else if (recentlyFinishedIds.contains(move.getId())) {
       Thread.startVirtualThread(onExit);
     } else {
-      MoveDriver driver = new MoveDriver(move, policy, executor, maxBytesPerSecond);
+      MoveDriver driver = new MoveDriver(move, policy, executor, bandwidth);
       Thread thread =
           Thread.ofVirtual().name("move-" + move.getId()).start(() -> runDriver(driver));
       movesById.put(

@@ -102,7 +102,7 @@ final class StepExecutor {
       case Step.AppendRemainder(String namespace, CopyId copy, long timeoutMillis) ->
           sendRound(
               namespace,
-              CatchUpRequest.newBuilder().setCopy(copy).setAppendOnly(true),
+              bandwidth.get().toBuilder().setCopy(copy).setAppendOnly(true),
               Duration.ofMillis(timeoutMillis));
       case Step.Inspect(String namespace, CopyId copy) -> {
         InspectRequest request =

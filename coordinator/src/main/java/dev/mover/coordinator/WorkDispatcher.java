@@ -1,5 +1,6 @@
 package dev.mover.coordinator;
 
+import dev.mover.protocol.CatchUpRequest;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.MoveRecord;
@@ -104,7 +105,7 @@ final class WorkDispatcher implements Closeable {
       } else if (move.getState() != MoveRecord.State.QUEUED
           || move.getCancelRequested()
           || singleMoveCount++ < MAX_SINGLE_MOVES) {
-        moves.startDriver(move, () -> 0, () -> {});
+        moves.startDriver(move, CatchUpRequest::getDefaultInstance, () -> {});
       }
     }
     hasQueuedMoves = singleMoveCount > MAX_SINGLE_MOVES;

@@ -75,7 +75,8 @@ final class MethodRegistry {
 
   /** Retryable: the node may be starting, or another member may run a newer release. */
   private static RpcException createUnregisteredError(String methodName) {
-    return new RpcException(Status.UNAVAILABLE, "method " + methodName + " is not registered");
+    return new RpcException(
+        Status.UNAVAILABLE, "method " + methodName + RpcException.UNREGISTERED_SUFFIX);
   }
 
   /** Serves the call whose REQUEST frame is the connection's current frame. */

@@ -13,6 +13,9 @@ public final class RpcException extends IOException {
   private static final long serialVersionUID = 1;
   private static final int MAX_MESSAGE_CHARACTERS = 4096;
 
+  /** Part of the wire format: version 0.1.0 has no status for an unregistered method. */
+  static final String UNREGISTERED_SUFFIX = " is not registered";
+
   /** The constant names are part of the wire format. */
   public enum Status {
     /** No effect: the node does not lead its group. */
@@ -79,6 +82,12 @@ public final class RpcException extends IOException {
   /** Returns the leader hint of a NOT_LEADER error. */
   public Optional<String> getLeaderAddress() {
     return Optional.ofNullable(leaderAddress).filter(address -> !address.isEmpty());
+  }
+
+  /** Returns whether the node lacks the method, because it is starting or runs an older release. */
+  public boolean isUnregisteredMethod() {
+    return status == Status.UNAVAILABLE
+        && String.valueOf(getMessage()).endsWith(UNREGISTERED_SUFFIX);
   }
 
   public boolean isOutcomeUnknown() {

@@ -124,7 +124,8 @@ public final class StorageNode implements Closeable {
             payloads,
             diskSpace,
             group::isReady);
-    relays = new RelayService(client, config.advertisedAddress(), replicas, stores, probes);
+    relays =
+        new RelayService(client, config.advertisedAddress(), replicas, stores, probes, namespaces);
     repairer = new ReplicaRepairer(group, replicas, relays, namespaces, diskSpace);
     snapshots = new SnapshotService(group, replicas, probes);
     state =
@@ -216,9 +217,7 @@ public final class StorageNode implements Closeable {
     probes.registerMethods(server);
     new DivergenceService(replicas).registerMethods(server);
     payloadReplicator.registerMethods(server);
-    server.register(
-        PeerMethods.GET_CHANGES,
-        new ChangeFeed(group, state, replicas, throttle)::handleGetChanges);
+    new ChangeFeed(group, state, replicas, throttle).registerMethods(server);
     server.register(
         PeerMethods.RESTORE_REPLICA,
         new RestoreService(group, replicas, relays, namespaces, diskSpace)::handleRestore);

@@ -13,9 +13,11 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAccumulator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +25,10 @@ import org.slf4j.LoggerFactory;
 abstract class ConvergenceTestBase extends ClusterTestBase {
   private static final Logger LOG = LoggerFactory.getLogger(ConvergenceTestBase.class);
   static final int MIB = 1 << 20;
+
+  /** One range of changes, and the part of a stream that is read between two charges. */
+  private static final long MAX_BURST_BYTES = 6 * MIB;
+
   private static final Duration MAX_WRITE_LATENCY = Duration.ofSeconds(20);
   static final Duration MOVE_TIMEOUT = Duration.ofMinutes(5);
 
@@ -30,8 +36,14 @@ abstract class ConvergenceTestBase extends ClusterTestBase {
     void writeOnce(int sequence) throws IOException;
   }
 
-  /** Returns the writer limits that the move's status showed. */
-  Set<Long> moveUnderWrites(String name, int maxBytesPerSecond, List<Writer> writers)
+  /**
+   * Returns the writer limits that the move's status showed.
+   *
+   * @param raisedBytesPerSecond if present, the move must report that it cannot converge, and the
+   *     operator then sets this limit. 0 is unlimited
+   */
+  Set<Long> moveUnderWrites(
+      String name, int maxBytesPerSecond, OptionalInt raisedBytesPerSecond, List<Writer> writers)
       throws IOException {
     LongAccumulator maxLatencyNanos = new LongAccumulator(Math::max, 0);
     Set<Long> writerLimits;
@@ -46,7 +58,7 @@ abstract class ConvergenceTestBase extends ClusterTestBase {
           "/drains",
           Map.of(
               "namespace", "ns-1", "names", List.of(name), "maxBytesPerSecond", maxBytesPerSecond));
-      writerLimits = awaitDrain();
+      writerLimits = awaitDrain(stopwatch, maxBytesPerSecond, raisedBytesPerSecond);
       stopwatch.stop();
       clients.getLast().awaitProgress();
     }
@@ -61,9 +73,10 @@ abstract class ConvergenceTestBase extends ClusterTestBase {
     return writerLimits;
   }
 
-  private Set<Long> awaitDrain() {
+  private Set<Long> awaitDrain(
+      Stopwatch stopwatch, int maxBytesPerSecond, OptionalInt raisedBytesPerSecond) {
     Set<Long> writerLimits = new LinkedHashSet<>();
-    Stopwatch stopwatch = Stopwatch.createStarted();
+    boolean isRaised = false;
     JsonNode drain;
     do {
       JsonNode moves = gateway.getJson("/moves?state=COPYING");
@@ -73,9 +86,22 @@ abstract class ConvergenceTestBase extends ClusterTestBase {
       moves
           .findValues("writerLimitBytesPerSecond")
           .forEach(limit -> writerLimits.add(limit.asLong()));
+      if (!isRaised) {
+        long maxBytes = maxBytesPerSecond * stopwatch.elapsed().toMillis() / 1000 + MAX_BURST_BYTES;
+        assertThat(moves.findValues("transferredBytes"))
+            .allSatisfy(bytes -> assertThat(bytes.asLong()).isLessThan(maxBytes));
+        if (raisedBytesPerSecond.isPresent() && moves.toString().contains("cannot converge")) {
+          assertThat(moves.toString()).contains("drain update ns-1 --max-bandwidth");
+          LOG.info("The limit is raised after {}", stopwatch);
+          gateway.postJson(
+              "/drains/ns-1/update", Map.of("maxBytesPerSecond", raisedBytesPerSecond.getAsInt()));
+          isRaised = true;
+        }
+      }
       drain = gateway.getJson("/drains/ns-1?waitMillis=100");
     } while (drain.get("state").asText().equals("RUNNING"));
     assertThat(drain.get("movedCount").asInt()).as(drain.toString()).isOne();
+    assertThat(isRaised).as("the limit was raised").isEqualTo(raisedBytesPerSecond.isPresent());
     writerLimits.remove(0L);
     return writerLimits;
   }
@@ -91,6 +117,10 @@ abstract class ConvergenceTestBase extends ClusterTestBase {
           }
           maxLatencyNanos.accumulate(System.nanoTime() - startNanos);
         });
+  }
+
+  static OptionalInt toBytesPerSecond(@Nullable Integer bandwidthMib) {
+    return bandwidthMib == null ? OptionalInt.empty() : OptionalInt.of(bandwidthMib * MIB);
   }
 
   static byte[] generateBytes(int byteCount) {

@@ -15,14 +15,19 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RepositoryConvergenceTest extends ConvergenceTestBase {
-  /** Pushes of 64 KiB travel in the log; pushes of 5 MiB travel as payloads. */
+  /**
+   * Pushes of 64 KiB travel in the log; pushes of 5 MiB travel as payloads. Four of the latter
+   * exceed the limit at the longest delay.
+   */
   @ParameterizedTest
-  @CsvSource({"64, 2", "5120, 4"})
-  void aRepositoryFinishesMoving(int pushKib, int writerCount) throws IOException {
+  @CsvSource({"64, 2,", "5120, 4, 0"})
+  void aRepositoryFinishesMoving(int pushKib, int writerCount, @Nullable Integer raisedMib)
+      throws IOException {
     String name = "convergence/repository-" + pushKib;
     createRepository(name).pushCommit(14 * MIB);
     Map<String, ObjectId> expectedRefs = new ConcurrentHashMap<>();
@@ -51,7 +56,7 @@ class RepositoryConvergenceTest extends ConvergenceTestBase {
             });
       }
 
-      assertThat(moveUnderWrites(name, MIB, writers)).isNotEmpty();
+      assertThat(moveUnderWrites(name, MIB, toBytesPerSecond(raisedMib), writers)).isNotEmpty();
     }
     GitClient mirror = cloneRepository(name, "--mirror");
     expectedRefs.forEach(

@@ -11,17 +11,20 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class VolumeConvergenceTest extends ConvergenceTestBase {
   /**
    * 8 MiB fit the last pass of a restore; 64 MiB need several passes and fill the gateway's queue.
+   * At the longest delay, two connections still write 2 MiB/s.
    */
   @ParameterizedTest
-  @CsvSource({"2, 1", "16, 8"})
-  void aVolumeFinishesMoving(int connectionCount, int bandwidthMib) throws IOException {
-    String name = "convergence/volume-" + connectionCount;
+  @CsvSource({"2, 8,", "2, 1, 8", "16, 8, 0"})
+  void aVolumeFinishesMoving(int connectionCount, int bandwidthMib, @Nullable Integer raisedMib)
+      throws IOException {
+    String name = "convergence/volume-" + connectionCount + "-" + bandwidthMib;
     URI uri = URI.create(createVolume(name).nbdUri());
     int regionBytes = 4 * MIB;
     Map<Long, byte[]> expectedRegions = new ConcurrentHashMap<>();
@@ -38,7 +41,8 @@ class VolumeConvergenceTest extends ConvergenceTestBase {
             });
       }
 
-      assertThat(moveUnderWrites(name, bandwidthMib * MIB, writers)).isNotEmpty();
+      assertThat(moveUnderWrites(name, bandwidthMib * MIB, toBytesPerSecond(raisedMib), writers))
+          .isNotEmpty();
 
       NbdClient reader = closer.register(NbdClient.connect(uri));
       for (Map.Entry<Long, byte[]> region : expectedRegions.entrySet()) {

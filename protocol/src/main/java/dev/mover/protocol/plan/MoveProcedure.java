@@ -25,6 +25,7 @@ public final class MoveProcedure {
   private CopyRecord source = CopyRecord.getDefaultInstance();
   private CopyRecord destination = CopyRecord.getDefaultInstance();
   private boolean caughtUp;
+  private boolean cannotConverge;
   private boolean transferFailed;
   private long pauseDeadlineMillis;
   private int remainingAppendCount;
@@ -127,6 +128,11 @@ public final class MoveProcedure {
         || (source.getState() == CopyState.SEALED && !Copies.wasActivated(destination));
   }
 
+  /** Returns whether the writers outrun the copy however they are slowed. */
+  public boolean cannotConverge() {
+    return cannotConverge && !isInCutover();
+  }
+
   public boolean isInCutover() {
     return source.getState() == CopyState.PAUSED || source.hasSuccessor() || move.getCommitted();
   }
@@ -207,6 +213,7 @@ public final class MoveProcedure {
     }
     remainingAppendCount--;
     caughtUp = response.getCaughtUp();
+    cannotConverge = response.getCannotConverge();
     if (response.getFailure().isEmpty() || destination.getState() != CopyState.STAGING) {
       transferFailed = false;
       lastTransferAtMillis = nowMillis;

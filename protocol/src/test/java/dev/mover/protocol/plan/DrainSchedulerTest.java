@@ -64,6 +64,11 @@ final class DrainSchedulerTest {
         .startsWith(DrainQueue.MAX_CONCURRENT_BYTES / 20 + 59)
         .endsWith(1L, 2L);
     assertThat(queue.isEmpty()).isFalse();
+
+    Candidate huge = new Candidate("huge", 1, DrainQueue.MAX_CONCURRENT_BYTES);
+    int minCount = DrainQueue.MIN_LARGE_CONCURRENCY;
+    assertThat(queue.pollNext(Stream.generate(() -> huge).limit(minCount))).isNull();
+    assertThat(queue.pollNext(Stream.generate(() -> huge).limit(minCount - 1))).isNotNull();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.mover.runtime.background;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -55,6 +57,9 @@ public final class BackgroundScheduler {
   private final Semaphore processors =
       new Semaphore(Math.max(2, Runtime.getRuntime().availableProcessors() / 2), /* fair= */ true);
 
+  private final Cache<String, BandwidthCeiling> ceilings =
+      CacheBuilder.newBuilder().expireAfterAccess(Duration.ofMinutes(1)).build();
+
   // The monitor guards these fields.
   private long lastSyncNanos;
   private long syncDurationNanos;
@@ -71,6 +76,13 @@ public final class BackgroundScheduler {
   /** Waits before the computation of a long response. */
   public ProcessorPermit awaitProcessor() {
     return new ProcessorPermit(processors);
+  }
+
+  /** Returns the operator's limit for {@code group}, which applies besides the uplink's rate. */
+  public BandwidthCeiling getCeiling(String group, long initialBytesPerSecond) {
+    return ceilings
+        .asMap()
+        .computeIfAbsent(group, _ -> new BandwidthCeiling(initialBytesPerSecond, System::nanoTime));
   }
 
   public <T> T runDiskOperation(long costBytes, DiskOperation<T> operation) throws IOException {

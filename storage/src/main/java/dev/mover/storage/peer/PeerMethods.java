@@ -2,8 +2,10 @@ package dev.mover.storage.peer;
 
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
+import dev.mover.protocol.GetChangesResponse;
 import dev.mover.protocol.Payload;
 import dev.mover.protocol.ReconcileResponse;
+import dev.mover.protocol.RestoreProgress;
 import dev.mover.rpc.RpcMethod;
 
 /** The calls between storage nodes; storage_peer.proto describes each request. */
@@ -41,6 +43,9 @@ public final class PeerMethods {
 
   public static final RpcMethod<AwaitCheckRequest, BoolValue> AWAIT_CHECK =
       new RpcMethod<>("storage.awaitCheck", AwaitCheckRequest.parser(), BoolValue.parser());
+  public static final RpcMethod<ChargeBandwidthRequest, BoolValue> CHARGE_BANDWIDTH =
+      new RpcMethod<>(
+          "storage.chargeBandwidth", ChargeBandwidthRequest.parser(), BoolValue.parser());
   public static final RpcMethod<Empty, Empty> ECHO =
       new RpcMethod<>("storage.echo", Empty.parser(), Empty.parser());
 

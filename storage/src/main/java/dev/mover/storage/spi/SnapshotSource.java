@@ -14,6 +14,9 @@ public interface SnapshotSource {
   /** The size that a store gives its pieces. */
   int PIECE_BYTES = 1 << 20;
 
+  /** The largest piece of a source at {@link FeatureLevel#BASELINE}, which sends whole chunks. */
+  int BASELINE_PIECE_BYTES = 16 << 20;
+
   /**
    * A request whose answer from any member is as good as the primary's. Receivers that make equal
    * requests share one answer.
@@ -61,7 +64,7 @@ public interface SnapshotSource {
 
   /**
    * Repeats a transfer that failed verification, with each member as the only sender, until one
-   * succeeds. Throws {@code corruption} if none does.
+   * succeeds. If none does, throws {@code corruption}, unless a member failed for another reason.
    */
   default void retryWithEachSender(CorruptCopyException corruption, VerifiedTransfer transfer)
       throws IOException {

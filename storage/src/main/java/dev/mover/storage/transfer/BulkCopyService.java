@@ -2,27 +2,26 @@ package dev.mover.storage.transfer;
 
 import com.google.common.collect.Lists;
 import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.GetChangesResponse;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.namespace.Copies;
-import dev.mover.replication.LogStatus;
+import dev.mover.protocol.transfer.BulkCopyOutcome;
+import dev.mover.protocol.transfer.BulkCopyProcedure;
+import dev.mover.protocol.transfer.TransferFailure;
 import dev.mover.rpc.NamespaceLocator;
 import dev.mover.rpc.RpcException;
-import dev.mover.storage.peer.GetChangesResponse;
+import dev.mover.storage.peer.BandwidthLimit;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.OpenSnapshotRequest;
-import dev.mover.storage.peer.RestoreProgress;
 import dev.mover.storage.replica.Replica;
+import dev.mover.storage.spi.SnapshotSource;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 
 /**
- * Runs a {@link BulkCopy} on the destination's leader, with each member of the source as the
- * primary until one succeeds. A later attempt reuses the bytes that an earlier one has verified.
+ * Runs a {@link BulkCopyProcedure} on the destination's leader. A later attempt reuses the bytes
+ * that an earlier one has verified.
  */
 final class BulkCopyService implements CatchUpRound.BulkCopier {
   private final NamespaceGroup group;
@@ -36,38 +35,26 @@ final class BulkCopyService implements CatchUpRound.BulkCopier {
   }
 
   @Override
-  public Map<String, RestoreProgress> restoreMembers(
-      Replica replica, InboundMove move, LogStatus status)
+  public BulkCopyOutcome restoreMembers(Replica replica, InboundMove move)
       throws IOException, InterruptedException {
+    group.checkLeader();
     GetChangesResponse source = move.fetchSourceState();
-    if (move.getTransferredBytes() == 0) {
-      move.getConvergence().reset();
-      move.getConvergence().recordRemainder(source.getSizeBytes(), System.nanoTime());
-    }
-    List<String> senders = rankSenders(replica.getRecord());
-    List<IOException> failures = new ArrayList<>();
-    while (failures.size() < senders.size()) {
-      OpenSnapshotRequest.Builder request =
-          OpenSnapshotRequest.newBuilder()
-              .setCopy(Copies.getPredecessorId(replica.getRecord()))
-              .setMinimumVersion(source.getVersion())
-              .setAcceptsInline(
-                  move.getRequest().getMaxBytesPerSecond() == 0
-                      && Files.notExists(replica.getPath()));
-      try (SnapshotSessions sessions = openSnapshot(senders, request)) {
-        return new BulkCopy(group, move, status).run(replica.getId(), source, sessions);
-      } catch (PermanentTransferException e) {
-        throw e;
+    move.getConvergence().beginBulkCopy(source.getSizeBytes(), System.nanoTime());
+    BulkCopyProcedure procedure = new BulkCopyProcedure(rankSenders(replica.getRecord()));
+    while (procedure.findOutcome().isEmpty()) {
+      try (SnapshotSessions sessions =
+          openSnapshot(procedure.getSenders(), replica, move, source)) {
+        procedure.acceptAttempt(new BulkCopy(group, move).run(replica.getId(), source, sessions));
       } catch (IOException e) {
-        failures.add(e);
-        Collections.rotate(senders, -1);
+        TransferFailure.Kind kind =
+            RemoteSnapshot.isCorruption(e)
+                ? TransferFailure.Kind.CORRUPT_SOURCE
+                : TransferFailure.Kind.TRANSIENT;
+        procedure.acceptAttempt(
+            new BulkCopyOutcome.Failed(new TransferFailure(kind, String.valueOf(e.getMessage()))));
       }
     }
-    String message =
-        failures.stream().map(IOException::getMessage).distinct().collect(Collectors.joining("; "));
-    throw !failures.isEmpty() && failures.stream().allMatch(RemoteSnapshot::isCorruption)
-        ? new PermanentTransferException(message)
-        : new IOException(failures.isEmpty() ? "the source's members are unknown" : message);
+    return procedure.findOutcome().orElseThrow();
   }
 
   private List<String> rankSenders(CopyRecord record) {
@@ -80,7 +67,25 @@ final class BulkCopyService implements CatchUpRound.BulkCopier {
             System.nanoTime());
   }
 
-  private SnapshotSessions openSnapshot(List<String> senders, OpenSnapshotRequest.Builder request)
+  private SnapshotSessions openSnapshot(
+      List<String> senders, Replica replica, InboundMove move, GetChangesResponse source)
+      throws IOException {
+    OpenSnapshotRequest.Builder request =
+        OpenSnapshotRequest.newBuilder()
+            .setCopy(Copies.getPredecessorId(replica.getRecord()))
+            .setMinimumVersion(source.getVersion())
+            .setAcceptsInline(Files.notExists(replica.getPath()));
+    BandwidthLimit limit = move.getBandwidthLimit();
+    long inlineBytes = Math.min(source.getSizeBytes(), SnapshotSource.PIECE_BYTES);
+    try (SourceBandwidth.Charge charge =
+        relays.getBandwidth().beginCharge(limit, replica.getId(), inlineBytes)) {
+      SnapshotSessions sessions = openSessions(senders, request);
+      charge.recordBytes(sessions.getSnapshot().getSerializedSize());
+      return sessions;
+    }
+  }
+
+  private SnapshotSessions openSessions(List<String> senders, OpenSnapshotRequest.Builder request)
       throws IOException {
     try {
       return SnapshotSessions.open(group.getClient(), senders, request);

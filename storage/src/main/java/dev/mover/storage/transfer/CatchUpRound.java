@@ -1,39 +1,24 @@
 package dev.mover.storage.transfer;
 
-import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.CatchUpResponse;
-import dev.mover.protocol.ChangeRange;
-import dev.mover.protocol.CommandResult;
-import dev.mover.protocol.CopyRecord;
-import dev.mover.protocol.CopyState;
 import dev.mover.protocol.NamespaceCommand;
-import dev.mover.protocol.namespace.Copies;
-import dev.mover.replication.LogStatus;
-import dev.mover.storage.peer.GetChangesResponse;
+import dev.mover.protocol.transfer.BulkCopyOutcome;
+import dev.mover.protocol.transfer.CatchUpProcedure;
+import dev.mover.protocol.transfer.CatchUpProcedure.Action;
+import dev.mover.protocol.transfer.TransferFailure;
 import dev.mover.storage.peer.NamespaceGroup;
-import dev.mover.storage.peer.RestoreProgress;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaHandle;
 import dev.mover.storage.spi.VersionedDigest;
 import java.io.IOException;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Brings a STAGING copy up to its source: by Append while the source retains the changes, and
- * otherwise by a bulk copy, which is incremental after the first, and Verify.
- */
+/** Performs the actions of one {@link CatchUpProcedure} on the destination's leader. */
 final class CatchUpRound implements Runnable {
-  /** After this many Appends that each reached the source's version, any one Append is accepted. */
-  private static final int MAX_COMPLETE_APPEND_COUNT = 3;
-
-  private static final int MAX_PAUSED_APPEND_COUNT = 4;
-
-  /** Returns the result of each member that succeeded, by node id. They are a majority. */
   @FunctionalInterface
   interface BulkCopier {
-    Map<String, RestoreProgress> restoreMembers(Replica replica, InboundMove move, LogStatus status)
+    BulkCopyOutcome restoreMembers(Replica replica, InboundMove move)
         throws IOException, InterruptedException;
   }
 
@@ -42,7 +27,7 @@ final class CatchUpRound implements Runnable {
   private final Replica replica;
   private final InboundMove move;
   private final boolean isAppendOnly;
-  private @Nullable Stopwatch sinceGateClosed;
+  private final CatchUpProcedure procedure;
   private volatile CatchUpResponse result =
       CatchUpResponse.newBuilder().setFailure("the round ended unexpectedly").build();
 
@@ -57,6 +42,7 @@ final class CatchUpRound implements Runnable {
     this.replica = replica;
     this.move = move;
     this.isAppendOnly = isAppendOnly;
+    procedure = new CatchUpProcedure(replica.getId(), isAppendOnly, move.getConvergence());
   }
 
   /** Returns the outcome fields of the response, once the round has ended. */
@@ -66,147 +52,48 @@ final class CatchUpRound implements Runnable {
 
   @Override
   public void run() {
-    try {
-      CatchUpResponse.Builder response = CatchUpResponse.newBuilder().setCaughtUp(catchUp());
-      if (sinceGateClosed != null) {
-        response.setGateClosedMillis(sinceGateClosed.elapsed().toMillis());
+    Action action;
+    do {
+      action = procedure.planNext(replica.getRecord(), System.nanoTime());
+      try {
+        performAction(action);
+      } catch (IOException | InterruptedException e) {
+        procedure.acceptFailure(TransferFailure.createTransient(String.valueOf(e.getMessage())));
       }
-      result = response.build();
-    } catch (IOException | InterruptedException e) {
-      result =
-          CatchUpResponse.newBuilder()
-              .setFailure(String.valueOf(e.getMessage()))
-              .setFailureIsPermanent(e instanceof PermanentTransferException)
-              .build();
-    }
+    } while (!(action instanceof Action.Finish));
   }
 
-  private boolean catchUp() throws IOException, InterruptedException {
-    int completeCount = 0;
-    long passEndVersion = 0;
-    for (int stepCount = 1; replica.getRecord().getState() == CopyState.STAGING; stepCount++) {
-      GetChangesResponse changes = advanceCopy();
-      if (ChangeFeed.isComplete(changes)
-          && (isAppendOnly
-              || changes.getGateClosed()
-              || ++completeCount > MAX_COMPLETE_APPEND_COUNT
-              || ChangeFeed.isSmallRemainder(changes))) {
-        move.getConvergence().reset();
-        return true;
+  private void performAction(Action action) throws IOException, InterruptedException {
+    switch (action) {
+      case Action.FetchChanges(long baseVersion, boolean includeReceipts) -> {
+        // An idle store is closed, and opening it takes time proportional to its size.
+        var _ = readReplicaState();
+        long startNanos = System.nanoTime();
+        procedure.acceptChanges(
+            move.fetchChanges(baseVersion, includeReceipts, isAppendOnly), startNanos);
       }
-      if (isAppendOnly && stepCount == MAX_PAUSED_APPEND_COUNT) {
-        throw new IOException("the remainder is too large for a pause");
+      case Action.CopyInBulk _ -> procedure.acceptBulkCopy(copier.restoreMembers(replica, move));
+      case Action.Propose(NamespaceCommand command) ->
+          procedure.acceptResult(group.propose(command.toBuilder()), System.nanoTime());
+      case Action.ReadReplica _ -> {
+        VersionedDigest state = readReplicaState();
+        if (state == null) {
+          procedure.acceptReplica(-1, ByteString.EMPTY);
+        } else {
+          procedure.acceptReplica(state.version(), state.digest().toBytes());
+        }
       }
-      if (changes.getRemainingBytes() > 0 && replica.getRecord().getVersion() >= passEndVersion) {
-        passEndVersion = changes.getVersion();
-        move.getConvergence().recordRemainder(changes.getRemainingBytes(), System.nanoTime());
-      }
-    }
-    return false;
-  }
-
-  private GetChangesResponse advanceCopy() throws IOException, InterruptedException {
-    CopyRecord record = replica.getRecord();
-    if (Copies.isVerified(record)) {
-      GetChangesResponse changes = fetchChanges(record.getVersion(), false);
-      if (changes.getRange().getChangesCount() > 0) {
-        commitRange(
-            NamespaceCommand.newBuilder().setAppend(changes.getRange()), changes.getRange());
-      }
-      if (changes.hasRange()) {
-        // Also without changes: the coordinator may have missed an earlier round's mismatch.
-        checkReplicaDigest(changes.getRange());
-        return changes;
-      }
-      restageCopy(changes.getVersion());
-    }
-    if (isAppendOnly) {
-      throw new IOException("the remainder needs a bulk copy, which does not fit a pause");
-    }
-    return copyInBulk();
-  }
-
-  private GetChangesResponse copyInBulk() throws IOException, InterruptedException {
-    group.checkLeader();
-    LogStatus status = group.getStatus();
-    long startNanos = System.nanoTime();
-    long startBytes = move.getTransferredBytes();
-    Map<String, RestoreProgress> members = copier.restoreMembers(replica, move, status);
-    long baseVersion =
-        members.values().stream().mapToLong(RestoreProgress::getVersion).min().orElseThrow();
-    GetChangesResponse changes = fetchChanges(baseVersion, true);
-    if (changes.hasRange()) {
-      for (RestoreProgress member : members.values()) {
-        checkDigest(changes.getRange(), member.getVersion(), member.getDigest());
-      }
-      NamespaceCommand.Verify.Builder verify =
-          NamespaceCommand.Verify.newBuilder()
-              .addAllMembers(members.keySet())
-              .setVoterCount(status.voterIds().size())
-              .setRange(changes.getRange())
-              .setReceipts(changes.getReceipts());
-      commitRange(NamespaceCommand.newBuilder().setVerify(verify), changes.getRange());
-      checkReplicaDigest(changes.getRange());
-    } else {
-      restageCopy(changes.getVersion());
-      move.getConvergence()
-          .recordObsoleteRestore(
-              move.getTransferredBytes() - startBytes, System.nanoTime() - startNanos);
-    }
-    return changes;
-  }
-
-  private GetChangesResponse fetchChanges(long baseVersion, boolean includeReceipts)
-      throws IOException {
-    // An idle store is closed, and opening it takes time proportional to its size.
-    var _ = readReplicaState();
-    Stopwatch sinceRequest = Stopwatch.createStarted();
-    GetChangesResponse changes = move.fetchChanges(baseVersion, includeReceipts);
-    if (changes.getGateClosed()) {
-      sinceGateClosed = sinceRequest;
-    }
-    return changes;
-  }
-
-  /** Lets the members overwrite their replicas. A rejection means that the copy has advanced. */
-  private void restageCopy(long sourceVersion) throws IOException {
-    group.propose(
-        NamespaceCommand.newBuilder()
-            .setCopy(replica.getId())
-            .setRestage(NamespaceCommand.Restage.newBuilder().setSourceVersion(sourceVersion)));
-  }
-
-  private void commitRange(NamespaceCommand.Builder command, ChangeRange range) throws IOException {
-    CommandResult committed = group.propose(command.setCopy(replica.getId()));
-    if (!committed.getRejection().isEmpty()) {
-      throw new IOException(committed.getRejection());
-    }
-    move.addTransferredBytes(range.getSerializedSize());
-  }
-
-  private void checkReplicaDigest(ChangeRange range) throws IOException {
-    VersionedDigest state = readReplicaState();
-    if (state != null) {
-      checkDigest(range, state.version(), state.digest().toBytes());
+      case Action.Finish(CatchUpResponse outcome) -> result = outcome;
     }
   }
 
-  /** Returns null if the leader's replica is incomplete. A member that verified it repairs it. */
+  /** Returns null if the leader's replica is incomplete. */
   private @Nullable VersionedDigest readReplicaState() throws IOException {
     if (replica.getFlushedVersion() < 0 || replica.getFault().isPresent()) {
       return null;
     }
     try (ReplicaHandle handle = replica.acquireHandle()) {
       return handle.getStore().getVersionedDigest();
-    }
-  }
-
-  private static void checkDigest(ChangeRange range, long version, ByteString digest)
-      throws PermanentTransferException {
-    if (version == range.getBaseVersion() + range.getChangesCount()
-        && !digest.equals(range.getDigest())) {
-      throw new PermanentTransferException(
-          "the destination's digest differs from the source's at version " + version);
     }
   }
 }

@@ -23,6 +23,7 @@ public final class CatchUpService {
   private final NamespaceState state;
   private final ReplicaSet replicas;
   private final BulkCopyService bulkCopies;
+  private final SourceBandwidth bandwidth;
   private final NamespaceLocator namespaces;
   private final DiskSpace diskSpace;
   private final SharedJobs<CatchUpRound> rounds = new SharedJobs<>();
@@ -40,6 +41,7 @@ public final class CatchUpService {
     this.state = state;
     this.replicas = replicas;
     bulkCopies = new BulkCopyService(group, namespaces, relays);
+    bandwidth = relays.getBandwidth();
     this.diskSpace = diskSpace;
     this.namespaces = namespaces;
   }
@@ -70,13 +72,13 @@ public final class CatchUpService {
                     new InboundMove(
                         record,
                         namespaces.getClient(record.getPredecessor().getNamespace()),
+                        group.getStatus().voterIds().size(),
                         request));
     move.setRequest(request);
+    bandwidth.updateLimit(move.getBandwidthLimit());
     SharedJobs.Poll<CatchUpRound> poll =
         rounds.pollJob(
-            id,
-            () -> new CatchUpRound(group, bulkCopies, replica, move, request.getAppendOnly()),
-            _ -> {});
+            id, () -> new CatchUpRound(group, bulkCopies, replica, move, request.getAppendOnly()));
     CatchUpResponse.Builder response = move.createResponse().setRecord(replica.getRecord());
     return (poll.finished() ? response.mergeFrom(poll.job().getResult()) : response).build();
   }

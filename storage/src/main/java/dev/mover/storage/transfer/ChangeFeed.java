@@ -4,13 +4,19 @@ import dev.mover.protocol.Change;
 import dev.mover.protocol.ChangeRange;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.GetChangesResponse;
 import dev.mover.protocol.ReceiptHistory;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.transfer.ChangeRanges;
 import dev.mover.rpc.RpcException;
+import dev.mover.rpc.RpcServer;
+import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.background.BandwidthCeiling;
 import dev.mover.storage.access.WriterThrottle;
+import dev.mover.storage.peer.BandwidthLimit;
 import dev.mover.storage.peer.GetChangesRequest;
-import dev.mover.storage.peer.GetChangesResponse;
 import dev.mover.storage.peer.NamespaceGroup;
+import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.replica.ChangeBuffer;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaHandle;
@@ -25,11 +31,6 @@ import java.util.Objects;
  * Gives a move's destination the recent changes of the pinned source. Runs on the source's leader.
  */
 public final class ChangeFeed {
-  /** A response of this size is committed about as quickly as an empty one. */
-  private static final int SMALL_REMAINDER_BYTES = 256 << 10;
-
-  private static final int SMALL_REMAINDER_CHANGE_COUNT = 64;
-
   /** Nothing but this timeout opens the gate after a failed round, whereas Resume ends a Pause. */
   private static final long MAX_GATE_TIMEOUT_MILLIS = 750;
 
@@ -48,8 +49,19 @@ public final class ChangeFeed {
     this.throttle = throttle;
   }
 
+  public void registerMethods(RpcServer server) {
+    server.register(PeerMethods.GET_CHANGES, this::handleGetChanges);
+    server.register(
+        PeerMethods.CHARGE_BANDWIDTH,
+        request -> {
+          group.checkLeader();
+          return SourceBandwidth.handleCharge(request);
+        });
+  }
+
   /** Needs no ReadIndex: any committed prefix is correct, and Seal refuses a stale version. */
-  public GetChangesResponse handleGetChanges(GetChangesRequest request) throws IOException {
+  private GetChangesResponse handleGetChanges(GetChangesRequest request)
+      throws IOException, InterruptedException {
     group.checkLeader();
     Replica replica = replicas.findReplica(request.getCopy()).orElse(null);
     CopyRecord record = replica == null ? CopyRecord.getDefaultInstance() : replica.getRecord();
@@ -65,34 +77,53 @@ public final class ChangeFeed {
     if (request.getWriterLimitBytesPerSecond() > 0) {
       throttle.setLimit(request.getCopy(), request.getWriterLimitBytesPerSecond());
     }
+    return readWithinLimit(request, replica);
+  }
+
+  /** The wait for bandwidth precedes the closing of the gate, so writers never share it. */
+  private GetChangesResponse readWithinLimit(GetChangesRequest request, Replica replica)
+      throws IOException, InterruptedException {
+    BandwidthLimit limit = request.getBandwidthLimit();
+    BandwidthCeiling ceiling =
+        BackgroundScheduler.PROCESS.getCeiling(limit.getGroup(), limit.getBytesPerSecond());
+    ceiling.setRate(limit.getBytesPerSecond());
+    if (limit.getBytesPerSecond() == 0 || request.getBaseVersion() < 0) {
+      return readAndCloseGate(request, replica);
+    }
+    if (request.getIsPaused()) {
+      ceiling.correctCharge(MAX_RANGE_BYTES);
+    } else if (!ceiling.tryCharge(
+        request.getCopy().getResourceId(), MAX_RANGE_BYTES, SourceBandwidth.ADMISSION_TIMEOUT)) {
+      return GetChangesResponse.newBuilder().setDeferred(true).build();
+    }
+    GetChangesResponse changes = GetChangesResponse.getDefaultInstance();
+    try {
+      changes = readAndCloseGate(request, replica);
+      return changes;
+    } finally {
+      ceiling.correctCharge(changes.getSerializedSize() - (long) MAX_RANGE_BYTES);
+    }
+  }
+
+  private GetChangesResponse readAndCloseGate(GetChangesRequest request, Replica replica)
+      throws IOException {
     GetChangesResponse changes = readChanges(request, replica);
     Duration gateTimeout =
         Duration.ofMillis(Math.min(request.getGateTimeoutMillis(), MAX_GATE_TIMEOUT_MILLIS));
     if (gateTimeout.isZero()
-        || record.getState() != CopyState.ACTIVE
-        || !isSmallRemainder(changes)
+        || replica.getRecord().getState() != CopyState.ACTIVE
+        || !ChangeRanges.isSmallRemainder(changes)
         || !replica.getWriteGate().tryClose(request.getMoveEpoch(), gateTimeout)) {
       return changes;
     }
     if (replica.getRecord().getVersion() != changes.getVersion()) {
       changes = readChanges(request, replica);
     }
-    if (!isComplete(changes)) {
+    if (!ChangeRanges.isComplete(changes)) {
       replica.getWriteGate().open();
       return changes;
     }
     return changes.toBuilder().setGateClosed(true).build();
-  }
-
-  /** Returns whether {@code changes} reach the source's version. */
-  static boolean isComplete(GetChangesResponse changes) {
-    return changes.hasRange() && changes.getRemainingBytes() == 0;
-  }
-
-  static boolean isSmallRemainder(GetChangesResponse changes) {
-    return isComplete(changes)
-        && changes.getSerializedSize() <= SMALL_REMAINDER_BYTES
-        && changes.getRange().getChangesCount() <= SMALL_REMAINDER_CHANGE_COUNT;
   }
 
   /** An old copy has no further change and no receipt, and must arrive with its sealed digest. */

@@ -4,27 +4,32 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.protocol.CatchUpRequest;
 import dev.mover.protocol.CatchUpResponse;
 import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.GetChangesResponse;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.transfer.Convergence;
 import dev.mover.rpc.GroupClient;
 import dev.mover.rpc.RpcException;
+import dev.mover.storage.peer.BandwidthLimit;
 import dev.mover.storage.peer.GetChangesRequest;
-import dev.mover.storage.peer.GetChangesResponse;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The state that the destination's leader keeps for one move between rounds. Losing it is harmless.
  */
 final class InboundMove {
   private final GroupClient sourceClient;
+  private final String sourceNamespace;
+  private final int receiverCount;
   private final GetChangesRequest changesRequest;
   private final Convergence convergence = new Convergence();
-  private final AtomicLong transferredBytes = new AtomicLong();
   private volatile CatchUpRequest request;
   private volatile long totalBytes;
 
-  InboundMove(CopyRecord record, GroupClient sourceClient, CatchUpRequest request) {
+  InboundMove(
+      CopyRecord record, GroupClient sourceClient, int receiverCount, CatchUpRequest request) {
+    sourceNamespace = record.getPredecessor().getNamespace();
+    this.receiverCount = receiverCount;
     this.sourceClient = sourceClient;
     this.request = request;
     this.changesRequest =
@@ -37,10 +42,11 @@ final class InboundMove {
   /** Asks the source for its version and size, and renews the limit on its writers. */
   @CanIgnoreReturnValue
   GetChangesResponse fetchSourceState() throws RpcException {
-    return fetchChanges(-1, false);
+    return fetchChanges(-1, /* includeReceipts= */ false, /* isPaused= */ false);
   }
 
-  GetChangesResponse fetchChanges(long baseVersion, boolean includeReceipts) throws RpcException {
+  GetChangesResponse fetchChanges(long baseVersion, boolean includeReceipts, boolean isPaused)
+      throws RpcException {
     GetChangesResponse response =
         sourceClient.call(
             PeerMethods.GET_CHANGES,
@@ -49,9 +55,13 @@ final class InboundMove {
                 .setIncludeReceipts(includeReceipts)
                 .setGateTimeoutMillis(request.getGateTimeoutMillis())
                 .setWriterLimitBytesPerSecond(convergence.getWriterLimitBytesPerSecond())
+                .setBandwidthLimit(getBandwidthLimit())
+                .setIsPaused(isPaused)
                 .build(),
             NamespaceGroup.CALL_TIMEOUT);
-    totalBytes = response.getSizeBytes();
+    if (!response.getDeferred()) {
+      totalBytes = response.getSizeBytes();
+    }
     return response;
   }
 
@@ -68,17 +78,23 @@ final class InboundMove {
     request = latestRequest;
   }
 
-  long getTransferredBytes() {
-    return transferredBytes.get();
-  }
-
-  void addTransferredBytes(long byteCount) {
-    transferredBytes.addAndGet(byteCount);
+  /** A coordinator of version 0.1.0 sends only this destination's share, which then limits all. */
+  BandwidthLimit getBandwidthLimit() {
+    CatchUpRequest latest = request;
+    return BandwidthLimit.newBuilder()
+        .setGroup(latest.getBandwidthGroup())
+        .setSourceNamespace(sourceNamespace)
+        .setBytesPerSecond(
+            Math.max(latest.getGroupMaxBytesPerSecond(), latest.getMaxBytesPerSecond()))
+        .setReceiverBytesPerSecond(
+            Math.ceilDiv(latest.getMaxBytesPerSecond(), Math.max(receiverCount, 1)))
+        .build();
   }
 
   CatchUpResponse.Builder createResponse() {
     return CatchUpResponse.newBuilder()
-        .setTransferredBytes(transferredBytes.get())
+        .setTransferredBytes(convergence.getTransferredBytes())
+        .setCannotConverge(convergence.cannotConverge())
         .setTotalBytes(totalBytes)
         .setWriterLimitBytesPerSecond(convergence.getWriterLimitBytesPerSecond());
   }

@@ -1,10 +1,10 @@
 package dev.mover.storage.transfer;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.CopyId;
+import dev.mover.protocol.transfer.PieceRouter;
+import dev.mover.protocol.transfer.PieceRouter.Origin;
 import dev.mover.protocol.transfer.RelayRouter;
 import dev.mover.rpc.RpcClient;
 import dev.mover.rpc.RpcException;
@@ -15,7 +15,7 @@ import dev.mover.storage.peer.RelayPieceRequest;
 import dev.mover.storage.peer.TransferPlan;
 import dev.mover.storage.spi.SnapshotSource.Piece;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,26 +26,19 @@ import org.slf4j.LoggerFactory;
  * One receiver's part in a transfer: it gets each piece for the local restore and for the other
  * receivers so that the source sends it once. Thread-safe.
  *
- * <p>A piece comes from the first of: the {@link PieceCache}, the local files, the relay that the
- * {@link RelayRouter} names, the files of a peer that was given it earlier, the source. Nothing
- * waits for another receiver's progress, and no receiver trusts another: each verifies the source's
- * checksums.
+ * <p>A piece comes from the {@link PieceCache}, or from the origins that the {@link PieceRouter}
+ * selects. No receiver trusts another: each verifies the source's checksums.
  */
 final class PieceRelay {
   private static final Logger LOG = LoggerFactory.getLogger(PieceRelay.class);
 
-  /** A receiver that lags by more pieces than this fetches them from the source again. */
-  private static final int MAX_REMEMBERED_PIECE_COUNT = 16_384;
+  /** After this time, a receiver runs the check that another has not finished. */
+  private static final Duration CHECK_TIMEOUT = Duration.ofMinutes(10);
 
   /** Reads back a piece that the local restore has written. */
   @FunctionalInterface
   interface StoredPieceReader {
     PieceContent readPiece(CopyId copy, Piece piece) throws IOException;
-  }
-
-  private enum Progress {
-    FETCHED,
-    STORED
   }
 
   private final RpcClient client;
@@ -55,8 +48,7 @@ final class PieceRelay {
   private final PieceCache cache;
   private final StoredPieceReader storedPieces;
   private final RelayRouter router;
-  private final Cache<Piece, Progress> history =
-      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_REMEMBERED_PIECE_COUNT).build();
+  private final PieceRouter<Piece> origins;
   private final SharedChecks checks = new SharedChecks();
   private final AtomicLong newestVersion = new AtomicLong();
 
@@ -74,6 +66,7 @@ final class PieceRelay {
     this.cache = cache;
     this.storedPieces = storedPieces;
     router = new RelayRouter(plan.getReceiversList(), localAddress, plan.getSessionId().hashCode());
+    origins = new PieceRouter<>(router, localAddress, plan.getReceiversCount());
   }
 
   SenderGroup getSenders() {
@@ -91,9 +84,7 @@ final class PieceRelay {
         AwaitCheckRequest.newBuilder().setPlan(plan).setCheckId(checkId).build();
     try {
       return peer.isPresent()
-          && client
-              .call(peer.get(), PeerMethods.AWAIT_CHECK, request, NamespaceGroup.BULK_CALL_TIMEOUT)
-              .getValue();
+          && client.call(peer.get(), PeerMethods.AWAIT_CHECK, request, CHECK_TIMEOUT).getValue();
     } catch (RpcException e) {
       LOG.debug("Transfer {} runs its own check", plan.getSessionId(), e);
       return false;
@@ -107,22 +98,18 @@ final class PieceRelay {
 
   /** Returns a piece for the receiver at the address {@code reader}. */
   PieceContent getPiece(Piece piece, String reader) throws IOException {
-    List<String> readers = new ArrayList<>();
-    if (history.getIfPresent(piece) == null) {
-      readers.addAll(router.listDependents(hashPiece(piece), System.nanoTime()));
-      readers.add(localAddress);
-    }
+    List<String> readers = origins.listReaders(piece, hashPiece(piece), System.nanoTime());
     return cache.getPiece(
         new PieceCache.Key(plan.getSessionId(), piece), reader, readers, () -> loadPiece(piece));
   }
 
   void markStored(Piece piece) {
-    history.put(piece, Progress.STORED);
+    origins.markStored(piece);
   }
 
   /** The files may since have received newer content for the same range. */
   Optional<PieceContent> findStoredPiece(Piece piece) {
-    if (history.getIfPresent(piece) != Progress.STORED) {
+    if (!origins.isStored(piece)) {
       return Optional.empty();
     }
     try {
@@ -146,26 +133,20 @@ final class PieceRelay {
   }
 
   private PieceContent loadPiece(Piece piece) throws IOException {
-    Optional<PieceContent> content = findStoredPiece(piece).or(() -> fetchFromRelay(piece));
-    if (history.asMap().putIfAbsent(piece, Progress.FETCHED) != null) {
-      for (String peer : router.listPeers(System.nanoTime())) {
-        content = content.or(() -> requestPiece(peer, piece, /* isStoredOnly= */ true));
-      }
+    PieceRouter<Piece>.Search search =
+        origins.beginSearch(piece, hashPiece(piece), System.nanoTime());
+    Optional<PieceContent> content = Optional.empty();
+    while (content.isEmpty()) {
+      content =
+          switch (search.selectOrigin(System.nanoTime())) {
+            case Origin.LocalFiles _ -> findStoredPiece(piece);
+            case Origin.Relay(String peer) -> requestPiece(peer, piece, /* isStoredOnly= */ false);
+            case Origin.PeerFiles(String peer) ->
+                requestPiece(peer, piece, /* isStoredOnly= */ true);
+            case Origin.Source _ -> Optional.of(senders.fetchPiece(piece));
+          };
     }
-    return content.isPresent() ? content.get() : senders.fetchPiece(piece);
-  }
-
-  private Optional<PieceContent> fetchFromRelay(Piece piece) {
-    for (int attempt = 1; attempt < plan.getReceiversCount(); attempt++) {
-      Optional<PieceContent> content =
-          router
-              .findRelay(hashPiece(piece), System.nanoTime())
-              .flatMap(relay -> requestPiece(relay, piece, /* isStoredOnly= */ false));
-      if (content.isPresent()) {
-        return content;
-      }
-    }
-    return Optional.empty();
+    return content.get();
   }
 
   private Optional<PieceContent> requestPiece(String peer, Piece piece, boolean isStoredOnly) {

@@ -2,6 +2,7 @@ package dev.mover.storage.transfer;
 
 import com.google.protobuf.BoolValue;
 import dev.mover.protocol.transfer.SenderSelector;
+import dev.mover.rpc.NamespaceLocator;
 import dev.mover.rpc.RpcClient;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcExchange;
@@ -40,6 +41,7 @@ public final class RelayService {
   private final DelayProbes probes;
   private final PieceRelay.StoredPieceReader storedPieces;
   private final SenderSelector selector = new SenderSelector();
+  private final SourceBandwidth bandwidth;
   private final PieceCache cache;
   private final Map<String, Transfer> transfers = new ConcurrentHashMap<>();
 
@@ -48,8 +50,15 @@ public final class RelayService {
       String nodeAddress,
       ReplicaSet replicas,
       List<ResourceStore> formats,
-      DelayProbes probes) {
-    this(client, nodeAddress, new StoredPieces(replicas, formats), probes, MemoryBudget.PROCESS);
+      DelayProbes probes,
+      NamespaceLocator namespaces) {
+    this(
+        client,
+        nodeAddress,
+        new StoredPieces(replicas, formats),
+        probes,
+        new SourceBandwidth(namespaces::getClient),
+        MemoryBudget.PROCESS);
   }
 
   RelayService(
@@ -57,7 +66,9 @@ public final class RelayService {
       String nodeAddress,
       PieceRelay.StoredPieceReader storedPieces,
       DelayProbes probes,
+      SourceBandwidth bandwidth,
       MemoryBudget budget) {
+    this.bandwidth = bandwidth;
     this.nodeAddress = nodeAddress;
     this.probes = probes;
     this.client = client;
@@ -87,6 +98,10 @@ public final class RelayService {
 
   RpcClient getClient() {
     return client;
+  }
+
+  SourceBandwidth getBandwidth() {
+    return bandwidth;
   }
 
   SenderSelector getSelector() {
@@ -134,7 +149,7 @@ public final class RelayService {
         client,
         plan,
         nodeAddress,
-        new SenderGroup(client, nodeAddress, selector, plan),
+        new SenderGroup(client, nodeAddress, selector, bandwidth, plan),
         cache,
         storedPieces);
   }

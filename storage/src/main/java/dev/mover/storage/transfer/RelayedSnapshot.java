@@ -1,17 +1,15 @@
 package dev.mover.storage.transfer;
 
 import com.google.protobuf.ByteString;
-import dev.mover.rpc.RpcCall;
+import dev.mover.rpc.RpcException;
 import dev.mover.runtime.Deadline;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.storage.peer.InlineFetch;
 import dev.mover.storage.peer.OpenSnapshotResponse;
-import dev.mover.storage.peer.PieceHeader;
 import dev.mover.storage.peer.TransferPlan;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.SnapshotSource;
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -69,32 +67,18 @@ final class RelayedSnapshot implements SnapshotSource {
       observer.recordReceivedBytes(inline.getResponse().size());
       return inline.getResponse().newInput();
     }
-    RpcCall<PieceHeader> call =
-        relay.getSenders().openPrimaryCall(request, relay.getNewestVersion());
-    return new FilterInputStream(call.getResponseBody()) {
-      @Override
-      public int read(byte[] target, int offset, int length) throws IOException {
-        int byteCount = in.read(target, offset, length);
-        if (byteCount > 0) {
-          observer.recordReceivedBytes(byteCount);
-        }
-        return byteCount;
-      }
-
-      @Override
-      public void close() {
-        call.close();
-      }
-    };
+    return relay.getSenders().openPrimaryStream(request, relay.getNewestVersion(), observer);
   }
 
   @Override
   public void receivePiece(Piece piece, PieceWriter writer) throws IOException {
+    long maxReservationBytes = MemoryBudget.PROCESS.getLimitBytes(MemoryPool.TRANSFER_BUFFERS) / 2;
     int sizeBytes;
     try (var _ =
         MemoryBudget.PROCESS
             .getAccount(MemoryPool.TRANSFER_BUFFERS, plan.getSessionId())
-            .reserve(PIECE_BYTES, Deadline.NONE)) {
+            .reserve(
+                Math.min(relay.getSenders().getPieceBytes(), maxReservationBytes), Deadline.NONE)) {
       PieceContent content =
           soleSender == null
               ? relay.fetchPiece(piece)
@@ -110,6 +94,7 @@ final class RelayedSnapshot implements SnapshotSource {
   @Override
   public void retryWithEachSender(CorruptCopyException corruption, VerifiedTransfer transfer)
       throws IOException {
+    IOException failure = corruption;
     for (String sender : plan.getSendersList()) {
       try {
         transfer.runTransfer(
@@ -117,16 +102,23 @@ final class RelayedSnapshot implements SnapshotSource {
         reportCorruption();
         return;
       } catch (IOException e) {
-        corruption.addSuppressed(e);
+        boolean isAbsent =
+            e instanceof RpcException error && error.getStatus() == RpcException.Status.INVALID;
+        if (!isAbsent && !RemoteSnapshot.isCorruption(e)) {
+          // This sender may be intact, and corruption on every sender would abort the move.
+          failure = e;
+        }
       }
     }
-    throw corruption;
+    reportCorruption();
+    throw failure;
   }
 
   @Override
   public void runSharedCheck(ByteString checkId, Check check) throws IOException {
     // Asking costs more than checking a snapshot that is small enough to be inline.
     if (snapshot.hasInline() || !relay.awaitCheckOfPeer(checkId)) {
+      relay.getChecks().recordStarted(checkId);
       check.runCheck();
     }
     relay.getChecks().recordPassed(checkId);

@@ -6,6 +6,7 @@ import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.Failpoints;
+import dev.mover.storage.peer.BandwidthLimit;
 import dev.mover.storage.peer.OpenSnapshotRequest;
 import dev.mover.storage.peer.OpenSnapshotResponse;
 import dev.mover.storage.peer.TransferPlan;
@@ -53,15 +54,16 @@ final class RemoteSnapshot {
       LongPredicate isSufficient,
       TransferObserver observer)
       throws IOException {
+    BandwidthLimit limit = observer.getBandwidthLimit();
     OpenSnapshotRequest.Builder request =
         OpenSnapshotRequest.newBuilder()
             .setCopy(sourceCopy)
             .setMinimumVersion(minimumVersion)
-            .setAcceptsInline(!observer.limitsBandwidth() && !Files.exists(replica.getPath()));
+            .setAcceptsInline(limit.getBytesPerSecond() == 0 && !Files.exists(replica.getPath()));
     try (SnapshotSessions sessions =
         SnapshotSessions.open(
             relays.getClient(), Lists.transform(members, NodeAddress::getAddress), request)) {
-      TransferPlan plan = sessions.getPlan();
+      TransferPlan plan = sessions.getPlan().toBuilder().setBandwidthLimit(limit).build();
       restoreReplica(
           replica,
           new RelayedSnapshot(plan, sessions.getSnapshot(), relays.createRelay(plan), observer),

@@ -1,17 +1,15 @@
 package dev.mover.storage.transfer;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.util.concurrent.RateLimiter;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.NodeAddress;
+import dev.mover.protocol.RestoreProgress;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.NamespaceLocator;
 import dev.mover.runtime.Failpoints;
 import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.storage.peer.BandwidthLimit;
 import dev.mover.storage.peer.NamespaceGroup;
-import dev.mover.storage.peer.RestoreProgress;
 import dev.mover.storage.peer.RestoreRequest;
 import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.replica.Replica;
@@ -21,12 +19,10 @@ import dev.mover.storage.replica.ReplicaUnavailableException;
 import dev.mover.storage.spi.VersionedDigest;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,8 +36,6 @@ public final class RestoreService {
   private final NamespaceLocator namespaces;
   private final DiskSpace diskSpace;
   private final SharedJobs<RestoreJob> jobs = new SharedJobs<>();
-  private final Cache<String, RateLimiter> limitersByGroup =
-      CacheBuilder.newBuilder().expireAfterAccess(Duration.ofMinutes(1)).build();
 
   public RestoreService(
       NamespaceGroup group,
@@ -61,12 +55,21 @@ public final class RestoreService {
     group.checkReady();
     group.getLog().awaitApplied(request.getMinimumIndex(), NamespaceGroup.CALL_TIMEOUT);
     Replica replica = replicas.getReplica(request.getCopy());
+    relays.getBandwidth().updateLimit(getBandwidthLimit(request));
     SharedJobs.Poll<RestoreJob> poll =
-        jobs.pollJob(
-            request.getCopy(),
-            () -> new RestoreJob(replica, request),
-            job -> job.updateLimit(request));
+        jobs.pollJob(request.getCopy(), () -> new RestoreJob(replica, request));
     return poll.job().getProgress(poll.finished());
+  }
+
+  /** Under a leader of version 0.1.0, each member fetches the whole copy at the given rate. */
+  private static BandwidthLimit getBandwidthLimit(RestoreRequest request) {
+    return request.hasPlan()
+        ? request.getPlan().getBandwidthLimit()
+        : BandwidthLimit.newBuilder()
+            .setGroup(request.getBandwidthGroup())
+            .setBytesPerSecond(request.getMaxBytesPerSecond())
+            .setReceiverBytesPerSecond(request.getMaxBytesPerSecond())
+            .build();
   }
 
   private final class RestoreJob implements Runnable, TransferObserver {
@@ -75,12 +78,10 @@ public final class RestoreService {
     private final RestoreProgress.Builder progress =
         RestoreProgress.newBuilder().setFailure("the restore ended unexpectedly");
     private final AtomicLong transferredBytes = new AtomicLong();
-    private volatile @Nullable RateLimiter limiter;
 
     RestoreJob(Replica replica, RestoreRequest request) {
       this.replica = replica;
       this.request = request;
-      updateLimit(request);
     }
 
     @Override
@@ -112,37 +113,16 @@ public final class RestoreService {
       if (diskSpace.getFreeBytes() == 0) {
         throw new IOException("node " + group.getNodeId() + " is out of disk space");
       }
-      var currentLimiter = limiter;
-      if (currentLimiter != null) {
-        currentLimiter.acquire(byteCount);
-      }
     }
 
     @Override
-    public boolean limitsBandwidth() {
-      return limiter != null;
+    public BandwidthLimit getBandwidthLimit() {
+      return RestoreService.getBandwidthLimit(request);
     }
 
     @Override
     public synchronized void recordRemainder(long remainingBytes) {
       progress.setPassCount(progress.getPassCount() + 1).setRemainingBytes(remainingBytes);
-    }
-
-    void updateLimit(RestoreRequest latestRequest) {
-      double bytesPerSecond = (double) latestRequest.getMaxBytesPerSecond();
-      limiter =
-          bytesPerSecond == 0
-              ? null
-              : limitersByGroup
-                  .asMap()
-                  .compute(
-                      latestRequest.getBandwidthGroup(),
-                      (name, existing) -> {
-                        var shared =
-                            existing != null ? existing : RateLimiter.create(bytesPerSecond);
-                        shared.setRate(bytesPerSecond);
-                        return shared;
-                      });
     }
 
     synchronized RestoreProgress getProgress(boolean finished) {

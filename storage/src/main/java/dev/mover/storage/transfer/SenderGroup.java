@@ -1,6 +1,7 @@
 package dev.mover.storage.transfer;
 
 import com.google.protobuf.ByteString;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.transfer.SenderSelector;
 import dev.mover.rpc.RpcCall;
 import dev.mover.rpc.RpcClient;
@@ -11,8 +12,11 @@ import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.peer.PieceHeader;
 import dev.mover.storage.peer.TransferPlan;
+import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.storage.spi.SnapshotSource.Piece;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -25,26 +29,77 @@ final class SenderGroup {
   private final RpcClient client;
   private final String nodeAddress;
   private final SenderSelector selector;
+  private final SourceBandwidth bandwidth;
   private final TransferPlan plan;
 
   /** Members merge packs independently, so some files exist only on the primary. */
   private final Set<Stripe> missingStripes = ConcurrentHashMap.newKeySet();
 
-  SenderGroup(RpcClient client, String nodeAddress, SenderSelector selector, TransferPlan plan) {
+  SenderGroup(
+      RpcClient client,
+      String nodeAddress,
+      SenderSelector selector,
+      SourceBandwidth bandwidth,
+      TransferPlan plan) {
+    this.bandwidth = bandwidth;
     this.nodeAddress = nodeAddress;
     this.client = client;
     this.selector = selector;
     this.plan = plan;
   }
 
-  /** Starts a request to the primary, whose answer is streamed. */
-  RpcCall<PieceHeader> openPrimaryCall(ByteString request, long minimumVersion)
-      throws RpcException {
-    return openCall(plan.getSenders(0), createRequest(request, minimumVersion));
+  /** Streams the primary's answer to {@code request}. */
+  InputStream openPrimaryStream(ByteString request, long minimumVersion, TransferObserver observer)
+      throws IOException {
+    SourceBandwidth.Charge charge = beginCharge(SnapshotSource.PIECE_BYTES);
+    RpcCall<PieceHeader> call;
+    try {
+      call = openCall(plan.getSenders(0), createRequest(request, minimumVersion));
+    } catch (RpcException e) {
+      charge.close();
+      throw e;
+    }
+    return new FilterInputStream(call.getResponseBody()) {
+      @Override
+      public int read(byte[] target, int offset, int length) throws IOException {
+        charge.awaitCredit();
+        int byteCount = in.read(target, offset, length);
+        if (byteCount > 0) {
+          charge.recordBytes(byteCount);
+          observer.recordReceivedBytes(byteCount);
+        }
+        return byteCount;
+      }
+
+      @Override
+      public void close() {
+        call.close();
+        charge.close();
+      }
+    };
+  }
+
+  /** Returns the size of this transfer's largest pieces. */
+  int getPieceBytes() {
+    return plan.getFeatureLevel() > FeatureLevel.BASELINE
+        ? SnapshotSource.PIECE_BYTES
+        : SnapshotSource.BASELINE_PIECE_BYTES;
   }
 
   /** Tries the senders in the selector's order until one answers. */
   PieceContent fetchPiece(Piece piece) throws IOException {
+    try (SourceBandwidth.Charge charge = beginCharge(getPieceBytes())) {
+      return fetchFromAny(piece, charge);
+    }
+  }
+
+  PieceContent fetchPiece(Piece piece, String sender) throws IOException {
+    try (SourceBandwidth.Charge charge = beginCharge(getPieceBytes())) {
+      return requestPiece(piece, sender, charge);
+    }
+  }
+
+  private PieceContent fetchFromAny(Piece piece, SourceBandwidth.Charge charge) throws IOException {
     List<String> candidates = new ArrayList<>(plan.getSendersList());
     candidates.removeIf(sender -> missingStripes.contains(new Stripe(sender, piece.stripeId())));
     IOException firstFailure = null;
@@ -56,7 +111,7 @@ final class SenderGroup {
               piece.request().hashCode(),
               startNanos);
       try {
-        return fetchPiece(piece, sender);
+        return requestPiece(piece, sender, charge);
       } catch (RpcException e) {
         firstFailure = firstFailure == null ? e : firstFailure;
         candidates.remove(sender);
@@ -68,9 +123,18 @@ final class SenderGroup {
     throw firstFailure != null ? firstFailure : new IOException("no sender holds the piece");
   }
 
-  PieceContent fetchPiece(Piece piece, String sender) throws IOException {
-    return PieceContent.receive(
-        openCall(sender, createRequest(piece.request(), piece.minimumVersion()).setIsPiece(true)));
+  private PieceContent requestPiece(Piece piece, String sender, SourceBandwidth.Charge charge)
+      throws IOException {
+    PieceContent content =
+        PieceContent.receive(
+            openCall(
+                sender, createRequest(piece.request(), piece.minimumVersion()).setIsPiece(true)));
+    charge.recordBytes(content.bytes().size());
+    return content;
+  }
+
+  private SourceBandwidth.Charge beginCharge(int estimatedBytes) throws IOException {
+    return bandwidth.beginCharge(plan.getBandwidthLimit(), plan.getSourceCopy(), estimatedBytes);
   }
 
   /** Has every sender verify its replica, since a chunk may have come from several. */
@@ -91,7 +155,6 @@ final class SenderGroup {
   private FetchSnapshotRequest.Builder createRequest(ByteString request, long minimumVersion) {
     return FetchSnapshotRequest.newBuilder()
         .setSessionId(plan.getSessionId())
-        .setCopy(plan.getSourceCopy())
         .setRequest(request)
         .setReceiverAddress(nodeAddress)
         .setMinimumVersion(minimumVersion);
@@ -99,6 +162,11 @@ final class SenderGroup {
 
   private RpcCall<PieceHeader> openCall(String sender, FetchSnapshotRequest.Builder request)
       throws RpcException {
+    // A primary that has restarted must not open the session again: its replica may now be older
+    // than the version that it promised.
+    if (!sender.equals(plan.getSenders(0))) {
+      request.setCopy(plan.getSourceCopy());
+    }
     return client.open(
         sender, PeerMethods.FETCH_SNAPSHOT, request.build(), NamespaceGroup.BULK_CALL_TIMEOUT);
   }

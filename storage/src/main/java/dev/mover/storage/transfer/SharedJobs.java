@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -26,12 +25,9 @@ final class SharedJobs<J extends Runnable> {
 
   private final Map<CopyId, Execution<J>> executions = new ConcurrentHashMap<>();
 
-  /**
-   * Starts a job unless {@code id} has one, passes it to {@code update}, and waits up to a second.
-   */
-  Poll<J> pollJob(CopyId id, Supplier<J> factory, Consumer<J> update) throws InterruptedException {
+  /** Starts a job unless {@code id} has one, and waits up to a second. */
+  Poll<J> pollJob(CopyId id, Supplier<J> factory) throws InterruptedException {
     Execution<J> execution = executions.computeIfAbsent(id, key -> startJob(id, factory.get()));
-    update.accept(execution.job());
     boolean finished = execution.finished().await(POLL_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
     if (finished) {
       executions.remove(id, execution);

@@ -1,17 +1,16 @@
 package dev.mover.storage.transfer;
 
+import dev.mover.storage.peer.BandwidthLimit;
 import java.io.IOException;
 
-/** Follows one restore, and may slow or stop it. */
+/** Follows one restore, and may stop it. */
 interface TransferObserver {
-  /** Called after each read. Blocks to limit bandwidth, and throws to cancel the restore. */
+  /** Called after each read. Throws to cancel the restore. */
   void recordReceivedBytes(int byteCount) throws IOException;
 
-  /**
-   * Returns whether {@link #recordReceivedBytes} may block, so that data must not be sent early.
-   */
-  default boolean limitsBandwidth() {
-    return false;
+  /** Returns the limit for a restore that opens its own snapshot. */
+  default BandwidthLimit getBandwidthLimit() {
+    return BandwidthLimit.getDefaultInstance();
   }
 
   /** See {@link SnapshotSource#reportRemainder}. */

@@ -7,6 +7,7 @@ import dev.mover.protocol.CatchUpResponse;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.Digest;
+import dev.mover.protocol.GetChangesResponse;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.namespace.Copies;
@@ -14,7 +15,6 @@ import dev.mover.rpc.ClusterSecret;
 import dev.mover.rpc.GroupClient;
 import dev.mover.rpc.RpcClient;
 import dev.mover.rpc.RpcServer;
-import dev.mover.storage.peer.GetChangesResponse;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.replica.FakeResourceStore;
@@ -54,11 +54,12 @@ final class CatchUpRoundTest {
           new InboundMove(
               replica.getRecord(),
               new GroupClient(client, () -> List.of(source.getAddress())),
+              3,
               CatchUpRequest.getDefaultInstance());
       CatchUpRound round =
           new CatchUpRound(
               new NamespaceGroup("node", client),
-              (_, _, _) -> {
+              (_, _) -> {
                 throw new AssertionError("no bulk copy is expected");
               },
               replica,

@@ -3,16 +3,22 @@ package dev.mover.storage.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.ClusterSecret;
+import dev.mover.rpc.GroupClient;
 import dev.mover.rpc.RpcClient;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcServer;
 import dev.mover.runtime.ParallelTasks;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.storage.peer.BandwidthLimit;
 import dev.mover.storage.peer.OpenSnapshotResponse;
 import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.peer.PieceHeader;
@@ -22,15 +28,18 @@ import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.storage.spi.SnapshotSource.Piece;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Three senders and three receivers in one process, connected by sockets. */
@@ -53,6 +62,7 @@ class PieceRelayTest {
   private final RpcClient client = new RpcClient(secret);
   private final List<Sender> senders = new ArrayList<>();
   private final List<Receiver> receivers = new ArrayList<>();
+  private BandwidthLimit limit = BandwidthLimit.getDefaultInstance();
   @TempDir Path directory;
 
   private final class Sender {
@@ -61,11 +71,15 @@ class PieceRelayTest {
     final AtomicInteger suspicionCount = new AtomicInteger();
     volatile boolean isCorrupt;
     volatile boolean lacksFile;
+    volatile boolean wasAskedToOpen;
 
     Sender() throws IOException {
       server.registerStreaming(
           PeerMethods.FETCH_SNAPSHOT,
           (request, exchange) -> {
+            if (request.hasCopy()) {
+              wasAskedToOpen = true;
+            }
             if (lacksFile) {
               throw new RpcException(RpcException.Status.INVALID, "no such file");
             }
@@ -97,6 +111,10 @@ class PieceRelayTest {
               server.getAddress(),
               (_, piece) -> new PieceContent(files.get(piece), 0),
               new DelayProbes(client, directory),
+              new SourceBandwidth(
+                  _ ->
+                      new GroupClient(
+                          client, () -> List.of(senders.getFirst().server.getAddress()))),
               budget);
       relays.registerMethods(server);
     }
@@ -206,6 +224,110 @@ class PieceRelayTest {
     assertThat(countCheckRuns("invalid", false)).isEqualTo(3);
   }
 
+  @Test
+  void unreachableSenderIsNoEvidenceThatTheSourceIsCorrupt() throws IOException {
+    startNodes(LARGE_HEAP_BYTES);
+    senders.forEach(sender -> sender.isCorrupt = true);
+    senders.getLast().server.close();
+    assertThatThrownBy(() -> receivers.getFirst().restorePieces(PIECES))
+        .isInstanceOfSatisfying(
+            IOException.class,
+            failure -> assertThat(RemoteSnapshot.isCorruption(failure)).isFalse());
+    assertThat(senders.getFirst().suspicionCount).hasPositiveValue();
+  }
+
+  @Test
+  void onlySendersOtherThanThePrimaryOpenTheSessionOnDemand() throws IOException {
+    startNodes(LARGE_HEAP_BYTES);
+    ParallelTasks.runAll(receivers, 3, receiver -> receiver.restorePieces(PIECES));
+    assertThat(senders)
+        .extracting(sender -> sender.wasAskedToOpen)
+        .containsExactly(false, true, true);
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void receiverThatStallsBeforeTheCheckHoldsUpNoOther() throws IOException {
+    startNodes(LARGE_HEAP_BYTES);
+    TransferPlan plan = createPlan();
+    AtomicInteger runCount = new AtomicInteger();
+    Phaser phaser = new Phaser(3);
+    // Each receiver has a check of its own, so the one that the others ask never starts theirs.
+    ParallelTasks.runAll(
+        receivers,
+        3,
+        receiver ->
+            receiver.relays.runRestore(
+                plan,
+                relay -> {
+                  phaser.arriveAndAwaitAdvance();
+                  createSource(plan, relay)
+                      .runSharedCheck(
+                          ByteString.copyFromUtf8(receiver.server.getAddress()),
+                          runCount::incrementAndGet);
+                  phaser.arriveAndAwaitAdvance();
+                }));
+    assertThat(runCount).hasValue(3);
+  }
+
+  @Test
+  void pieceOfAPreviousReleaseReservesMemoryForAWholeChunk() throws IOException {
+    startNodes(LARGE_HEAP_BYTES);
+    TransferPlan plan = createPlan().toBuilder().setFeatureLevel(FeatureLevel.BASELINE).build();
+    createSource(plan, receivers.getFirst().relays.createRelay(plan))
+        .receivePiece(
+            PIECES.getFirst(),
+            _ ->
+                assertThat(MemoryBudget.PROCESS.getUsedBytes(MemoryPool.TRANSFER_BUFFERS))
+                    .isGreaterThanOrEqualTo(SnapshotSource.BASELINE_PIECE_BYTES));
+  }
+
+  @Test
+  void sourceIsChargedForExactlyTheBytesThatItSends() throws IOException {
+    startNodes(LARGE_HEAP_BYTES);
+    AtomicLong chargedBytes = new AtomicLong();
+    senders
+        .getFirst()
+        .server
+        .register(
+            PeerMethods.CHARGE_BANDWIDTH,
+            request -> {
+              chargedBytes.addAndGet(request.getByteCount());
+              return BoolValue.of(true);
+            });
+    limit = createLimit("exact", 1);
+    ParallelTasks.runAll(receivers, 3, receiver -> receiver.restorePieces(PIECES));
+    assertThat(chargedBytes).hasValue(countContentBytes());
+  }
+
+  @Test
+  void receiversLimitThemselvesIfTheSourceKeepsNoBalance() throws IOException {
+    startNodes(LARGE_HEAP_BYTES);
+    limit = createLimit("previous-release", countContentBytes());
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    ParallelTasks.runAll(receivers, 3, receiver -> receiver.restorePieces(PIECES));
+    assertComplete(receivers);
+    // The receivers of one process share a balance, which admits all pieces in a second.
+    assertThat(stopwatch.elapsed()).isGreaterThan(Duration.ofMillis(800));
+  }
+
+  private static BandwidthLimit createLimit(String group, long bytesPerSecond) {
+    return BandwidthLimit.newBuilder()
+        .setGroup(group)
+        .setSourceNamespace("ns-1")
+        .setBytesPerSecond(bytesPerSecond)
+        .setReceiverBytesPerSecond(bytesPerSecond)
+        .build();
+  }
+
+  private static long countContentBytes() {
+    return PIECES.stream().mapToLong(piece -> createContent(piece.request()).size()).sum();
+  }
+
+  private static RelayedSnapshot createSource(TransferPlan plan, PieceRelay relay) {
+    return new RelayedSnapshot(plan, OpenSnapshotResponse.getDefaultInstance(), relay, _ -> {});
+  }
+
   private int countCheckRuns(String checkId, boolean isValid) throws IOException {
     AtomicInteger runCount = new AtomicInteger();
     AtomicInteger passCount = new AtomicInteger();
@@ -249,6 +371,9 @@ class PieceRelayTest {
   private TransferPlan createPlan() {
     return TransferPlan.newBuilder()
         .setSessionId("session")
+        .setFeatureLevel(FeatureLevel.CURRENT)
+        .setSourceCopy(Copies.createId("0".repeat(32), 1))
+        .setBandwidthLimit(limit)
         .addAllSenders(Lists.transform(senders, sender -> sender.server.getAddress()))
         .addAllReceivers(Lists.transform(receivers, receiver -> receiver.server.getAddress()))
         .build();

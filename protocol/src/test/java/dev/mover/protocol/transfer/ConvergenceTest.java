@@ -1,4 +1,4 @@
-package dev.mover.storage.transfer;
+package dev.mover.protocol.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,7 +31,7 @@ class ConvergenceTest {
   }
 
   @Test
-  void restoresThatDoNotShrinkLimitWritersAndThenLiftTheBandwidthLimit() {
+  void restoresThatDoNotShrinkLimitWritersAndAreThenReported() {
     convergence.recordObsoleteRestore(100 * MIB, SECOND_NANOS);
     // The first of these shrinks, and the other four are within the grace period.
     for (int count = 0; count < 5; count++) {
@@ -39,11 +39,15 @@ class ConvergenceTest {
     }
     assertThat(convergence.getWriterLimitBytesPerSecond()).isZero();
     for (long expectedLimit = 8 * MIB; expectedLimit >= MIB; expectedLimit /= 2) {
-      assertThat(convergence.isBandwidthLimitLifted()).isFalse();
+      assertThat(convergence.cannotConverge()).isFalse();
       convergence.recordObsoleteRestore(16 * MIB, SECOND_NANOS);
       assertThat(convergence.getWriterLimitBytesPerSecond()).isEqualTo(expectedLimit);
     }
-    assertThat(convergence.isBandwidthLimitLifted()).isTrue();
+    assertThat(convergence.cannotConverge()).isTrue();
+
+    convergence.recordObsoleteRestore(4 * MIB, SECOND_NANOS);
+    assertThat(convergence.cannotConverge()).isFalse();
+    assertThat(convergence.getWriterLimitBytesPerSecond()).isEqualTo(MIB);
   }
 
   @Test
@@ -53,15 +57,15 @@ class ConvergenceTest {
     }
     convergence.reset();
     assertThat(convergence.getWriterLimitBytesPerSecond()).isZero();
-    assertThat(convergence.isBandwidthLimitLifted()).isFalse();
+    assertThat(convergence.cannotConverge()).isFalse();
 
     convergence.recordObsoleteRestore(64 * MIB, 8 * SECOND_NANOS);
     assertThat(convergence.getWriterLimitBytesPerSecond()).isEqualTo(4 * MIB);
-    assertThat(convergence.isBandwidthLimitLifted()).isTrue();
+    assertThat(convergence.cannotConverge()).isTrue();
   }
 
   private void recordGrowth(int timeSeconds, long sourceMib, long transferredMib) {
-    convergence.recordGrowth(
-        new Convergence.Sample(sourceMib * MIB, transferredMib * MIB, timeSeconds * SECOND_NANOS));
+    convergence.addTransferredBytes(transferredMib * MIB - convergence.getTransferredBytes());
+    convergence.recordGrowth(sourceMib * MIB, timeSeconds * SECOND_NANOS);
   }
 }

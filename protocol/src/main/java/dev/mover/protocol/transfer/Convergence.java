@@ -1,4 +1,4 @@
-package dev.mover.storage.transfer;
+package dev.mover.protocol.transfer;
 
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
  * copy rate or half its previous value whenever the copy falls behind: a pass fails to halve the
  * remainder, a repeated restore is not half as large as the previous one, or the source grows
  * faster than it is copied. The duration of a short pass reflects latency, not bandwidth, so
- * writers are unlimited until such passes have taken {@link #GRACE_NANOS} in all.
+ * writers are unlimited until such passes have taken {@link #GRACE_NANOS} in all. Thread-safe.
  */
-final class Convergence {
+public final class Convergence {
   private static final long MIN_LIMIT_BYTES_PER_SECOND = 64 << 10;
   private static final long NEGLIGIBLE_BYTES = 1 << 20;
   private static final int MAX_REDUCTION_COUNT = 3;
@@ -19,7 +19,7 @@ final class Convergence {
   private static final long MIN_GROWTH_WINDOW_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** The source's size and the bytes that the move has transferred, at one time. */
-  record Sample(long sourceBytes, long transferredBytes, long timeNanos) {}
+  private record Sample(long sourceBytes, long transferredBytes, long timeNanos) {}
 
   private @Nullable Sample growthBaseline;
   private long previousRestoreBytes = Long.MAX_VALUE;
@@ -28,12 +28,33 @@ final class Convergence {
   private long limitBytesPerSecond;
   private int reductionCount;
   private long laggingNanos;
+  private long transferredBytes;
+  private boolean isFallingBehind;
+
+  /** Returns the bytes that one replica has received. */
+  public synchronized long getTransferredBytes() {
+    return transferredBytes;
+  }
+
+  synchronized void addTransferredBytes(long byteCount) {
+    transferredBytes += byteCount;
+  }
+
+  /** Takes the source's size before each bulk copy. Only the first one starts a pass. */
+  public synchronized void beginBulkCopy(long sourceBytes, long nowNanos) {
+    if (transferredBytes == 0) {
+      reset();
+      recordRemainder(sourceBytes, nowNanos);
+    }
+  }
 
   /** Records that {@code remainingBytes} are still to be copied at {@code nowNanos}. */
   synchronized void recordRemainder(long remainingBytes, long nowNanos) {
     if (previousRemainingBytes > 0
         && remainingBytes > Math.max(previousRemainingBytes / 2, NEGLIGIBLE_BYTES)) {
       reduceLimit(previousRemainingBytes, nowNanos - previousNanos);
+    } else {
+      isFallingBehind = false;
     }
     previousRemainingBytes = remainingBytes;
     previousNanos = nowNanos;
@@ -43,7 +64,8 @@ final class Convergence {
    * Compares the source's growth with the bytes copied since the last reduction. Waiting for the
    * end of the pass instead would make each pass longer than the previous one.
    */
-  synchronized void recordGrowth(Sample sample) {
+  public synchronized void recordGrowth(long sourceBytes, long nowNanos) {
+    Sample sample = new Sample(sourceBytes, transferredBytes, nowNanos);
     if (growthBaseline == null) {
       growthBaseline = sample;
       return;
@@ -67,15 +89,18 @@ final class Convergence {
     }
     if (copiedBytes >= previousRestoreBytes / 2) {
       reduceLimit(copiedBytes, elapsedNanos);
+    } else {
+      isFallingBehind = false;
     }
     previousRestoreBytes = copiedBytes;
   }
 
   /**
    * Removes the limit once the destination has caught up. The cutover may still fail, so the
-   * reductions keep counting toward lifting the bandwidth limit.
+   * reductions keep counting toward {@link #cannotConverge}.
    */
   synchronized void reset() {
+    isFallingBehind = false;
     growthBaseline = null;
     previousRemainingBytes = 0;
     limitBytesPerSecond = 0;
@@ -86,16 +111,16 @@ final class Convergence {
   }
 
   /** Returns the limit for the writers, or 0 for none. */
-  synchronized long getWriterLimitBytesPerSecond() {
+  public synchronized long getWriterLimitBytesPerSecond() {
     return limitBytesPerSecond;
   }
 
   /**
-   * Returns whether the copy should ignore its bandwidth limit. No write is delayed for long, so
-   * enough concurrent writers can outrun a low limit however they are throttled.
+   * Returns whether the copy still falls behind after repeated reductions. No write is delayed for
+   * long, so enough concurrent writers can outrun a slow copy however they are throttled.
    */
-  synchronized boolean isBandwidthLimitLifted() {
-    return limitBytesPerSecond > 0 && reductionCount > MAX_REDUCTION_COUNT;
+  public synchronized boolean cannotConverge() {
+    return isFallingBehind && reductionCount > MAX_REDUCTION_COUNT;
   }
 
   private void reduceLimit(long copiedBytes, long elapsedNanos) {
@@ -110,6 +135,7 @@ final class Convergence {
             : Math.min(copyBytesPerSecond, limitBytesPerSecond);
     limitBytesPerSecond = Math.max(ceiling / 2, MIN_LIMIT_BYTES_PER_SECOND);
     reductionCount++;
+    isFallingBehind = true;
     growthBaseline = null;
   }
 }

@@ -1,0 +1,109 @@
+package dev.mover.faults.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Stopwatch;
+import dev.mover.faults.injection.LinkCondition;
+import dev.mover.faults.recovery.TestResource.Kind;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Counts the bytes that pass from the source's members to the destination's. */
+final class BulkTransferTest extends RecoveryTestBase {
+  private static final Logger LOG = LoggerFactory.getLogger(BulkTransferTest.class);
+  private static final int RESOURCE_BYTES = 96 * MEBIBYTE;
+
+  /**
+   * The two failures may cost the pieces in flight. If the sender was the primary, they may also
+   * cost two unfinished chunks of a pack.
+   */
+  private static final long MAX_REPEATED_BYTES = 36L * MEBIBYTE;
+
+  @ParameterizedTest
+  @EnumSource
+  void copySurvivesTheLossOfARelayAndASenderWithoutResendingFinishedBytes(Kind kind)
+      throws IOException {
+    TestResource resource = createResource(kind, source, RESOURCE_BYTES);
+    awaitCompleteReplicas(resource, source);
+    String movePath;
+    try (var _ = new WriteLoad(List.of(resource))) {
+      long startBytes = countSentBytes();
+      network.setCondition(
+          source.getMemberIds(),
+          destination.getMemberIds(),
+          LinkCondition.createSlow(Duration.ZERO, 2L * MEBIBYTE));
+      String relayId = destination.awaitFollower();
+      String senderId = source.awaitFollower();
+      long relayStartBytes = network.countBytes(List.of(relayId), destination.getMemberIds());
+      long senderStartBytes = network.countBytes(List.of(senderId), destination.getMemberIds());
+      movePath = startMove(resource, destination);
+      waitUntil(
+          "two thirds of the copy are sent",
+          () -> countSentBytes() - startBytes > RESOURCE_BYTES * 2L / 3);
+
+      cluster.killNode(relayId);
+      cluster.killNode(senderId);
+
+      assertThat(countSentBytes() - startBytes).isLessThan(RESOURCE_BYTES);
+      assertThat(network.countBytes(List.of(relayId), destination.getMemberIds()))
+          .isGreaterThan(relayStartBytes + 8 * MEBIBYTE);
+      assertThat(network.countBytes(List.of(senderId), destination.getMemberIds()))
+          .isGreaterThan(senderStartBytes + 4 * MEBIBYTE);
+      awaitMove(movePath, "SWITCHED");
+      long sentBytes = countSentBytes() - startBytes;
+      LOG.info("A {} of {} bytes took {} bytes", kind, RESOURCE_BYTES, sentBytes);
+      assertThat(sentBytes).isLessThan(RESOURCE_BYTES + MAX_REPEATED_BYTES);
+    }
+    resource.assertContent();
+    clearFaults();
+    awaitCompleteReplicas(resource, destination);
+    sweepOldCopy(movePath, "COMPLETED");
+  }
+
+  @Test
+  void drainsLimitBoundsAllBytesThatLeaveTheSource() throws IOException {
+    long maxBytesPerSecond = 4L * MEBIBYTE;
+    List<TestResource> resources = new ArrayList<>(createResources(source, 16 * MEBIBYTE));
+    for (int count = 0; count < 4; count++) {
+      resources.addAll(createResources(source, MEBIBYTE / 4));
+    }
+    try (var _ = new WriteLoad(resources.subList(0, 4))) {
+      long startBytes = countSentBytes();
+      Stopwatch stopwatch = Stopwatch.createStarted();
+      JsonNode drain =
+          gateway.postJson(
+              "/drains",
+              Map.of(
+                  "namespace",
+                  source.name(),
+                  "names",
+                  resources.stream().map(TestResource::getName).toList(),
+                  "maxBytesPerSecond",
+                  maxBytesPerSecond));
+      while (drain.get("state").asText().equals("RUNNING")) {
+        drain = gateway.getJson("/drains/" + source.name() + "?waitMillis=100");
+        assertThat(countSentBytes() - startBytes)
+            .isLessThan(maxBytesPerSecond * stopwatch.elapsed().toMillis() / 1000 + 5 * MEBIBYTE);
+        assertThat(stopwatch.elapsed()).as("time of %s", drain).isLessThan(Duration.ofMinutes(2));
+      }
+      LOG.info("The drain sent {} bytes in {}", countSentBytes() - startBytes, stopwatch);
+      assertThat(drain.get("movedCount").asInt()).isEqualTo(resources.size());
+    }
+    for (TestResource resource : resources) {
+      resource.assertContent();
+    }
+  }
+
+  private long countSentBytes() {
+    return network.countBytes(source.getMemberIds(), destination.getMemberIds());
+  }
+}

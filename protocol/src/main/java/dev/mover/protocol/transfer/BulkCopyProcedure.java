@@ -1,0 +1,60 @@
+package dev.mover.protocol.transfer;
+
+import dev.mover.protocol.transfer.TransferFailure.Kind;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/**
+ * Repeats a {@link BulkCopyAttempt} with each member of the source as the primary until one
+ * succeeds. Corruption ends the move only if every primary showed it. Not thread-safe.
+ */
+public final class BulkCopyProcedure {
+  private final List<String> senders;
+  private final List<TransferFailure> failures = new ArrayList<>();
+  private Optional<BulkCopyOutcome> outcome = Optional.empty();
+
+  /** {@code senders} are in order of preference. */
+  public BulkCopyProcedure(List<String> senders) {
+    this.senders = new ArrayList<>(senders);
+    if (senders.isEmpty()) {
+      failCopy(Kind.TRANSIENT, "the source's members are unknown");
+    }
+  }
+
+  /** Returns empty if another attempt is due. */
+  public Optional<BulkCopyOutcome> findOutcome() {
+    return outcome;
+  }
+
+  /** Returns the senders of the next attempt. The first is its primary. */
+  public List<String> getSenders() {
+    return List.copyOf(senders);
+  }
+
+  public void acceptAttempt(BulkCopyOutcome attempt) {
+    if (!(attempt instanceof BulkCopyOutcome.Failed(TransferFailure failure))
+        || failure.kind() == Kind.PERMANENT) {
+      outcome = Optional.of(attempt);
+      return;
+    }
+    failures.add(failure);
+    Collections.rotate(senders, -1);
+    if (failures.size() == senders.size()) {
+      failCopy(
+          failures.stream().allMatch(each -> each.kind() == Kind.CORRUPT_SOURCE)
+              ? Kind.PERMANENT
+              : Kind.TRANSIENT,
+          failures.stream()
+              .map(TransferFailure::message)
+              .distinct()
+              .collect(Collectors.joining("; ")));
+    }
+  }
+
+  private void failCopy(Kind kind, String message) {
+    outcome = Optional.of(new BulkCopyOutcome.Failed(new TransferFailure(kind, message)));
+  }
+}

@@ -1,0 +1,118 @@
+package dev.mover.protocol.transfer;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.SequencedMap;
+
+/**
+ * Decides where one receiver loads each piece of a transfer from, so that the source sends it once.
+ * Thread-safe.
+ *
+ * <p>The order is: the local files, the relay that the {@link RelayRouter} names, the files of a
+ * peer that was given the piece earlier, the source. Nothing waits for another receiver's progress.
+ *
+ * @param <P> identifies a piece
+ */
+public final class PieceRouter<P> {
+  /** A receiver that lags by more pieces than this fetches them from the source again. */
+  private static final int MAX_REMEMBERED_PIECE_COUNT = 16_384;
+
+  public sealed interface Origin {
+    record LocalFiles() implements Origin {}
+
+    /** A receiver that loads the piece if necessary. */
+    record Relay(String receiver) implements Origin {}
+
+    /** A receiver that answers only from its files. */
+    record PeerFiles(String receiver) implements Origin {}
+
+    /** The last origin. A {@link SenderSelector} orders its members. */
+    record Source() implements Origin {}
+  }
+
+  private enum Progress {
+    LOADED,
+    STORED
+  }
+
+  private final RelayRouter relays;
+  private final String self;
+  private final int receiverCount;
+  private final SequencedMap<P, Progress> history = new LinkedHashMap<>();
+
+  public PieceRouter(RelayRouter relays, String self, int receiverCount) {
+    this.relays = relays;
+    this.self = self;
+    this.receiverCount = receiverCount;
+  }
+
+  /** Returns the receivers for which a piece is worth keeping in memory once it is loaded. */
+  public synchronized List<String> listReaders(P piece, int pieceHash, long nowNanos) {
+    if (history.containsKey(piece)) {
+      return List.of();
+    }
+    List<String> readers = new ArrayList<>(relays.listDependents(pieceHash, nowNanos));
+    readers.add(self);
+    return readers;
+  }
+
+  /** Starts to load a piece that is not in memory. */
+  public synchronized Search beginSearch(P piece, int pieceHash, long nowNanos) {
+    Progress progress = history.get(piece);
+    if (progress == null) {
+      recordProgress(piece, Progress.LOADED);
+    }
+    return new Search(
+        pieceHash,
+        progress == Progress.STORED,
+        progress == null ? List.of() : relays.listPeers(nowNanos));
+  }
+
+  public synchronized void markStored(P piece) {
+    recordProgress(piece, Progress.STORED);
+  }
+
+  public synchronized boolean isStored(P piece) {
+    return history.get(piece) == Progress.STORED;
+  }
+
+  private void recordProgress(P piece, Progress progress) {
+    history.putLast(piece, progress);
+    if (history.size() > MAX_REMEMBERED_PIECE_COUNT) {
+      history.pollFirstEntry();
+    }
+  }
+
+  /** The origins of one piece that have not been tried. Not thread-safe. */
+  public final class Search {
+    private final int pieceHash;
+    private final Queue<String> untriedPeers;
+    private boolean hasUntriedFiles;
+    private int relayAttemptCount;
+
+    private Search(int pieceHash, boolean isStored, List<String> peers) {
+      this.pieceHash = pieceHash;
+      hasUntriedFiles = isStored;
+      untriedPeers = new ArrayDeque<>(peers);
+    }
+
+    /** Call this again if the origin has no answer, after reporting a failure to the router. */
+    public Origin selectOrigin(long nowNanos) {
+      if (hasUntriedFiles) {
+        hasUntriedFiles = false;
+        return new Origin.LocalFiles();
+      }
+      Optional<String> relay = relays.findRelay(pieceHash, nowNanos);
+      if (relay.isPresent() && ++relayAttemptCount < receiverCount) {
+        return new Origin.Relay(relay.get());
+      }
+      return untriedPeers.isEmpty()
+          ? new Origin.Source()
+          : new Origin.PeerFiles(untriedPeers.remove());
+    }
+  }
+}

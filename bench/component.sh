@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Builds and runs the benchmark of one module, without the rest of a cluster.
-# See docs/directory.md and docs/replication.md.
+# See docs/benchmark.md.
 set -euo pipefail
 export LC_ALL=C.UTF-8
 

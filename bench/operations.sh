@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Times operator commands and API calls on a temporary cluster, on small and then on large inputs.
-# Prints the median of each. Needs curl, git, hyperfine and jq. See docs/operation-times.md.
+# Prints the median of each. Needs curl, git, hyperfine and jq. See journal/operation-times.md.
 set -euo pipefail
 export GIT_CONFIG_NOSYSTEM=1 GIT_CONFIG_GLOBAL=/dev/null
 

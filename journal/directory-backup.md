@@ -65,3 +65,9 @@ held. A release is not recorded, since that would need a namespace entry for eac
   also asks each member for its pending deletions.
 - The gateway sent the rebuild to its client's presumed leader. Its route cache shares that client, and each refusal by the lost
   directory rotated it, so one of the first three runs of `DirectoryRebuildTest` reached a follower. It now uses the leader in the cluster view.
+
+## Time of a rebuild
+
+A rebuild of 2.2 million resources took 96 s, and its dry run 22 s (measured once at `df293aa`: three directory members and 60
+in-memory namespaces in one JVM, on 12 shared cores). `BackupServiceTest` takes these sizes as `-Dmover.resourceCount` and
+`-Dmover.namespaceCount`; that run had a 10 GiB heap.

@@ -71,3 +71,25 @@ At `2a00410`, with a block cache of 256 MiB on 8 cores, 22 million resources gav
 every route in 95–114 s. At `41f4429`, with [32 MiB](soak.md#memory) and on a loaded host, the figures were 16,400, 420–930 and 161–190 s; a timeout ended that run
 in its third round. **The cache and the load were not separated, so a regression is not excluded.** At 2.19 million, the earlier build made 16,800 creates/s
 and 1,120–1,600 moves/s on a shared host, which the later one exceeds.
+
+## Capacity at 41f4429
+
+Three member processes with 1 GiB heaps and fsync, on 16 cores of one VM. Names have about 27 characters. Every figure is
+measured at `41f4429`. Ranges cover two or three rounds; creates ran once. The larger run shared its cores and disk with a cluster at peak load,
+and was slower than [an earlier one](directory-store.md#twenty-two-million-with-a-smaller-block-cache).
+
+| | 2.19 million resources | 22 million |
+|---|---|---|
+| Creates, 500 per request, four clients | 23,500/s | 16,400/s |
+| Moves, four commands each, 50 at once | 1,560–1,790/s | 420–930/s |
+| Database of one member | 505–535 MiB | 3.6 GiB |
+| Peak resident memory of the leader | 0.8–0.9 GiB | 0.9–1.1 GiB |
+| Snapshot, without the flush of the write buffers | 3–5 ms | 7–106 ms |
+| All members ready after SIGKILL of all | 4.5–7.0 s | 5.0–7.1 s |
+| Member with an empty disk ready and voting, over loopback | 3.8–4.4 s | 16–17 s |
+| Gateway cache answers its first lookup, JVM start excluded | 0.08–0.27 s | 0.11–0.62 s |
+| Gateway cache holds every route | 12–13 s | 161–190 s |
+| Gateway cache heap | 222 MiB | 1,959 MiB |
+
+These are the directory's costs only; no storage node takes part. To repeat the run, use
+`bench/component.sh directory NEW_DIRECTORY 2190000`. It takes about four minutes, or over half an hour with 22000000.

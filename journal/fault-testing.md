@@ -19,7 +19,7 @@ apart from the servers and judges only what clients and disks show.
 ## Runs before the final check
 
 Measured on one shared host with 32 cores, at load averages from 85 to 300.
-[docs/guarantees.md](../docs/guarantees.md) has the current figures.
+[fault-runs.md](fault-runs.md) has the last runs before 0.1.0.
 
 | Seeds | `--faults` | Faults | Result |
 |---|---|---|---|
@@ -169,7 +169,7 @@ tests cover the merge of a damaged pack, a failed thread start, the gateway's TL
 
 The random run saturates 8 cores at about 250 writes/s, so no history had been checked with the batches and queues of 4,000 pushes/s.
 A model that had written none of the code ran `fault-run --url` beside `bench shard drain` and a loop of SIGKILL and SIGSTOP, at `41f4429`.
-[docs/guarantees.md](../docs/guarantees.md#faults-at-the-peak-rate) has the method. Two trials at 100 pushes/s tested the scripts.
+[fault-runs.md](fault-runs.md#faults-at-the-peak-rate) has the method. Two trials at 100 pushes/s tested the scripts.
 Two runs at the peak rate followed, with 30 faults, no violation and no lost write. Neither was repeated.
 
 | Seed | Pushes: offered; failed; over 2 s | Longest push | Writes read back | Writes in the history |
@@ -234,7 +234,7 @@ A seed does not replay exactly, so this supports the diagnosis without proving i
 
 ## The check at 20600e1
 
-[docs/guarantees.md](../docs/guarantees.md) has the figures.
+[fault-runs.md](fault-runs.md) has the figures.
 
 A halt armed eight failpoints at once, so a frequent one preempted the rare ones: 306 halts of seed 702 reached 138 failpoints, and none at a gateway's `Activate`.
 Failpoints without a halt so far are now armed up to 3 s before the others. With that change, which seeds 805 and 806 had, 262 halts of seed 805

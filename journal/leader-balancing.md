@@ -2,7 +2,7 @@
 
 ## Problem
 
-A leader does most of a namespace's work, and elections ignore hosts. With 20 namespaces (docs/scale.md), machines with 0, 1, 2 and 3 leaders
+A leader does most of a namespace's work, and elections ignore hosts. With 20 namespaces (scale-runs.md), machines with 0, 1, 2 and 3 leaders
 used 48%, 71%, 96% and 100% of their CPU, and eight had no leader. In the run with faults, failovers left all five destination leaders on two machines.
 
 ## Options

@@ -20,7 +20,7 @@ Measured in the design study that preceded this implementation, and not repeated
 | Stale read from a deposed leader | 0 of 6 | 4 of 6 | not run |
 
 MicroRaft was chosen: it is the only one whose idle cost fits 180 members in 3 cores, and it leaves store, transport,
-clock and executor to its user. [docs/replication.md](../docs/replication.md) has the figures of the finished log.
+clock and executor to its user. [The last section](#the-finished-log) has the figures of the finished log.
 
 ## The library's log is only a window
 
@@ -73,3 +73,30 @@ pipelining requests is the next step.
 
 An idle member uses about 1.1% of a core, against 0.3% in the design study; extrapolated, 180 members use 2 cores. By thread,
 about two thirds is the 250 ms heartbeat and the rest is RPC timers and keepalives. A longer heartbeat interval is untried.
+
+## The finished log
+
+Measured at `41f4429` with three processes on one host (16 cores of AMD EPYC, one virtual ext4 disk, 512 MB heaps) and a state machine
+that does nothing. The host's other 16 cores were saturated. Ranges cover three rounds; each load ran for 2 s.
+
+| | |
+|---|---|
+| One writer, 2 KiB | p50 0.8–1.4 ms |
+| 64 writers, 2 KiB | 19,400–34,400 commands/s |
+| 4 writers, 8 MiB | 358–435 MB/s |
+| 64 readers | 36,400–46,600 reads/s |
+| New leader after SIGKILL | 114–247 ms |
+| New leader after SIGSTOP | 2.0–2.2 s |
+| 500 ms fsync stall on the leader | slowest write 7–8 ms, no election |
+| 500 ms fsync stall on all three | slowest write 507–508 ms, no election |
+| JVM start and catch-up after 5 s down, at 8,100–11,900 writes/s | 2.4–3.3 s |
+| Idle CPU per member | 1.3–2.3% of a core in three 10 s windows after a load |
+
+Volumes share the log with repositories, so a push waits for the [batch of volume writes](../docs/volumes.md) before it.
+
+To repeat the measurements, run `bench/component.sh replication NEW_DIRECTORY load stall failover catch-up idle`.
+For a longer fault test:
+
+```sh
+mvn -pl replication -am test -Dtest=RandomFaultTest -Dmover.faultSeed=2 -Dmover.faultCount=72
+```

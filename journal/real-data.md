@@ -1,6 +1,6 @@
 # Deep histories and fast writers
 
-Figures are measured, from one run each. [The manual](../docs/large-resources.md) has the current ones.
+Figures are measured, from one run each. [Another entry](large-resource-runs.md) has later ones.
 
 ## Verifying three million objects
 

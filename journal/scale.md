@@ -1,6 +1,6 @@
 # What appeared only on many machines
 
-[docs/scale.md](../docs/scale.md) has the second full-size run. The first, at `ba8c0ef` on 95 machines, is in that page's history.
+[scale-runs.md](scale-runs.md) has the second full-size run. The first, at `ba8c0ef` on 95 machines, is in the history of docs/scale.md.
 Between them were two rehearsals on 18 machines, and after them [smaller repeats](#repeats-at-9102a9b). Each was made once, so a cause is marked as inferred unless it was observed.
 
 | | First run | Second run |

@@ -37,5 +37,5 @@ The small repository has 20 commits. The large one has 20,000 commits, 20,000 ta
 | `cluster up`, 13 nodes | 5,152 | | | |
 | Metrics of a gateway; of the other nodes | | | 41; 35 | 38; 32 |
 
-[scale.md](scale.md) has the times at 2.19 million resources, and [performance.md](performance.md) the rates of pushes, fetches
+[scale-runs.md](scale-runs.md) has the times at 2.19 million resources, and [performance.md](../docs/performance.md) the rates of pushes, fetches
 and volume I/O.

@@ -1,0 +1,129 @@
+# Fault runs before 0.1.0
+
+[The manual](../docs/guarantees.md#the-random-run) has the method.
+
+## The random run
+
+| Part | What it does |
+|---|---|
+| Cluster | 16 processes: three namespaces, the directory, two gateways and two coordinators, with a TCP proxy on every link. Odd seeds truncate the logs within seconds, which forces state transfers. `--set` overrides a setting |
+| Clients | Small, 4.5 MiB and conflicting pushes, ref reads and fetches on 8 repositories. Writes and trims (up to 8 in flight), reads and attaches on 4 volumes. 6 more names are deleted, restored and re-created. `--cold-resources` adds rarely used ones, a tenth of them volumes, so that a drain has hundreds of moves |
+| Operators | Moves, holds, cancels, reverts, drains, and continuous sweeps at retention 0 |
+| Stalled cutovers | 6 more busy resources (`--cutover-resources`), each with its own operator. Their `Seal` is delayed, which forces a `Pause`. In a third of those pauses, every coordinator is blocked until the source resumes; after half of the seals, until a gateway or the source has activated the destination. The blocked steps are then sent late. One repository has 48 refs and frequent pushes of 1.1 MiB |
+| Process faults | SIGKILL of a node or a whole group, SIGTERM, SIGSTOP; a halt, a delay or an exception at a failpoint |
+| Network faults | Full, partial and one-way partitions whose held bytes arrive late or never; slow links; connection resets |
+| Clock faults | Wall-clock steps of up to 6 days in either direction; all clocks at 0.3 or 3 times real speed |
+| Disk faults | A torn log tail; a wiped or rolled-back disk, also while a second member lags and the third restarts |
+| Final checks | Every resource accepts a write. Stock git clones each repository. Every replica of a permanent resource passes `git fsck` with the served refs, or has the served bytes. The disks hold no other copy |
+
+Each of the six groups draws its faults independently, so they overlap each other and the stalled cutovers. Most last up to 6 s, and one in 25 lasts
+25 s. Every write has a unique value, so the history is checked for linearizability per ref and per block
+without a search. `HistoryCheckerTest` and `StateCheckerTest` show the checkers failing on bad input.
+
+Measured at `20600e1` on a shared virtual machine with 32 cores, up to three runs at a time, with the data in memory.
+These five runs had no violation and no DIVERGED move, and every error that a node logged came from a failpoint.
+
+| Options | Faults | Acknowledged writes | Completed moves | Pauses; expiries with a waiting write | Activations without a coordinator |
+|---|---|---|---|---|---|
+| `--seed 801 --duration 6m --think-time 10ms --cold-resources 600` | 258 | 59,395 | 2,831 | 106; 2 | 55 |
+| `--seed 803 --duration 3m --think-time 20ms --cold-resources 100 --cutover-resources 12 --faults LOSE_DISK_WHILE_PEER_LAGS,WIPE_DISK,SUSPEND --set move.maxPause=3s` | 148 | 33,637 | 503 | 76; 9 | 38 |
+| `--seed 804 --duration 3m --think-time 50ms --cutover-resources 16 --faults CLOCK_STEP,RESET_CONNECTIONS,FAILPOINT_THROW` | 146 | 64,386 | 574 | 174; 13 | 92 |
+| `--seed 805 --duration 8m --think-time 30ms --cold-resources 100 --cutover-resources 12 --faults FAILPOINT_HALT --set move.pauseBudget=20ms --set move.maxPause=3s` | 371 | 83,479 | 1,290 | 349; 66 | 139 |
+| `--seed 806 --duration 5m --think-time 50ms` | 231 | 56,576 | 443 | 83; 5 | 40 |
+| Total | 1,154 | 297,473 | 5,641 | 788; 95 | 364 |
+
+**The first runs of seeds 801 and 803 failed** with `RECOVERY` timeouts, while other work [left them almost no CPU time](fault-testing.md#two-starved-runs-at-20600e1).
+Their histories had no violation. The table shows their one repetition, at normal priority.
+
+The runs halted a node at 151 of the 154 failpoints in `FailpointCatalog`: all but the fetch of a payload and the two at the directory's `StartDrain`.
+The busiest run averaged about 360 acknowledged writes/s; another run covers [4,000 pushes/s](#faults-at-the-peak-rate).
+
+The run injects no corruption, full disk or node replacement, and uses no TLS. It neither deletes nor force-pushes refs, and updates
+one ref per push. Concurrent writes to a volume never overlap. Its nodes run without the optimizing compiler.
+[Another entry](fault-testing.md) has earlier runs and the defects that they found.
+
+## Faults at the peak rate
+
+A load generator offers 4,000 pushes/s and 4,400 reads/s to 3,000 repositories. It checks each branch's advertised value before a push,
+and reads every write back. The random run's clients and operators run beside it, and their drains and sweeps cover all resources.
+**Only those clients' calls, about 4% of the writes, are checked for linearizability.**
+
+```sh
+jq '.traffic += {pushRate: 4000, warmupSeconds: 10, referenceSeconds: 180}' bench/workloads/soak.json >peak.json
+export MOVER_CLUSTER=$PWD/cluster
+mover cluster up --namespaces 4 --gateways 2 --set sweep.oldCopyRetention=0s --set sweep.deletedRetention=0s
+mover bench shard import --workload peak.json --concurrency 16
+MOVER_JAVA_OPTIONS="-Xms4g -Xmn1g -Xmx16g -XX:+UseTransparentHugePages" \
+  mover bench shard drain --workload peak.json --concurrency 32 --json &
+bin/fault-run --url $GATEWAY_URLS --token-file cluster/admin.token --seed 807 --duration 160s --think-time 20ms --cold-resources 100
+bench/scale/drain-and-sweep.sh ns-1        # ends the load and starts the read-back
+```
+
+During `fault-run`, a seeded shell loop took the pid of a storage node, directory node or coordinator from `cluster status --json` every 10 s.
+Half of its draws were among the leaders. It sent either SIGKILL, with `cluster start-node` 2 s later, or SIGSTOP, with SIGCONT 4 s later. It injected no gateway, network, clock or disk fault.
+
+Measured at `20600e1` in one run, on 24 cores of a virtual machine with one disk, beside a soak test on the other 8. The load lasted 266 s after its warm-up.
+
+| Measure | Result |
+|---|---|
+| Time with faults | 164 s |
+| SIGKILL, SIGSTOP; faults on a leader | 5, 11; 12 |
+| Pushes/s that the gateways committed in that time, for all clients | 3,598 |
+| Drains started; sweeps completed in that time | 10; 48 |
+| The generator's resources in that time: moves switched; old copies reclaimed | 2,633; 2,063 |
+| Generated pushes: offered; failed; over 2 s | 1,062,383; **72,506; 180,612** |
+| Generated reads: offered; failed | 1,170,037; **27,976** |
+| Longest generated push, with its advertisement and retries | 32.3 s |
+| Writes read back; lost or unread; wrong answers | 1,047,949; 0; 0 |
+| History: calls; acknowledged writes; violations | 70,983; 29,386; 0 |
+
+The generator never sent the failed operations, because 10,000 of their kind were outstanding. Another 2,723 attempts failed and were retried;
+those that it sampled were `OVERLOADED`. No move diverged and no node logged an error. Afterwards, each of the 3,156 resources had three
+replicas with identical refs or bytes, and every replica of a repository passed `git fsck`.
+
+## Power loss
+
+SIGKILL keeps the page cache, so it does not test fsync. For that, run the same clients and history checks
+against a disposable cluster with `sweep.oldCopyRetention` and `sweep.deletedRetention` at 0, and cut its power:
+
+```sh
+bin/fault-run --url http://HOST:PORT,http://HOST:PORT --token-file admin.token \
+  --duration 5m --think-time 10ms --cold-resources 600
+```
+
+Keep the gateways up, since a client cannot tell a gateway without power from a slow one.
+
+### On separate machines
+
+Measured at `20600e1` on four virtual machines with 4 cores each, with the JVM options of `mover node run` and without TLS.
+Three each held a member of every group; the fourth ran the gateways and the clients. A partition isolated one of the three for 8 s.
+A power loss ended a host's processes, which were restarted 2 s later, and dropped every buffered write that had not been flushed.
+It kept direct writes, and any fsync saved all creates and renames, so only [the next check](#on-disks-with-a-volatile-cache) can find a missing fsync of the log or of a directory.
+
+| Settings | Seed; duration; think time; cold resources | Power losses: all three hosts, one host | Partitions | Acknowledged writes | Completed moves | Longest push | Violations |
+|---|---|---|---|---|---|---|---|
+| Default log and pacing | 812; 190 s; 20 ms; 600 | 3, 2 | 3 | 44,718 | 1,786 | 19.9 s | 0 |
+| Checkpoints every 2 s, early log truncation, no pacing, `move.pauseBudget=5ms` | 813; 190 s; 10 ms; 600 | 4, 2 | 2 | 44,598 | 1,976 | 12.8 s | 0 |
+
+After each run, the hosts held identical refs and volume data, and every replica of a repository passed `git fsck`.
+No node halted, logged an error or reported a damaged replica. At an earlier commit, the same method
+[detected a `syncfs` without effect](fault-testing.md#the-check-at-03ed75a).
+
+### On disks with a volatile cache
+
+```sh
+fault-tests/src/test/scripts/check-power-loss OUTPUT_DIRECTORY ext4 809 180   # as root
+```
+
+This runs the same clients and history checks on one host. Each of nine members has its own disk, which drops every write that no flush covers,
+including direct writes and directory entries. It does not tear 4 KiB blocks or keep an arbitrary subset of the unflushed writes.
+
+Measured at `20600e1` on a shared virtual machine with 32 cores, with ext4, for 180 s each:
+
+| Seed | `syncfs` | Power losses: all members, one of each group | Acknowledged writes | Completed moves | Violations |
+|---|---|---|---|---|---|
+| 809 | Off | 6, 2 | 9,520 | 210 | 0 |
+| 811 | On | 8, 0 | 6,849 | 219 | 0 |
+
+No node logged an error or a damaged replica. The 408 final replicas matched their peers, and the repositories passed `git fsck`.
+At earlier commits, XFS and Btrfs passed, and the method [detected a missing sync of the log and of directories](power-loss.md#sensitivity).

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class DeltaRebaser {
   private static final int MAX_OBJECT_BYTES = 8 << 20;
   private static final int MAX_CHAIN_LENGTH = 256;
+  private static final int MAX_REPLACEMENT_COUNT = (1 << 5) - 1;
   private static final int SLOTS_PER_OBJECT = 4;
   private static final int MAX_SLOT_COUNT = 1 << 14;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
@@ -35,8 +36,9 @@ final class DeltaRebaser {
   private final ByteCursor indexCursor = new ByteCursor();
 
   /**
-   * A direct-mapped cache from an omitted entry to its first written descendant. A slot has 32 bits
-   * of the entry's hash, and 1 plus the descendant's index. A collision only costs compression.
+   * A direct-mapped cache from an omitted entry to its latest written descendant. A slot has 27
+   * bits of the entry's hash, 5 bits that count the replacements, which limits the depth of the new
+   * chain, and 1 plus the descendant's index. A collision only costs compression.
    */
   private long @Nullable [] descendants;
 
@@ -91,10 +93,15 @@ final class DeltaRebaser {
       }
       long hash = ((pack.getData().getId() * HASH_MULTIPLIER + offset) * HASH_MULTIPLIER) >>> 32;
       int slot = (int) ((hash * descendants.length) >>> 32);
-      if (descendants[slot] >>> 32 == hash) {
-        return (int) descendants[slot] - 1;
+      long previous = descendants[slot];
+      long lastTag = hash | MAX_REPLACEMENT_COUNT;
+      if (((previous >>> 32) | MAX_REPLACEMENT_COUNT) == lastTag) {
+        if (previous >>> 32 != lastTag) {
+          descendants[slot] = (((previous >>> 32) + 1) << 32) | (index + 1);
+        }
+        return (int) previous - 1;
       }
-      descendants[slot] = (hash << 32) | (index + 1);
+      descendants[slot] = ((lastTag - MAX_REPLACEMENT_COUNT) << 32) | (index + 1);
       header = EntryHeader.read(dataCursor, pack.getData(), offset);
     }
     return -1;

@@ -2,17 +2,20 @@ package dev.mover.git.refs;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.io.CountingOutputStream;
 import dev.mover.git.pack.ByteCursor;
 import dev.mover.git.pack.ByteSource;
 import dev.mover.runtime.DurableFiles;
 import java.io.BufferedOutputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.Reader;
 import java.io.Writer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.SortedMap;
 import java.util.function.Consumer;
@@ -36,10 +39,19 @@ final class PackedRefsFile {
 
   /** Creates the file without an fsync and returns its path. */
   Path createFile(RefTable refs) throws IOException {
-    try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(path))) {
+    try (FileChannel file =
+            FileChannel.open(
+                path,
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.WRITE);
+        var output =
+            new CountingOutputStream(new BufferedOutputStream(Channels.newOutputStream(file)))) {
+      IncrementalSync sync = new IncrementalSync();
       output.write(HEADER.getBytes(ISO_8859_1));
       for (RefRange range : refs.selectPrefix("")) {
         range.writeTextLines(output);
+        sync.syncIfDue(file, output.getCount());
       }
     }
     return path;

@@ -39,7 +39,8 @@ final class DrainFinisher {
   }
 
   void finishDrain(String path) throws IOException {
-    JsonNode drain = StatusPoller.pollUntil(client, path, this::isFinal, this::advanceDrain);
+    var _ = client.get(path); // Reports a missing drain or gateway without a retry.
+JsonNode drain = StatusPoller.pollUntil(client, path, this::isFinal, this::advanceDrain);
     DrainReport.printDrain(output, drain);
     if (!drain.has("verdict")) {
       throw new IOException("the gateway reports no status; finish the upgrade first");

@@ -4,6 +4,7 @@ import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DrainRecord;
+import dev.mover.protocol.LiveMove;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
@@ -90,9 +91,22 @@ final class DrainBlockers {
     if (Drains.isUnfinished(drain) || drain.getState() == DrainRecord.State.FAILED) {
       addDestinationBlockers();
     }
+    observation.liveMoves().stream()
+        .map(LiveMove::getConvergenceWarning)
+        .filter(warning -> !warning.isEmpty())
+        .forEach(warning -> addBlocker(describeNonConvergence(warning)));
     for (MoveRecord move : observation.moves()) {
       describeMove(move).ifPresent(blocker -> addBlocker(blocker, move.getResourceName()));
     }
+  }
+
+  private Blocker describeNonConvergence(String warning) {
+    return new Blocker(
+        Kind.MOVE_NOT_CONVERGING,
+        warning,
+        drain.getMaxBytesPerSecond() == 0
+            ? null
+            : "mover drain update " + name + " --max-bandwidth 0");
   }
 
   private void addFailures(String resume) {

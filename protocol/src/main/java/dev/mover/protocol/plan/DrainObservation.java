@@ -2,6 +2,7 @@ package dev.mover.protocol.plan;
 
 import dev.mover.protocol.DrainFailure;
 import dev.mover.protocol.DrainRecord;
+import dev.mover.protocol.LiveMove;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
@@ -9,6 +10,7 @@ import dev.mover.protocol.directory.Drains;
 import dev.mover.protocol.directory.Namespaces;
 import dev.mover.protocol.plan.DrainStatus.Verdict;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -29,6 +31,7 @@ public record DrainObservation(
     SweepPolicy policy,
     List<DrainFailure> failures,
     List<MoveRecord> moves,
+    Collection<LiveMove> liveMoves,
     DrainEvidence evidence,
     long nowMillis) {
 

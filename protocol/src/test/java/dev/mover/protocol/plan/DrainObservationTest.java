@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DrainRecord;
+import dev.mover.protocol.LiveMove;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.ReconcileResponse;
@@ -29,6 +30,7 @@ final class DrainObservationTest {
   private final DrainRecord.Builder drain =
       DrainRecord.newBuilder().setNamespace("ns-1").setState(DrainRecord.State.COMPLETED);
   private DrainEvidence evidence = new DrainEvidence.None();
+  private List<LiveMove> liveMoves = List.of();
   private boolean hasCoordinator = true;
 
   @Test
@@ -73,6 +75,16 @@ final class DrainObservationTest {
     destination.getRecordBuilder().setState(NamespaceRecord.State.CLOSED);
     assertStatus(Verdict.BLOCKED, Kind.NO_DESTINATION);
     assertThat(computeStatus().nextCommand()).isEqualTo("mover namespace open ns-2");
+  }
+
+  @Test
+  void aMoveThatCannotConvergeNamesTheBandwidthLimit() {
+    source.getRecordBuilder().setResourceCount(1).setCopyCount(1);
+    drain.setState(DrainRecord.State.RUNNING).setRemainingCount(1).setMaxBytesPerSecond(1024);
+    liveMoves = List.of(LiveMove.newBuilder().setConvergenceWarning("cannot converge").build());
+    assertStatus(Verdict.BLOCKED, Kind.MOVE_NOT_CONVERGING);
+    assertThat(computeStatus().nextCommand())
+        .isEqualTo("mover drain update ns-1 --max-bandwidth 0");
   }
 
   @Test
@@ -160,6 +172,7 @@ final class DrainObservationTest {
             POLICY,
             List.of(),
             List.of(),
+            liveMoves,
             evidence,
             cluster.nowMillis)
         .computeStatus();

@@ -37,3 +37,13 @@ The console showed the data's age 2.4–2.9 s after the gateway was suspended (t
 
 The counters were not too high in total, but early. A receiver counted each piece and then waited in the limiter, so 40 moves of
 1.5 MB at 2 MiB/s reported 43.5 of 57.3 MiB after 3 s: 14.3 MiB/s and an ETA of 2 s, with 26 s to go.
+
+The limit now applies before a piece is sent, so the counters need no correction. With the same 40 moves and 100 empty ones
+(one run), the console showed 2 MiB/s. The ETA errs on the long side while the first pieces are in transit:
+
+| Elapsed | Counted | ETA | Actual remainder |
+|---|---|---|---|
+| 3 s | 0 MiB | 102 s | 29 s |
+| 9 s | 10 MiB | 40 s | 23 s |
+| 18 s | 28 MiB | 19 s | 14 s |
+| 28 s | 48 MiB | 6 s | 4 s |

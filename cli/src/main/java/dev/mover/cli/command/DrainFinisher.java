@@ -32,6 +32,9 @@ final class DrainFinisher {
   private @Nullable List<String> reportedKinds;
   private @Nullable Thread sweepThread;
 
+  /** The latest status was requested during a sweep, so its counts may already be outdated. */
+  private boolean wasSweeping;
+
   DrainFinisher(ApiClient client, Output output, @Nullable Duration timeout) {
     this.client = client;
     this.output = output;
@@ -40,7 +43,7 @@ final class DrainFinisher {
 
   void finishDrain(String path) throws IOException {
     var _ = client.get(path); // Reports a missing drain or gateway without a retry.
-JsonNode drain = StatusPoller.pollUntil(client, path, this::isFinal, this::advanceDrain);
+    JsonNode drain = StatusPoller.pollUntil(client, path, this::isFinal, this::advanceDrain);
     DrainReport.printDrain(output, drain);
     if (!drain.has("verdict")) {
       throw new IOException("the gateway reports no status; finish the upgrade first");
@@ -54,7 +57,9 @@ JsonNode drain = StatusPoller.pollUntil(client, path, this::isFinal, this::advan
   private boolean isFinal(JsonNode drain) {
     List<String> kinds = listKinds(drain);
     boolean hasAutomaticWork =
-        drain.path("state").asText().equals("RUNNING") || kinds.contains("SWEEP_PENDING");
+        drain.path("state").asText().equals("RUNNING")
+            || kinds.contains("SWEEP_PENDING")
+            || wasSweeping;
     return !drain.has("verdict")
         || drain.path("safeToSwitchOff").asBoolean()
         || drain.path("staysInUse").asBoolean()
@@ -85,6 +90,7 @@ JsonNode drain = StatusPoller.pollUntil(client, path, this::isFinal, this::advan
       sweepThread = Thread.startVirtualThread(this::runSweep);
     }
     Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+    wasSweeping = sweepThread != null && sweepThread.isAlive();
   }
 
   private void runSweep() {

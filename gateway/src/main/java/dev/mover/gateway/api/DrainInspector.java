@@ -74,7 +74,8 @@ final class DrainInspector {
             survey.hasCoordinator(),
             getSweepPolicy(cluster),
             failures,
-            listWaitingMoves(name), survey.moves().values(),
+            listWaitingMoves(name),
+            survey.moves().values(),
             isMoving(drain) ? new DrainEvidence.None() : readEvidence(cluster, name),
             System.currentTimeMillis());
     return DrainView.from(

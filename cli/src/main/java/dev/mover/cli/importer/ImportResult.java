@@ -1,5 +1,7 @@
 package dev.mover.cli.importer;
 
+import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,18 +20,28 @@ public record ImportResult(
     List<String> warnings,
     @Nullable String error) {
   /**
-   * IMPORTABLE is the result of a successful inspection; UNCHANGED means an identical repository
-   * exists.
+   * IMPORTABLE is the result of a successful inspection; UNCHANGED means that there was nothing to
+   * send; FINALIZED means that the source permanently refuses writes.
    */
   public enum Status {
     IMPORTABLE,
     IMPORTED,
     UNCHANGED,
+    FINALIZED,
     FAILED
   }
 
   ImportResult withStatus(Status newStatus, long newSentBytes) {
     return new ImportResult(name, path, newStatus, refCount, newSentBytes, warnings, null);
+  }
+
+  ImportSource toSource() {
+    return new ImportSource(name, Path.of(path));
+  }
+
+  ImportResult withWarnings(Collection<String> newWarnings) {
+    return new ImportResult(
+        name, path, status, refCount, sentBytes, List.copyOf(newWarnings), error);
   }
 
   ImportResult withError(String reason) {

@@ -1,32 +1,41 @@
 package dev.mover.cli.importer;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import dev.mover.cli.api.ApiClient;
+import dev.mover.cli.api.ApiException;
+import dev.mover.cli.api.RequestFields;
 import dev.mover.git.wire.PacketLines;
 import dev.mover.storage.spi.ResourceAccess.RequestBody;
-import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A repository behind a gateway, accessed over git's smart HTTP protocol. Unlike JGit's transport,
  * it streams a pack without buffering it.
  */
 final class RemoteRepository implements PushTarget {
-  private static final String SYMBOLIC_HEAD_CAPABILITY = "symref=HEAD:";
+  private static final String TARGET_ATTRIBUTE = "symref-target:";
 
-  /** The remote refs, and HEAD's target unless HEAD is unborn. */
-  record Advertisement(Map<String, ObjectId> refs, Optional<String> headTarget) {}
+  /** Only protocol version 2 reports the target of an unborn HEAD. */
+  private static final String LIST_REQUEST =
+      "0014command=ls-refs\n0001000csymrefs\n000bunborn\n0000";
+
+  /** The remote refs and HEAD, and separately the commits of the completed stages. */
+  record Advertisement(SourceRefs refs, Set<ObjectId> checkpoints) {}
 
   private final ApiClient client;
   private final String name;
@@ -36,32 +45,96 @@ final class RemoteRepository implements PushTarget {
     this.name = name;
   }
 
+  /** Returns the id of the repository. */
+  String createIfAbsent(@Nullable String namespace) throws IOException {
+    try {
+      return client
+          .post(
+              "/repositories",
+              new RequestFields().add("name", name).add("namespace", namespace).toMap())
+          .path("id")
+          .asText();
+    } catch (ApiException refusal) {
+      try {
+        String id = findId();
+        if (id != null) {
+          return id;
+        }
+      } catch (ApiException lookupFailure) {
+        refusal.addSuppressed(lookupFailure);
+      }
+      throw refusal;
+    }
+  }
+
+  /** Returns the repository's id or null, and throws if something else has its name. */
+  @Nullable String findId() throws IOException {
+    JsonNode existing = findResource("/repositories/show");
+    if (existing == null) {
+      if (findResource("/volumes/show") != null) {
+        throw new IOException("a volume named " + name + " already exists");
+      }
+      return null;
+    }
+    String existingName = existing.path("name").asText();
+    if (existing.path("closed").asBoolean()) {
+      throw new IOException(
+          "a deleted repository named " + existingName + " already exists and is not yet purged");
+    }
+    if (!existingName.equals(name)) {
+      throw new IOException(
+          "repository " + existingName + " already exists; names are compared case-insensitively");
+    }
+    return existing.path("id").asText();
+  }
+
+  private @Nullable JsonNode findResource(String path) throws IOException {
+    try {
+      return client.get(path, Map.of("name", name, "replicas", false));
+    } catch (ApiException e) {
+      if (e.getStatus() != HttpURLConnection.HTTP_NOT_FOUND) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
+  /** Without {@code force}, {@code target} must exist unless the repository is empty. */
+  void setHead(String target, boolean force) throws IOException {
+    client.post(
+        "/repositories/set-head",
+        new RequestFields()
+            .add("name", name)
+            .add("branch", PacketLines.decodeText(target))
+            .add("force", force ? true : null)
+            .toMap());
+  }
+
   Advertisement listRefs() throws IOException {
-    Map<String, ObjectId> refs = new TreeMap<>();
-    String capabilities = "";
-    try (InputStream response =
-        openResponse(
-            client.openAuthorizedConnection(
-                "/" + name + ".git/info/refs?service=git-upload-pack"))) {
-      readSection(response);
+    HttpURLConnection connection =
+        client.openAuthorizedConnection("/" + name + ".git/git-upload-pack");
+    connection.setRequestProperty("Content-Type", "application/x-git-upload-pack-request");
+    connection.setRequestProperty("Git-Protocol", "version=2");
+    connection.setDoOutput(true);
+    try (OutputStream body = connection.getOutputStream()) {
+      body.write(LIST_REQUEST.getBytes(StandardCharsets.US_ASCII));
+    }
+    SortedMap<String, ObjectId> refs = new TreeMap<>();
+    Set<ObjectId> checkpoints = new HashSet<>();
+    String headTarget = "";
+    try (InputStream response = ApiClient.openSuccessfulBody(connection)) {
       for (String line : readSection(response)) {
-        List<String> parts =
-            Splitter.on('\0').splitToList(line.substring(Constants.OBJECT_ID_STRING_LENGTH + 1));
-        capabilities = parts.size() > 1 ? parts.get(1) : capabilities;
-        if (parts.getFirst().startsWith(Constants.R_REFS) && !parts.getFirst().endsWith("^{}")) {
-          refs.put(
-              parts.getFirst(),
-              ObjectId.fromString(line.substring(0, Constants.OBJECT_ID_STRING_LENGTH)));
+        List<String> fields = Splitter.on(' ').splitToList(line);
+        if (fields.get(1).equals(Constants.HEAD)) {
+          headTarget = fields.getLast().substring(TARGET_ATTRIBUTE.length());
+        } else if (RepositoryTransfer.isCheckpoint(fields.get(1), fields.get(0))) {
+          checkpoints.add(ObjectId.fromString(fields.get(0)));
+        } else {
+          refs.put(fields.get(1), ObjectId.fromString(fields.get(0)));
         }
       }
     }
-    return new Advertisement(
-        refs,
-        Splitter.on(' ')
-            .splitToStream(capabilities)
-            .filter(capability -> capability.startsWith(SYMBOLIC_HEAD_CAPABILITY))
-            .map(capability -> capability.substring(SYMBOLIC_HEAD_CAPABILITY.length()))
-            .findFirst());
+    return new Advertisement(new SourceRefs(refs, headTarget), checkpoints);
   }
 
   @Override
@@ -74,18 +147,7 @@ final class RemoteRepository implements PushTarget {
     try (OutputStream body = connection.getOutputStream()) {
       request.writeTo(body);
     }
-    return openResponse(connection);
-  }
-
-  private static InputStream openResponse(HttpURLConnection connection) throws IOException {
-    if (connection.getResponseCode() == HttpURLConnection.HTTP_OK) {
-      return new BufferedInputStream(connection.getInputStream());
-    }
-    throw new IOException(
-        "the gateway answered HTTP "
-            + connection.getResponseCode()
-            + ": "
-            + new String(ApiClient.readBody(connection), StandardCharsets.UTF_8).strip());
+    return ApiClient.openSuccessfulBody(connection);
   }
 
   /** Reads the lines up to a flush packet, as binary strings. */

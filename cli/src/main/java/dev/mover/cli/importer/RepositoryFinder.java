@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,7 +25,14 @@ import org.jspecify.annotations.Nullable;
 public final class RepositoryFinder {
   /** These hold git's own data, which may look like repositories: submodules, or refs/x.git/. */
   private static final ImmutableSet<String> GIT_SUBDIRECTORIES =
-      ImmutableSet.of("objects", "refs", "logs/refs", "modules", "worktrees", "lfs/objects");
+      ImmutableSet.of(
+          "objects",
+          "refs",
+          "logs/refs",
+          "modules",
+          "worktrees",
+          "lfs/objects",
+          "hooks/" + FenceHooks.ORIGINALS_DIRECTORY);
 
   private final Path root;
   private final String namePrefix;
@@ -130,6 +138,9 @@ public final class RepositoryFinder {
   private List<Path> listChildren(Path directory, boolean optional) throws IOException {
     try {
       return MoreFiles.listFiles(directory).stream().sorted().toList();
+    } catch (NoSuchFileException e) {
+      // A live server has deleted it since its parent was listed.
+      return List.of();
     } catch (AccessDeniedException e) {
       if (!optional && !directory.toString().endsWith(Constants.DOT_GIT)) {
         throw e;

@@ -7,9 +7,11 @@ import dev.mover.protocol.directory.ResourceNames;
 import dev.mover.runtime.ParallelTasks;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
@@ -32,8 +34,14 @@ public final class RepositoryImporter {
     this.concurrency = concurrency;
   }
 
-  /** Returns IMPORTABLE or FAILED for each source, in order, without contacting the cluster. */
-  public List<ImportResult> inspectAll(List<ImportSource> sources) throws IOException {
+  /**
+   * Returns IMPORTABLE or FAILED for each source, in order, without contacting the cluster.
+   *
+   * @param earlierInspections results to reuse
+   */
+  public List<ImportResult> inspectAll(
+      List<ImportSource> sources, Map<ImportSource, ImportResult> earlierInspections)
+      throws IOException {
     Map<String, Long> nameCounts =
         sources.stream()
             .collect(
@@ -46,19 +54,15 @@ public final class RepositoryImporter {
                 ? createFailure(
                     source,
                     "another source has the same name; names are compared case-insensitively")
-                : inspectSource(source));
+                : Optional.ofNullable(earlierInspections.get(source))
+                    .orElseGet(() -> inspectSource(source)));
   }
 
-  /**
-   * Imports each IMPORTABLE inspection result and returns all results, in order.
-   *
-   * @param stageBytes the approximate size of one push; a larger repository is sent in stages
-   */
+  /** Imports each IMPORTABLE inspection result and returns all results, in order. */
   public List<ImportResult> importAll(
       List<ImportResult> inspections,
       ApiClient client,
-      @Nullable String namespace,
-      long stageBytes,
+      ImportOptions options,
       ProgressListener listener)
       throws IOException {
     AtomicLong finishedCount = new AtomicLong();
@@ -70,7 +74,7 @@ public final class RepositoryImporter {
         inspection -> {
           ImportResult result =
               inspection.status() == Status.IMPORTABLE
-                  ? importSource(inspection, client, namespace, stageBytes, progress)
+                  ? importSource(inspection, client, options, progress)
                   : inspection;
           listener.updateProgress(finishedCount.incrementAndGet(), totalSentBytes.get());
           return result;
@@ -79,7 +83,7 @@ public final class RepositoryImporter {
 
   /** Like {@link #importAll}, but modifies nothing and leaves each success IMPORTABLE. */
   public List<ImportResult> runDryRun(
-      List<ImportResult> inspections, @Nullable ApiClient client, long stageBytes)
+      List<ImportResult> inspections, @Nullable ApiClient client, ImportOptions options)
       throws IOException {
     return mapInParallel(
         inspections,
@@ -88,7 +92,11 @@ public final class RepositoryImporter {
             return inspection;
           }
           try (SourceRepository repository = SourceRepository.open(Path.of(inspection.path()))) {
-            new RepositoryTransfer(inspection.name(), repository, stageBytes).runDryRun(client);
+            if (client == null
+                || new RepositoryImport(inspection.toSource(), client, options, _ -> {}, _ -> {})
+                    .checkPendingUpdates(repository)) {
+              new RepositoryTransfer(repository, options.stageBytes()).runDryRun();
+            }
             return inspection;
           } catch (IOException | RuntimeException e) {
             return inspection.withError(ErrorMessages.describe(e));
@@ -116,17 +124,19 @@ public final class RepositoryImporter {
   }
 
   private static ImportResult importSource(
-      ImportResult inspection,
-      ApiClient client,
-      @Nullable String namespace,
-      long stageBytes,
-      LongConsumer progress) {
+      ImportResult inspection, ApiClient client, ImportOptions options, LongConsumer progress) {
     LongAdder sentBytes = new LongAdder();
-    try (SourceRepository repository = SourceRepository.open(Path.of(inspection.path()))) {
+    Set<String> warnings = new LinkedHashSet<>(inspection.warnings());
+    try {
       Status status =
-          new RepositoryTransfer(inspection.name(), repository, stageBytes)
-              .transfer(client, namespace, progress.andThen(sentBytes::add));
-      return inspection.withStatus(status, sentBytes.sum());
+          new RepositoryImport(
+                  inspection.toSource(),
+                  client,
+                  options,
+                  progress.andThen(sentBytes::add),
+                  warnings::add)
+              .runImport();
+      return inspection.withStatus(status, sentBytes.sum()).withWarnings(warnings);
     } catch (IOException | RuntimeException e) {
       return inspection.withError(ErrorMessages.describe(e));
     }

@@ -48,6 +48,8 @@ record SourceRefs(SortedMap<String, ObjectId> values, String headTarget) {
         warnings.accept(name + " is not imported: its name is invalid, and git ignores it too");
       } else if (id == null) {
         warnings.accept(name + " is not imported: it is corrupt or a dangling symbolic ref");
+      } else if (RepositoryTransfer.isCheckpoint(name, id.name())) {
+        warnings.accept(name + " is not imported: it is a stage of an unfinished import");
       } else {
         String leafName = stored.findLeafName(name);
         if (!name.equals(leafName)) {
@@ -67,6 +69,14 @@ record SourceRefs(SortedMap<String, ObjectId> values, String headTarget) {
       }
     }
     return refs;
+  }
+
+  /** Returns the hexadecimal value of each ref, and the target of HEAD. */
+  SortedMap<String, String> toValueMap() {
+    SortedMap<String, String> valueMap = new TreeMap<>();
+    values.forEach((name, id) -> valueMap.put(name, id.name()));
+    valueMap.put(Constants.HEAD, headTarget);
+    return valueMap;
   }
 
   private static @Nullable String findProblem(

@@ -6,17 +6,19 @@ import dev.mover.cli.JGitEnvironment;
 import dev.mover.git.wire.PacketLines;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.eclipse.jgit.errors.ConfigInvalidException;
 import org.eclipse.jgit.lib.Config;
 import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.Repository;
+import org.eclipse.jgit.revwalk.RevCommit;
+import org.eclipse.jgit.revwalk.RevWalk;
 import org.eclipse.jgit.storage.file.FileRepositoryBuilder;
 import org.eclipse.jgit.util.FS;
 
@@ -25,7 +27,8 @@ import org.eclipse.jgit.util.FS;
  *
  * @param warnings what the import omits or converts
  */
-record SourceRepository(Repository repository, SourceRefs refs, List<String> warnings)
+record SourceRepository(
+    Repository repository, SourceRefs refs, Set<String> corruptRefNames, List<String> warnings)
     implements AutoCloseable {
   private static final String GIT_FILE_PREFIX = "gitdir: ";
   private static final ImmutableSet<String> SUPPORTED_EXTENSIONS =
@@ -48,8 +51,7 @@ record SourceRepository(Repository repository, SourceRefs refs, List<String> war
   /** Opens {@code gitDirectory}, or throws with the reason why it cannot be imported. */
   static SourceRepository open(Path gitDirectory) throws IOException {
     Path directory = resolveGitFile(gitDirectory);
-    // A linked work tree has its own HEAD and a few refs, and shares everything else.
-    Path commonDirectory = FS.DETECTED.getCommonDir(directory.toFile()).toPath();
+    Path commonDirectory = findCommonDirectory(gitDirectory);
     Config config = requireSupportedFormat(commonDirectory);
     Repository repository =
         new FileRepositoryBuilder()
@@ -64,10 +66,30 @@ record SourceRepository(Repository repository, SourceRefs refs, List<String> war
       boolean usesReftable = "reftable".equals(config.getString("extensions", null, "refstorage"));
       StoredRefs stored = StoredRefs.read(directory, commonDirectory, usesReftable, refWarnings);
       SourceRefs refs = SourceRefs.resolve(stored, repository, refWarnings);
-      return new SourceRepository(repository, refs, List.copyOf(warnings));
+      return new SourceRepository(
+          repository, refs, stored.getCorruptNames(), List.copyOf(warnings));
     } catch (IOException | RuntimeException e) {
       repository.close();
       throw e;
+    }
+  }
+
+  /** A linked work tree has its own HEAD and a few refs, and shares everything else. */
+  static Path findCommonDirectory(Path gitDirectory) throws IOException {
+    return FS.DETECTED.getCommonDir(resolveGitFile(gitDirectory).toFile()).toPath();
+  }
+
+  /** Returns whether the ref {@code name} is at {@code id} or at a descendant of that commit. */
+  boolean containsValue(String name, ObjectId id) throws IOException {
+    ObjectId currentId = refs.values().get(name);
+    if (currentId == null || !repository.getObjectDatabase().has(id)) {
+      return false;
+    }
+    try (RevWalk walk = new RevWalk(repository)) {
+      return currentId.equals(id)
+          || (walk.parseAny(id) instanceof RevCommit ancestor
+              && walk.parseAny(currentId) instanceof RevCommit tip
+              && walk.isMergedInto(ancestor, tip));
     }
   }
 
@@ -86,11 +108,10 @@ record SourceRepository(Repository repository, SourceRefs refs, List<String> war
 
   /** Returns the size of the repository's own object files, without its alternates. */
   long computeObjectBytes() throws IOException {
-    try (Stream<Path> files =
-        Files.walk(
-            repository.getCommonDirectory().toPath().resolve(Constants.OBJECTS).toRealPath())) {
-      return files.mapToLong(file -> file.toFile().length()).sum();
-    }
+    return LiveFiles.listFiles(repository.getCommonDirectory().toPath().resolve(Constants.OBJECTS))
+        .stream()
+        .mapToLong(file -> file.toFile().length())
+        .sum();
   }
 
   @Override
@@ -155,7 +176,9 @@ record SourceRepository(Repository repository, SourceRefs refs, List<String> war
     for (String hookDirectory : List.of("hooks", "custom_hooks")) {
       List<String> hooks =
           listFiles(directory, hookDirectory).stream()
-              .filter(file -> !file.endsWith(".sample"))
+              .filter(
+                  file ->
+                      !file.endsWith(".sample") && !FenceHooks.isFenceFile(directory.resolve(file)))
               .toList();
       if (!hooks.isEmpty()) {
         warnings.add("hooks are not imported: " + String.join(", ", hooks));
@@ -189,13 +212,10 @@ record SourceRepository(Repository repository, SourceRefs refs, List<String> war
     if (!Files.isDirectory(directory.resolve(subdirectory))) {
       return List.of();
     }
-    try (Stream<Path> files =
-        Files.walk(directory.resolve(subdirectory), FileVisitOption.FOLLOW_LINKS)) {
-      return files
-          .filter(Files::isRegularFile)
-          .map(file -> directory.relativize(file).toString())
-          .sorted()
-          .toList();
-    }
+    return LiveFiles.listFiles(directory.resolve(subdirectory)).stream()
+        .filter(Files::isRegularFile)
+        .map(file -> directory.relativize(file).toString())
+        .sorted()
+        .toList();
   }
 }

@@ -10,6 +10,7 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -43,21 +44,32 @@ final class StoredRefs {
   /** What a loose file would hold for each ref. */
   private final SortedMap<String, String> contents;
 
-  private StoredRefs(SortedMap<String, String> contents) {
+  private final Set<String> corruptNames;
+
+  private StoredRefs(SortedMap<String, String> contents, Set<String> corruptNames) {
     this.contents = contents;
+    this.corruptNames = corruptNames;
   }
 
   static StoredRefs read(
       Path gitDirectory, Path commonDirectory, boolean usesReftable, Consumer<String> warnings)
       throws IOException {
-    SortedMap<String, String> contents = readDirectory(commonDirectory, usesReftable, warnings);
+    Set<String> corruptNames = new HashSet<>();
+    SortedMap<String, String> contents =
+        readDirectory(commonDirectory, usesReftable, corruptNames, warnings);
     if (!Files.isSameFile(gitDirectory, commonDirectory)) {
-      SortedMap<String, String> own = readDirectory(gitDirectory, usesReftable, warnings);
+      SortedMap<String, String> own =
+          readDirectory(gitDirectory, usesReftable, corruptNames, warnings);
       own.keySet().removeIf(name -> !belongsToWorkTree(name));
       contents.keySet().removeIf(StoredRefs::belongsToWorkTree);
       contents.putAll(own);
     }
-    return new StoredRefs(contents);
+    return new StoredRefs(contents, corruptNames);
+  }
+
+  /** Returns the refs whose loose file holds neither an id nor a symbolic ref. */
+  Set<String> getCorruptNames() {
+    return corruptNames;
   }
 
   /** Returns the names below refs/. */
@@ -98,21 +110,24 @@ final class StoredRefs {
   }
 
   private static SortedMap<String, String> readDirectory(
-      Path directory, boolean usesReftable, Consumer<String> warnings) throws IOException {
-    return usesReftable ? readReftables(directory) : readFiles(directory, warnings);
+      Path directory, boolean usesReftable, Set<String> corruptNames, Consumer<String> warnings)
+      throws IOException {
+    return usesReftable ? readReftables(directory) : readFiles(directory, corruptNames, warnings);
   }
 
-  private static SortedMap<String, String> readFiles(Path directory, Consumer<String> warnings)
-      throws IOException {
+  private static SortedMap<String, String> readFiles(
+      Path directory, Set<String> corruptNames, Consumer<String> warnings) throws IOException {
     ForeignRefFiles files = ForeignRefFiles.read(directory);
     SortedMap<String, String> contents = new TreeMap<>(files.packed());
     files
         .loose()
         .forEach(
             (name, content) -> {
-              if (parseId(content) == null
-                  && !content.startsWith(SYMBOLIC_PREFIX)
-                  && contents.containsKey(name)) {
+              boolean isCorrupt = parseId(content) == null && !content.startsWith(SYMBOLIC_PREFIX);
+              if (isCorrupt) {
+                corruptNames.add(name);
+              }
+              if (isCorrupt && contents.containsKey(name)) {
                 warnings.accept(
                     name
                         + " is imported with its older value from packed-refs: its file is corrupt");

@@ -1,0 +1,165 @@
+package dev.mover.cli.importer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.Resources;
+import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.RandomIds;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Installs the hooks that enforce a {@link SourceFence}. The reference-transaction hook is the
+ * fence. The pre-receive hook refuses earlier, and only its message reaches a client over HTTP.
+ *
+ * <p>They are written to the directory that git already uses, because a running receive-pack would
+ * not see a new core.hooksPath. Other repositories that share that directory are unaffected.
+ */
+final class FenceHooks {
+  static final String ORIGINALS_DIRECTORY = "mover-original";
+  static final String PROBE_PREFIX = "mover-fence-probe-";
+
+  private static final String LOCK_FILE = ".mover-lock";
+  private static final ImmutableList<String> HOOK_NAMES =
+      ImmutableList.of("reference-transaction", "pre-receive");
+  private static final String HEADER =
+      "#!/bin/sh\n# Installed by 'mover repo import --finalize'.\n";
+
+  private record GitResult(int exitStatus, String output) {}
+
+  private FenceHooks() {}
+
+  /** Installs the hooks if they are absent, and throws unless git obeys them. */
+  static void installHooks(Path gitDirectory) throws IOException {
+    GitResult location = runGit(gitDirectory, "", "rev-parse", "--git-path", "hooks");
+    if (location.exitStatus() != 0 || location.output().lines().count() != 1) {
+      throw new IOException(
+          "cannot locate the hooks of " + gitDirectory + ": " + location.output());
+    }
+    Path hookDirectory = gitDirectory.resolve(location.output());
+    if (Files.exists(hookDirectory) && !Files.isDirectory(hookDirectory)) {
+      throw new IOException(
+          "cannot block writes: the hooks path " + hookDirectory + " is not a directory");
+    }
+    createDirectoryLike(hookDirectory, gitDirectory);
+    try (var _ = FileLocks.acquireLock(hookDirectory, LOCK_FILE)) {
+      for (String name : HOOK_NAMES) {
+        installHook(hookDirectory, name);
+      }
+    }
+    verifyHookRuns(gitDirectory, hookDirectory);
+  }
+
+  /** Returns whether {@code file} was created by {@link #installHooks}. */
+  static boolean isFenceFile(Path file) {
+    try {
+      return file.endsWith(LOCK_FILE) || hasHeader(file);
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Creates {@code directory}, if it is absent, with the mode and owner of {@code template}. */
+  static void createDirectoryLike(Path directory, Path template) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      DurableFiles.createDirectories(directory);
+      copyAccess(template, directory);
+    }
+  }
+
+  static void copyAccess(Path template, Path directory) throws IOException {
+    for (String attribute : List.of("unix:uid", "unix:gid", "unix:mode")) {
+      Object value = Files.getAttribute(template, attribute);
+      if (!value.equals(Files.getAttribute(directory, attribute))) {
+        Files.setAttribute(directory, attribute, value);
+      }
+    }
+  }
+
+  private static boolean hasHeader(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return Arrays.equals(input.readNBytes(HEADER.length()), HEADER.getBytes(UTF_8));
+    }
+  }
+
+  /** The original hook runs at every moment: it is linked first, and then replaced atomically. */
+  private static void installHook(Path hookDirectory, String name) throws IOException {
+    Path hook = hookDirectory.resolve(name);
+    if (Files.exists(hook) && hasHeader(hook)) {
+      return;
+    }
+    if (Files.exists(hook, LinkOption.NOFOLLOW_LINKS)) {
+      preserveOriginal(hookDirectory, name);
+    }
+    Path temporaryFile = hookDirectory.resolve(".mover-hook.tmp");
+    Files.write(
+        temporaryFile,
+        Resources.toByteArray(Resources.getResource(FenceHooks.class, "fence-hook.sh")));
+    Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString("rwxr-xr-x"));
+    DurableFiles.syncAndRename(temporaryFile, hook);
+  }
+
+  /** The hook keeps its file name and its siblings, because hooks derive both from $0. */
+  private static void preserveOriginal(Path hookDirectory, String name) throws IOException {
+    Path originals = Files.createDirectories(hookDirectory.resolve(ORIGINALS_DIRECTORY));
+    copyAccess(hookDirectory, originals);
+    for (Path sibling : MoreFiles.listFiles(hookDirectory)) {
+      String siblingName = String.valueOf(sibling.getFileName());
+      Path link = originals.resolve(siblingName);
+      if (!HOOK_NAMES.contains(siblingName)
+          && !sibling.equals(originals)
+          && !Files.exists(link, LinkOption.NOFOLLOW_LINKS)) {
+        Files.createSymbolicLink(link, Path.of("..", siblingName));
+      }
+    }
+    Path hook = hookDirectory.resolve(name);
+    Path original = originals.resolve(name);
+    Files.deleteIfExists(original);
+    if (Files.isSymbolicLink(hook)) {
+      Files.createSymbolicLink(original, Path.of("..").resolve(Files.readSymbolicLink(hook)));
+    } else {
+      Files.createLink(original, hook);
+    }
+    DurableFiles.sync(List.of(originals, hookDirectory));
+  }
+
+  /** Runs a ref transaction. The hook reports the probe and aborts it. */
+  private static void verifyHookRuns(Path gitDirectory, Path hookDirectory) throws IOException {
+    String probeId = RandomIds.generateId();
+    GitResult result = runGit(gitDirectory, probeId, "update-ref", "--stdin");
+    if (result.exitStatus() == 0 || !result.output().contains("fenced " + probeId)) {
+      throw new IOException(
+          "cannot block writes: git does not run the reference-transaction hook in %s, which needs git 2.28 or later and a file system that permits execution: %s"
+              .formatted(hookDirectory, result.output()));
+    }
+  }
+
+  /** If {@code probeId} is not empty, git's input is a transaction that changes nothing. */
+  private static GitResult runGit(Path gitDirectory, String probeId, String... arguments)
+      throws IOException {
+    ProcessBuilder builder =
+        new ProcessBuilder(ImmutableList.<String>builder().add("git").add(arguments).build())
+            .directory(gitDirectory.toFile())
+            .redirectErrorStream(true);
+    builder.environment().keySet().removeAll(List.of("GIT_DIR", "GIT_COMMON_DIR", "GIT_WORK_TREE"));
+    builder.environment().put("MOVER_FENCE_PROBE", probeId);
+    Process process = builder.start();
+    try (var input = process.outputWriter(UTF_8)) {
+      if (!probeId.isEmpty()) {
+        input.write("verify refs/" + PROBE_PREFIX + probeId + "\n");
+      }
+    }
+    try (InputStream output = process.getInputStream()) {
+      String text = new String(output.readAllBytes(), UTF_8).strip();
+      return new GitResult(process.onExit().join().exitValue(), text);
+    }
+  }
+}

@@ -1,0 +1,219 @@
+package dev.mover.cli.importer;
+
+import dev.mover.cli.api.ApiClient;
+import dev.mover.cli.importer.ImportResult.Status;
+import dev.mover.git.wire.PacketLines;
+import dev.mover.protocol.plan.ImportPlanner;
+import dev.mover.protocol.plan.ImportPlanner.Baseline;
+import dev.mover.protocol.plan.ImportPlanner.Decision;
+import dev.mover.protocol.plan.ImportPlanner.Update;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.eclipse.jgit.lib.ObjectId;
+
+/**
+ * One run of the import of one repository: an update of the destination and, optionally, the final
+ * step. The source accepts writes until {@link SourceFence#commitBlock}, the only commit point, so
+ * an interruption anywhere leaves nothing to undo.
+ */
+final class RepositoryImport {
+  private static final int MAX_LISTED_NAMES = 5;
+
+  private final String name;
+  private final Path gitDirectory;
+  private final RemoteRepository remote;
+  private final ImportOptions options;
+  private final LongConsumer progress;
+  private final Consumer<String> warnings;
+
+  /** {@code progress} receives the size of each block sent. */
+  RepositoryImport(
+      ImportSource source,
+      ApiClient client,
+      ImportOptions options,
+      LongConsumer progress,
+      Consumer<String> warnings) {
+    this.name = source.name();
+    this.gitDirectory = source.gitDirectory();
+    this.remote = new RemoteRepository(client, name);
+    this.options = options;
+    this.progress = progress;
+    this.warnings = warnings;
+  }
+
+  Status runImport() throws IOException {
+    Path commonDirectory = SourceRepository.findCommonDirectory(gitDirectory);
+    ImportOptions.FinalStep finalStep = options.finalStep();
+    SourceFence.Destination earlierMove = SourceFence.findDestination(commonDirectory);
+    if (finalStep != null
+        && earlierMove != null
+        && !earlierMove.resourceId().equals(remote.findId())) {
+      requireNotMoved(commonDirectory);
+    }
+    String resourceId = remote.createIfAbsent(options.namespace());
+    try (BaselineFile baselineFile = openBaseline(resourceId)) {
+      SourceFence.Destination move = SourceFence.findDestination(commonDirectory);
+      if (move != null && move.resourceId().equals(resourceId)) {
+        if (finalStep != null) {
+          SourceFence.syncRefusal(commonDirectory);
+        }
+        checkFinalizedSource(baselineFile);
+        return Status.FINALIZED;
+      }
+      boolean isChanged = updateDestination(baselineFile);
+      if (finalStep == null) {
+        return isChanged ? Status.IMPORTED : Status.UNCHANGED;
+      }
+      try (SourceFence fence = new SourceFence(commonDirectory)) {
+        requireNotMoved(commonDirectory);
+        Path blockFile =
+            fence.blockWrites(
+                new SourceFence.Destination(
+                    finalStep.publicUrl() + "/" + name + ".git", resourceId),
+                finalStep.blockTimeout());
+        var _ = updateDestination(baselineFile);
+        verifyDestination(baselineFile, resourceId);
+        fence.commitBlock(blockFile);
+      }
+      return Status.FINALIZED;
+    }
+  }
+
+  /**
+   * Throws what an update of an existing destination would, and returns whether it has one to do.
+   */
+  boolean checkPendingUpdates(SourceRepository source) throws IOException {
+    String resourceId = remote.findId();
+    if (resourceId == null) {
+      return true;
+    }
+    try (BaselineFile baselineFile = openBaseline(resourceId)) {
+      return !compareRefs(source, remote.listRefs(), baselineFile).updates().isEmpty();
+    }
+  }
+
+  private BaselineFile openBaseline(String resourceId) throws IOException {
+    return new BaselineFile(options.stateDirectory(), resourceId, gitDirectory);
+  }
+
+  private static void requireNotMoved(Path commonDirectory) throws IOException {
+    SourceFence.Destination move = SourceFence.findDestination(commonDirectory);
+    if (move != null) {
+      throw new IOException("the source has already moved to another repository: " + move.url());
+    }
+  }
+
+  /** Returns whether the destination changed. */
+  private boolean updateDestination(BaselineFile baselineFile) throws IOException {
+    try (SourceRepository source = SourceRepository.open(gitDirectory)) {
+      RemoteRepository.Advertisement existing = remote.listRefs();
+      boolean isNew = baselineFile.getBaseline() == null && existing.refs().values().isEmpty();
+      Decision decision = compareRefs(source, existing, baselineFile);
+      baselineFile.saveBaseline(decision.baseline());
+      if (decision.updates().isEmpty() && !isNew) {
+        return false;
+      }
+      new RepositoryTransfer(source, options.stageBytes())
+          .sendUpdates(decision.updates(), existing, remote, progress);
+      baselineFile.saveBaseline(decision.confirmUpdates());
+      return true;
+    }
+  }
+
+  /** Reads both sides again, and throws unless the destination lacks nothing. */
+  private void verifyDestination(BaselineFile baselineFile, String resourceId) throws IOException {
+    RemoteRepository.Advertisement existing = remote.listRefs();
+    if (!resourceId.equals(remote.findId())) {
+      throw new IOException("repository " + name + " was renamed during the final step");
+    }
+    try (SourceRepository source = SourceRepository.open(gitDirectory)) {
+      List<Update> updates = compareRefs(source, existing, baselineFile).updates();
+      if (!updates.isEmpty()) {
+        throw new IOException(
+            "verification failed for %s: the write block expired or a writer bypassed it; the source accepts pushes again, so repeat the command"
+                .formatted(formatNames(updates.stream().map(Update::name).toList())));
+      }
+    }
+  }
+
+  /** Imports and reports what a writer that runs no hooks has added since the final step. */
+  private void checkFinalizedSource(BaselineFile baselineFile) throws IOException {
+    Baseline baseline = baselineFile.getBaseline();
+    if (baseline == null) {
+      warnings.accept(
+          "the source was not checked for later writes: %s has no baseline for it"
+              .formatted(options.stateDirectory()));
+      return;
+    }
+    try (SourceRepository source = SourceRepository.open(gitDirectory)) {
+      if (source.refs().toValueMap().equals(baseline.common())) {
+        return;
+      }
+    }
+    if (updateDestination(baselineFile)) {
+      throw new IOException(
+          "the source changed after the final step, so a writer bypasses its hooks; the changes are now imported, but that writer must be stopped");
+    }
+  }
+
+  private Decision compareRefs(
+      SourceRepository source, RemoteRepository.Advertisement existing, BaselineFile baselineFile)
+      throws IOException {
+    Baseline baseline = baselineFile.getBaseline();
+    Decision decision =
+        ImportPlanner.compareRefs(
+            source.refs().toValueMap(),
+            existing.refs().toValueMap(),
+            baseline == null
+                ? createBaseline(source, existing.refs())
+                : RepositoryTransfer.includeTemporaryHead(baseline, existing.refs()));
+    if (!decision.conflictingNames().isEmpty()) {
+      throw new IOException(
+          "repository %s already exists with different refs, and was not changed: %s changed in both the source and mover; give each the same value on both sides and repeat the command"
+              .formatted(name, formatNames(decision.conflictingNames())));
+    }
+    for (Update update : decision.updates()) {
+      if (source.corruptRefNames().contains(update.name())
+          && !update.oldValue().equals(ImportPlanner.ABSENT)) {
+        throw new IOException(
+            "%s is corrupt in the source, so nothing was changed; repair or delete it (its imported value is %s)"
+                .formatted(PacketLines.decodeText(update.name()), update.oldValue()));
+      }
+    }
+    if (!decision.keptNames().isEmpty()) {
+      warnings.accept("changed in mover and kept: " + formatNames(decision.keptNames()));
+    }
+    return decision;
+  }
+
+  /** Accepts a destination that is empty, identical or, with --adopt, only behind the source. */
+  private Baseline createBaseline(SourceRepository source, SourceRefs existing) throws IOException {
+    Map<String, String> values = existing.toValueMap();
+    if (!values.equals(source.refs().toValueMap())) {
+      for (Map.Entry<String, ObjectId> ref : existing.values().entrySet()) {
+        if (!options.adopt()) {
+          throw new IOException(
+              "repository %s already exists with different refs or a different HEAD, and was not changed; choose another name with --name or, if it is an earlier import of this source, pass its --state-dir or --adopt"
+                  .formatted(name));
+        }
+        if (!source.containsValue(ref.getKey(), ref.getValue())) {
+          throw new IOException(
+              "cannot adopt repository %s: the source's %s does not contain its value %s"
+                  .formatted(name, PacketLines.decodeText(ref.getKey()), ref.getValue().name()));
+        }
+      }
+    }
+    return new Baseline(values, Set.of());
+  }
+
+  private static String formatNames(List<String> names) {
+    int listedCount = Math.min(names.size(), MAX_LISTED_NAMES);
+    return PacketLines.decodeText(String.join(", ", names.subList(0, listedCount)))
+        + (listedCount < names.size() ? " and " + (names.size() - listedCount) + " more" : "");
+  }
+}

@@ -5,34 +5,39 @@ import java.util.Comparator;
 import java.util.LongSummaryStatistics;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.stream.Stream;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The order of a drain. Large resources start largest first, and only enough at once to keep the
- * links busy. They therefore end one after another, and the sweep checks them while later ones are
- * copied. Small ones fill the remaining concurrency, smallest first, so that their per-move work
- * overlaps those transfers.
+ * The order of a drain, which proceeds from both ends. The largest resources start only as fast as
+ * keeps the links busy. They therefore end one after another, and the sweep checks them while later
+ * ones are copied. The smallest get the part of the concurrency that per-move work has in the
+ * remaining work, so that it overlaps the transfers and comes in no burst.
  */
 final class DrainQueue {
-  static final long MIN_LARGE_BYTES = 1 << 20;
+  /** The fixed work of a move costs the nodes about as much as copying this. */
+  static final long MOVE_COST_BYTES = 1 << 20;
 
   /** Enough for several destinations to receive at once. */
   static final int MIN_LARGE_CONCURRENCY = 8;
 
   /** Beyond that count, large moves start only while those in progress have fewer bytes. */
-  static final long MAX_CONCURRENT_BYTES = 512 << 20;
+  static final long MAX_CONCURRENT_BYTES = Long.getLong("mover.window", 512) << 20;
 
   private final NavigableSet<Candidate> candidates =
       new TreeSet<>(
           Comparator.comparingLong(Candidate::sizeBytes).thenComparing(Candidate::resourceId));
+  private long queuedBytes;
 
   void add(Candidate candidate) {
-    candidates.add(candidate);
+    if (candidates.add(candidate)) {
+      queuedBytes += candidate.sizeBytes();
+    }
   }
 
   void clear() {
     candidates.clear();
+    queuedBytes = 0;
   }
 
   boolean isEmpty() {
@@ -40,20 +45,29 @@ final class DrainQueue {
   }
 
   /** Removes the candidate to start beside {@code moving}, or returns null if none may start. */
-  @Nullable Candidate pollNext(Stream<Candidate> moving) {
+  @Nullable Candidate pollNext(List<Candidate> moving, int concurrency) {
     if (candidates.isEmpty()) {
       return null;
     }
+    long largestBytes = candidates.last().sizeBytes();
     LongSummaryStatistics large =
-        moving.filter(DrainQueue::isLarge).mapToLong(Candidate::sizeBytes).summaryStatistics();
-    if (isLarge(candidates.last())
-        && (large.getCount() < MIN_LARGE_CONCURRENCY || large.getSum() < MAX_CONCURRENT_BYTES)) {
-      return candidates.pollLast();
+        moving.stream()
+            .mapToLong(Candidate::sizeBytes)
+            .filter(sizeBytes -> sizeBytes >= largestBytes)
+            .summaryStatistics();
+    double fixedWorkFraction =
+        (double) candidates.size() * MOVE_COST_BYTES / (queuedBytes + large.getSum());
+    Candidate next;
+    if (largestBytes < MOVE_COST_BYTES) {
+      next = candidates.removeFirst();
+    } else if (large.getCount() < MIN_LARGE_CONCURRENCY || large.getSum() < MAX_CONCURRENT_BYTES) {
+      next = candidates.removeLast();
+    } else if (moving.size() - large.getCount() < fixedWorkFraction * concurrency) {
+      next = candidates.removeFirst();
+    } else {
+      return null;
     }
-    return isLarge(candidates.first()) ? null : candidates.pollFirst();
-  }
-
-  private static boolean isLarge(Candidate candidate) {
-    return candidate.sizeBytes() >= MIN_LARGE_BYTES;
+    queuedBytes -= next.sizeBytes();
+    return next;
   }
 }

@@ -11,6 +11,7 @@ import dev.mover.protocol.PlanDrainRequest;
 import dev.mover.protocol.PlanDrainResponse;
 import dev.mover.protocol.plan.DrainScheduler.Candidate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -47,28 +48,31 @@ final class DrainSchedulerTest {
   }
 
   @Test
-  void fillsTheConcurrencyBesideTheLargeMovesWithTheSmallestResources() {
+  void smallResourcesGetTheirShareOfTheConcurrencyBesideTheLargeMoves() {
     DrainQueue queue = new DrainQueue();
-    LongStream.concat(
-            LongStream.of(2, 1),
-            LongStream.range(0, 60).map(index -> DrainQueue.MAX_CONCURRENT_BYTES / 20 + index))
+    long largeBytes = DrainQueue.MAX_CONCURRENT_BYTES / 16;
+    LongStream.concat(LongStream.range(1, 61), LongStream.range(largeBytes, largeBytes + 60))
         .forEach(size -> queue.add(new Candidate(Long.toString(size), 1, size)));
+    int concurrency = (int) (2 * largeBytes / DrainQueue.MOVE_COST_BYTES);
     List<Candidate> moving = new ArrayList<>();
-    for (Candidate next; (next = queue.pollNext(moving.stream())) != null; ) {
+    for (Candidate next; (next = queue.pollNext(moving, concurrency)) != null; ) {
       moving.add(next);
     }
 
     assertThat(moving)
-        .hasSize(20 + 2)
+        .hasSize(16 + 4)
         .extracting(Candidate::sizeBytes)
-        .startsWith(DrainQueue.MAX_CONCURRENT_BYTES / 20 + 59)
-        .endsWith(1L, 2L);
+        .startsWith(largeBytes + 59)
+        .endsWith(1L, 2L, 3L, 4L);
     assertThat(queue.isEmpty()).isFalse();
 
     Candidate huge = new Candidate("huge", 1, DrainQueue.MAX_CONCURRENT_BYTES);
     int minCount = DrainQueue.MIN_LARGE_CONCURRENCY;
-    assertThat(queue.pollNext(Stream.generate(() -> huge).limit(minCount))).isNull();
-    assertThat(queue.pollNext(Stream.generate(() -> huge).limit(minCount - 1))).isNotNull();
+    moving = new ArrayList<>(moving.subList(16, 20));
+    moving.addAll(Collections.nCopies(minCount, huge));
+    assertThat(queue.pollNext(moving, concurrency)).isNull();
+    moving.removeLast();
+    assertThat(queue.pollNext(moving, concurrency)).isNotNull();
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.mover.bench.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import dev.mover.runtime.PeriodicTask;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
@@ -58,6 +59,9 @@ public final class SmartHttpClient implements Closeable {
   private static final int BUFFER_BYTES = 16 << 10;
   private static final Timeout CONNECTION_LIFETIME = Timeout.ofSeconds(20);
 
+  /** The connections that a backlog has opened would otherwise all be closed by later requests. */
+  private static final Timeout IDLE_TIMEOUT = Timeout.ofSeconds(5);
+
   /** The two git services. */
   public enum Service {
     UPLOAD_PACK("git-upload-pack"),
@@ -90,6 +94,7 @@ public final class SmartHttpClient implements Closeable {
   private final String authorization;
   private final Timeout timeout;
   private final HttpRequester requester;
+  private final PeriodicTask idleEviction;
 
   /** {@code timeout} limits connecting and each read. */
   public SmartHttpClient(URI serverUrl, String token, Duration timeout) {
@@ -122,6 +127,9 @@ public final class SmartHttpClient implements Closeable {
             .setSocketConfig(
                 SocketConfig.custom().setSoTimeout(this.timeout).setTcpNoDelay(true).build())
             .create();
+    idleEviction =
+        PeriodicTask.start(
+            "idle-eviction", Duration.ofSeconds(1), () -> requester.closeIdle(IDLE_TIMEOUT));
   }
 
   /** Reads the whole ref advertisement, and returns the refs whose names match {@code filter}. */
@@ -217,6 +225,7 @@ public final class SmartHttpClient implements Closeable {
 
   @Override
   public void close() throws IOException {
+    idleEviction.close();
     requester.close();
   }
 

@@ -2,10 +2,10 @@ package dev.mover.protocol.plan;
 
 import dev.mover.protocol.plan.DrainScheduler.Candidate;
 import java.util.Comparator;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +22,7 @@ final class DrainQueue {
   static final int MIN_LARGE_CONCURRENCY = 8;
 
   /** Beyond that count, large moves start only while those in progress have fewer bytes. */
-  static final long MAX_CONCURRENT_BYTES = Long.getLong("mover.window", 512) << 20;
+  static final long MAX_CONCURRENT_BYTES = 512 << 20;
 
   private final NavigableSet<Candidate> candidates =
       new TreeSet<>(

@@ -78,7 +78,9 @@ public final class DrainScheduler {
     Placement placement = new Placement(permitted.stream().map(this::addAssignedLoad).toList());
     while (!queue.isEmpty()) {
       Candidate candidate =
-          queue.pollNext(assignmentsByMoveId.values().stream().map(Assignment::candidate).toList(), drain.getConcurrency());
+          queue.pollNext(
+              assignmentsByMoveId.values().stream().map(Assignment::candidate).toList(),
+              drain.getConcurrency());
       if (candidate == null) {
         break;
       }

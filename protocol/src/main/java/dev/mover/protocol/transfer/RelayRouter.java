@@ -17,35 +17,27 @@ import java.util.Optional;
  */
 public final class RelayRouter {
   private static final long BYPASS_NANOS = 10_000_000_000L;
-  private static final boolean CHAIN = Boolean.getBoolean("mover.relayChain");
 
   private final List<String> receivers;
   private final String self;
-  private final int chainRotation;
   private final Map<String, Long> failureNanos = new HashMap<>();
 
   /** {@code receivers} has the same order on each of them. */
-  public RelayRouter(List<String> receivers, String self, int chainRotation) {
+  public RelayRouter(List<String> receivers, String self) {
     this.receivers = List.copyOf(receivers);
     this.self = self;
-    this.chainRotation = chainRotation;
   }
 
   /** Returns the receiver to ask for a piece, or empty if this one asks the source. */
   public synchronized Optional<String> findRelay(int pieceHash, long nowNanos) {
     List<String> order = orderReceivers(pieceHash, nowNanos);
-    int index = order.indexOf(self);
-    return index <= 0 ? Optional.empty() : Optional.of(order.get(CHAIN ? index - 1 : 0));
+    return order.indexOf(self) <= 0 ? Optional.empty() : Optional.of(order.getFirst());
   }
 
   /** Returns the receivers that are expected to ask this one for a piece. */
   public synchronized List<String> listDependents(int pieceHash, long nowNanos) {
     List<String> order = orderReceivers(pieceHash, nowNanos);
-    int index = order.indexOf(self);
-    if (CHAIN) {
-      return order.subList(index + 1, Math.min(index + 2, order.size()));
-    }
-    return index == 0 ? order.subList(1, order.size()) : List.of();
+    return order.indexOf(self) == 0 ? order.subList(1, order.size()) : List.of();
   }
 
   /** Returns the other receivers that have not failed. */
@@ -61,7 +53,7 @@ public final class RelayRouter {
   private List<String> orderReceivers(int pieceHash, long nowNanos) {
     failureNanos.values().removeIf(timeNanos -> nowNanos - timeNanos > BYPASS_NANOS);
     List<String> order = new ArrayList<>(receivers);
-    Collections.rotate(order, CHAIN ? chainRotation : pieceHash);
+    Collections.rotate(order, pieceHash);
     order.removeAll(failureNanos.keySet());
     return order;
   }

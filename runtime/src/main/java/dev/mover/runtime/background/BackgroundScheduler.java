@@ -27,11 +27,9 @@ public final class BackgroundScheduler {
   /** The same for opening a replica, and for the small writes and syncs that flush it. */
   public static final int REPLICA_FLUSH_COST_BYTES = 512 << 10;
 
-  private static final int MAX_DISK_OPERATION_COUNT = Integer.getInteger("mover.diskDepth", 4);
-  private static final Duration DISK_TARGET_DELAY =
-      Duration.ofNanos(Long.getLong("mover.diskTarget", 2000) * 1000);
-  private static final Duration UPLINK_TARGET_DELAY =
-      Duration.ofNanos(Long.getLong("mover.linkTarget", 1000) * 1000);
+  private static final int MAX_DISK_OPERATION_COUNT = 4;
+  private static final Duration DISK_TARGET_DELAY = Duration.ofMillis(2);
+  private static final Duration UPLINK_TARGET_DELAY = Duration.ofMillis(1);
 
   /** One write to a socket occupies the link for about this long. */
   private static final double QUANTUM_SECONDS = 0.0005;

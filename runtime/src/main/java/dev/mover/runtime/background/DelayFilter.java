@@ -13,8 +13,7 @@ final class DelayFilter {
   private static final int SAMPLE_COUNT = 4;
 
   private static final int JITTER_SAMPLE_COUNT = 32;
-  private static final long MAX_DIFFERENCE_NANOS =
-      Duration.ofMillis(Long.getLong("mover.maxDifference", 15)).toNanos();
+  private static final long MAX_DIFFERENCE_NANOS = Duration.ofMillis(15).toNanos();
 
   private final long[] samplesNanos = new long[SAMPLE_COUNT];
   private int newestIndex;
@@ -34,6 +33,6 @@ final class DelayFilter {
 
   /** Returns the recent mean difference between consecutive samples, as in RFC 3550. */
   long getJitterNanos() {
-    return jitterNanos * Integer.getInteger("mover.jitterPercent", 100) / 100;
+    return jitterNanos;
   }
 }

@@ -65,7 +65,7 @@ final class PieceRelay {
     this.senders = senders;
     this.cache = cache;
     this.storedPieces = storedPieces;
-    router = new RelayRouter(plan.getReceiversList(), localAddress, plan.getSessionId().hashCode());
+    router = new RelayRouter(plan.getReceiversList(), localAddress);
     origins = new PieceRouter<>(router, localAddress, plan.getReceiversCount());
   }
 

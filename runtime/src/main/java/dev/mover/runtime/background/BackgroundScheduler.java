@@ -51,12 +51,9 @@ public final class BackgroundScheduler {
   private final PacedQueue uplink =
       new PacedQueue(UPLINK_TARGET_DELAY, 16 << 20, Integer.MAX_VALUE);
 
-  /**
-   * The other half is for the kernel's copies of the responses, and for small requests. A fair
-   * semaphore wakes its waiters one at a time, which leaves most processors idle.
-   */
+  /** The other half is for the kernel's copies of the responses, and for small requests. */
   private final Semaphore processors =
-      new Semaphore(Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
+      new Semaphore(Math.max(2, Runtime.getRuntime().availableProcessors() / 2), /* fair= */ true);
 
   private final Cache<String, BandwidthCeiling> ceilings =
       CacheBuilder.newBuilder().expireAfterAccess(Duration.ofMinutes(1)).build();

@@ -1,0 +1,65 @@
+# One memory budget
+
+## Problem
+
+About 14 independent budgets added up to 134% of the heap, and caches were outside them. Listing ten repositories of
+500,000 refs killed storage nodes, thirty clones blocked each other with partial reservations, and seven paused NBD
+clients froze a gateway for 57 s.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Fixed budgets that sum to less than the heap | A large push would no longer fit in 1 GiB while most of the heap is idle. Not built |
+| One queue for all bytes | A holder that waits for a slow client or for the log would block the work that frees it. Not built |
+| **Ordered pools with guarantees, a shared remainder and shares per owner** | A thread waits only for a later pool, so there is no cycle. An operation that outgrows its reservation restarts |
+
+[Memory](../docs/memory.md) has the rules. [Tombstones](unlink-recheck.md#tombstones) and
+[paused NBD clients](nbd-paused-clients.md) have their own entries.
+
+## Measurements
+
+All with 1 GiB heaps. At `80d1ab6`, on a shared host, no node stopped:
+
+| Load | Result |
+|---|---|
+| 10 and 30 clones of 300,000 objects | 5 s and 15 s |
+| A push of 4 GiB of zeros | Accepted at the first attempt, in 31 s |
+| 32 pushes of 200,000 refs (the gateway had 4 GiB) | All accepted, in 13 s |
+| Three listings of each of twenty repositories of 500,000 refs, after a restart | All answered |
+| 32 paused NBD clients | Writes to another volume succeeded |
+| A sweep of a full namespace | Free space rose from 126 to 324 MiB within 10 s |
+
+`bin/mover bench isolation` on an idle host with 32 cores and one disk. Each cell is one run: the load's time, and the
+neighbour's p99 for a push and a write. The target is 250 ms.
+
+| Load | `80d1ab6`, without startup caches | `6127246` |
+|---|---|---|
+| None | 12, 12 ms | |
+| 200 clones | 24 s; 44, 42 ms | 40 s; 15, 14 ms |
+| A push beside 100 stalled clones | 19 s; 125, **267** ms | 26 s; 23, 19 ms |
+| A blob of 4 GiB | 60 s; 9, 8 ms | |
+| 32 pushes of 200,000 refs | 22 s; 188, 147 ms | |
+| 80 listings of 500,000 refs | 14 s; 31, 26 ms | |
+| A drain of forty such repositories | 25 s; **723, 722** ms | 21 s; **269, 522** ms |
+
+## What memory does not isolate
+
+**Processors.** The `work` pool had also limited how many clones ran. Once [clones shared their selection](clone-storms.md),
+200 threads wrote packs at once, and waited up to 368 ms for a monitor.
+
+| Writers of long responses | 200 clones | Neighbour's p99 |
+|---|---|---|
+| Unlimited (shared host) | 8.8 s | 377, 577 ms |
+| Half of the processors, unfair semaphore (shared host, `fcdd59e`) | 8.4 s | 1,244, 625 ms |
+| **Half of the processors, fair semaphore** (idle host) | 40 s | 15, 14 ms |
+
+The hosts differ, so the rows are only roughly comparable. The fair semaphore is the one that met the target. It left
+the load average at 4, presumably because it wakes waiters one at a time, for 128 KiB each. Longer turns are untried.
+
+**The disk.** Garbage collection was a wrong guess for the drain: no safepoint in it took 100 ms. A separate process saw
+syncs of up to 185 ms, while each destination member wrote 50 MB of refs twice per repository through the page cache.
+Those files are now synced by the MiB through the background scheduler.
+
+The first push to an idle repository of 500,000 refs waits while its refs are loaded and hashed: about 1 s with twelve
+opening at once. Pushes to the forty took up to 2.9 s at the start of the drain.

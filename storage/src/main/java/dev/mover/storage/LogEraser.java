@@ -24,7 +24,8 @@ final class LogEraser {
 
   /** Includes the temporary files of these names. */
   private static final Pattern ERASED_NAME =
-      Pattern.compile("\\.?(log|payloads|checkpoint|tombstones|trash|rebase)([.0-9].*)?");
+      Pattern.compile(
+          "\\.?(log|payloads|checkpoint|tombstones|trash|rebase|sync-probe)([.0-9].*)?");
 
   private final Path dataDirectory;
 

@@ -95,3 +95,38 @@ Higher rates still recover slowly, in single runs:
 |---|---|---|
 | 1; 2,500 | 30,000 outstanding after 47 s; 32,797 failed attempts | 2,183 outstanding after 50 s, and falling; no failed attempt |
 | 2; 3,000 | 33% answered in 30 s; 13,002 failed attempts | 90% answered; 8,869 outstanding, and falling; **12,464 failed attempts**, probably at the connection limit |
+
+## Terminated handshakes at the connection limit
+
+Fresh gateways that were offered 4,000 pushes/s reached 9,568 of 10,000 connections and terminated thousands of handshakes. To reproduce that, a gateway
+got one core and 4,000 file descriptors, so 2,000 connections. From `/readyz` on, it was offered 2,500 operations/s for 15 s, open-loop, which exceeds its capacity.
+An operation was two ref listings on pooled connections, without retries. The driver skipped operations above 18,000 outstanding. There were two causes:
+
+1. **The 10 s idle timeout near the limit also closed handshakes that waited in the gateway's own queue.** The acceptor can take many connections
+   before their handshakes are queued, so the bound on that queue does not prevent the wait. A connection with a queued task now ignores the timeout.
+2. **At the limit, idle persistent connections held every slot.** The gateway answered nothing for about 15 s at a time, while the listen backlog
+   overflowed and the kernel reset connections. Near the limit, responses now carry `Connection: close`.
+
+Three alternating runs on a busy host. The two changes were measured only together.
+
+| | Before | After |
+|---|---|---|
+| Terminated handshakes | 886, 0, 463 | 0, 0, 0 |
+| Reset handshakes and connect timeouts (120 s) | 4,056, 4,218, 4,169 | 0, 0, 0 |
+| End of stream on an established connection | 0, 0, 7 | 0, 120, 66 |
+| Completed, of 37,500 | 27,093, 30,641, 32,861 | 37,500, 35,185, 34,948 |
+| Time until the last operation ended | 144, 142, 142 s | 44, 47, 44 s |
+
+The remaining errors were on reused connections, probably ones that the idle timeout had closed: the driver does not check them before use.
+
+Single runs on two cores, with a limit of 10,000:
+
+| Load | Result |
+|---|---|
+| 4,000/s for 20 s, pooled | No failed handshake, before or after. `gateway.maxRequests` refused 4,688 before and 869 after; the driver skipped 5,954 and 21,813; the last ended after 73 and 40 s |
+| 500/s for 20 s, a connection for each as with stock git; after | No error; the slowest took 0.5 s |
+| 1,500/s for 15 s, the same | No error; the slowest took 15 s |
+
+**Failed: BoringSSL through Conscrypt 2.9.0.** Handshakes were 63% of a cold gateway's Java samples, so a native implementation looked like the cure. But it opens
+a pipe for each connection. The gateway ran out of file descriptors and had completed 2,040 operations after 150 s. The code was not kept.
+The cost of a handshake therefore still limits a cold gateway to about 500 new connections a second for each core.

@@ -2,6 +2,8 @@ package dev.mover.gateway.http;
 
 import dev.mover.runtime.WorkerThreads;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLEngine;
 import org.eclipse.jetty.io.EndPoint;
@@ -50,6 +52,7 @@ final class TlsConnectionFactory extends SslConnectionFactory {
   }
 
   private final class TlsConnection extends SslConnection implements SslHandshakeListener {
+    private final AtomicInteger pendingTaskCount = new AtomicInteger();
     private volatile boolean established;
 
     TlsConnection(Connector connector, EndPoint endPoint, SSLEngine engine) {
@@ -71,7 +74,22 @@ final class TlsConnectionFactory extends SslConnectionFactory {
       if (established) {
         super.onFillable();
       } else {
-        handshakeExecutor.execute(super::onFillable);
+        pendingTaskCount.incrementAndGet();
+        handshakeExecutor.execute(this::continueHandshake);
+      }
+    }
+
+    /** A handshake that waits for this gateway is not idle. */
+    @Override
+    public boolean onIdleExpired(TimeoutException timeout) {
+      return pendingTaskCount.get() == 0 && super.onIdleExpired(timeout);
+    }
+
+    private void continueHandshake() {
+      try {
+        super.onFillable();
+      } finally {
+        pendingTaskCount.decrementAndGet();
       }
     }
   }

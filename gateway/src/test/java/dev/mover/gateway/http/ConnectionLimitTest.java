@@ -1,11 +1,15 @@
 package dev.mover.gateway.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.runtime.Conditions;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.List;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
@@ -19,22 +23,37 @@ final class ConnectionLimitTest {
   private final ConnectionLimit limit = new ConnectionLimit(2, connector);
 
   @Test
-  void shortensTheIdleTimeoutOnlyNearTheLimit() throws Exception {
+  void shortensTheIdleTimeoutAndEndsPersistenceOnlyNearTheLimit() throws Exception {
     connector.setHost("127.0.0.1");
     connector.setIdleTimeout(IDLE_TIMEOUT_MILLIS);
     server.addConnector(connector);
     server.addBean(limit);
+    server.setHandler(new ServiceDispatcher(List.of(new HealthService(() -> true))));
     server.start();
 
-    try (Socket _ = openConnection()) {
+    try (Socket first = openConnection()) {
       assertIdleTimeout(1, IDLE_TIMEOUT_MILLIS);
-      try (Socket _ = openConnection()) {
+      try (Socket second = openConnection()) {
         assertIdleTimeout(2, 10_000);
+        assertThat(requestHeaders(second)).contains("Connection: close");
       }
       assertIdleTimeout(1, IDLE_TIMEOUT_MILLIS);
+      assertThat(requestHeaders(first))
+          .contains("HTTP/1.1 200 OK")
+          .doesNotContain("Connection: close");
     } finally {
       server.stop();
     }
+  }
+
+  private static List<String> requestHeaders(Socket socket) throws IOException {
+    socket
+        .getOutputStream()
+        .write("GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(US_ASCII));
+    return new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII))
+        .lines()
+        .takeWhile(line -> !line.isEmpty())
+        .toList();
   }
 
   private Socket openConnection() throws IOException {

@@ -17,7 +17,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import org.eclipse.jetty.io.ssl.SslHandshakeListener;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +38,7 @@ final class TlsListenerTest {
   private final Closer closer = Closer.create();
   private final AtomicInteger requestCount = new AtomicInteger();
   private TlsTrust trust;
+  private SSLContext serverContext;
   private int port;
 
   @BeforeEach
@@ -40,12 +50,11 @@ final class TlsListenerTest {
     Files.move(tlsDirectory.getKeyFile(), directory.resolve("gateway-key.pem"));
     Files.delete(tlsDirectory.getCaFile());
     trust = TlsTrust.fromCaFile(tlsDirectory.getGatewayCertificateFile());
+    serverContext = tlsDirectory.loadGatewayContext();
 
     HttpListener listener =
         HttpListener.start(
-            HostAndPort.fromParts("127.0.0.1", 0),
-            tlsDirectory.loadGatewayContext(),
-            List.of(new CountingService()));
+            HostAndPort.fromParts("127.0.0.1", 0), serverContext, List.of(new CountingService()));
     port = closer.register(listener).getPort();
   }
 
@@ -89,6 +98,46 @@ final class TlsListenerTest {
       socket.getOutputStream().write("GET / HTTP/1.0\r\n\r\n".getBytes(US_ASCII));
       assertThat(socket.getInputStream()).asString(US_ASCII).startsWith("HTTP/1.1 200");
     }
+  }
+
+  @Test
+  void idleTimeoutClosesAHandshakeOnlyWhileItWaitsForTheClient() throws Exception {
+    SslContextFactory.Server contextFactory = new SslContextFactory.Server();
+    contextFactory.setSslContext(serverContext);
+    TlsConnectionFactory tls = new TlsConnectionFactory(contextFactory, "HTTP/1.1");
+    Server server = new Server();
+    ServerConnector connector = new ServerConnector(server, 1, 1, tls, new HttpConnectionFactory());
+    connector.setHost("127.0.0.1");
+    server.addConnector(connector);
+    CompletableFuture<Boolean> expiresDuringTask = new CompletableFuture<>();
+    tls.addBean(
+        new SslHandshakeListener() {
+          @Override
+          public void handshakeSucceeded(Event event) {
+            expiresDuringTask.complete(acceptsIdleTimeout(connector));
+          }
+        });
+    server.start();
+
+    try (SSLSocket socket =
+        (SSLSocket)
+            trust.getSocketFactory().createSocket(connector.getHost(), connector.getLocalPort())) {
+      Conditions.waitUntil(() -> !connector.getConnectedEndPoints().isEmpty(), TIMEOUT);
+      assertThat(acceptsIdleTimeout(connector)).isTrue();
+      socket.startHandshake();
+      assertThat(expiresDuringTask).succeedsWithin(TIMEOUT).isEqualTo(false);
+    } finally {
+      server.stop();
+    }
+  }
+
+  private static boolean acceptsIdleTimeout(ServerConnector connector) {
+    return connector
+        .getConnectedEndPoints()
+        .iterator()
+        .next()
+        .getConnection()
+        .onIdleExpired(new TimeoutException());
   }
 
   private final class CountingService implements HttpService {

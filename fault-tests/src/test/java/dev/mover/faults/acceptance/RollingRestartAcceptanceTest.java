@@ -131,13 +131,7 @@ class RollingRestartAcceptanceTest {
     fetch.getOutputStream().write(("0032want " + commitId + "\n00000009done\n").getBytes(UTF_8));
     try (InputStream response = fetch.getInputStream()) {
       assertThat(response.readNBytes(12)).asString(UTF_8).isEqualTo("0008NAK\nPACK");
-      LocalNode leader =
-          launcher.getNode(
-              launcher.getStatus().stream()
-                  .filter(node -> node.leader() && "ns-1".equals(node.namespace()))
-                  .findFirst()
-                  .orElseThrow()
-                  .id());
+      LocalNode leader = getLeader();
       leader.findProcess().orElseThrow().destroy();
       try {
         Polling.waitUntil(
@@ -155,6 +149,34 @@ class RollingRestartAcceptanceTest {
         launcher.start();
       }
     }
+  }
+
+  @Test
+  void cloneResumesOnTheNextLeaderAfterEachExit() throws Exception {
+    GitClient writer = createRepository("acme/resumed", "ns-1");
+    for (int index = 0; index < 40; index++) {
+      writer.pushCommit(index % 10 == 0 ? 1 << 20 : 100);
+    }
+    writer.pushCommit(128 << 20);
+    GitClient reader = new GitClient(directory.resolve("resumed"));
+    Process clone = reader.startTracedClone(gateway.getRepositoryUrl("acme/resumed"));
+    try (InputStream pack = clone.getErrorStream()) {
+      for (int byteCount : List.of(1 << 20, 56 << 20)) {
+        pack.skipNBytes(byteCount);
+        launcher.killNode(getLeader().getId());
+        launcher.start();
+      }
+      pack.transferTo(OutputStream.nullOutputStream());
+      assertThat(clone.waitFor()).isZero();
+    } finally {
+      clone.destroy();
+    }
+
+    assertThat(reader.getHead()).isEqualTo(writer.getHead());
+    reader.runGit("fsck", "--strict");
+    assertThat(launcher.getNodes(NodeRole.GATEWAY).getFirst().getLogFile())
+        .content()
+        .contains("resumes at byte");
   }
 
   @Test
@@ -210,6 +232,15 @@ class RollingRestartAcceptanceTest {
     push.disconnect();
     assertThat(node.getLogFile()).content().contains("Aborting 1 HTTP requests", "Stopped node");
     launcher.start();
+  }
+
+  private LocalNode getLeader() throws IOException {
+    return launcher.getNode(
+        launcher.getStatus().stream()
+            .filter(node -> node.leader() && "ns-1".equals(node.namespace()))
+            .findFirst()
+            .orElseThrow()
+            .id());
   }
 
   private GitClient createRepository(String name, String namespace) {

@@ -33,6 +33,9 @@ public final class GitService implements HttpService {
   /** Space for a want and a have line for each of a million refs. */
   private static final long MAX_FETCH_REQUEST_BYTES = 128 << 20;
 
+  /** About 20,000 wants. A larger request is not retained while a slow client reads its pack. */
+  private static final long MAX_RESUMABLE_REQUEST_BYTES = 1 << 20;
+
   private static final int SMALL_ADVERTISEMENT_BYTES = 8192;
 
   /** Git compresses a longer request. */
@@ -221,37 +224,40 @@ public final class GitService implements HttpService {
   private void serveAdvertisement(Exchange exchange, String service, String resourceId)
       throws IOException {
     ResourceAccess.RequestBody request = prepareAdvertisement(exchange, service);
-    try (InputStream response = router.readRepository(resourceId, request)) {
+    ResumableRead.Source source = () -> router.readRepository(resourceId, request);
+    try (InputStream response = source.openResponse()) {
       byte[] head = response.readNBytes(SMALL_ADVERTISEMENT_BYTES);
       if (head.length < SMALL_ADVERTISEMENT_BYTES) {
         exchange.finishResponse(head);
       } else {
-        exchange.getResponseBody().write(head);
-        streamResponse(response, exchange);
+        ResumableRead read =
+            new ResumableRead(exchange.getResponseBody(), exchange.describeForLog());
+        read.sendBytes(head, 0, head.length);
+        read.sendRemainder(response, source);
+        exchange.finishResponse(new byte[0]);
       }
     }
   }
 
   private void serveFetch(Exchange exchange, ResourceRoute repository) throws IOException {
     exchange.setContentType(UPLOAD_PACK_RESULT_TYPE);
-    try (InputStream response = startFetch(exchange, repository)) {
-      streamResponse(response, exchange);
-    }
-  }
-
-  private InputStream startFetch(Exchange exchange, ResourceRoute repository) throws IOException {
     try (Spool spool = spools.createSpool(repository)) {
       try (InputStream body = exchange.openRequestBody()) {
         spool.readFrom(body, exchange.getRequestBodyLength(), MAX_FETCH_REQUEST_BYTES);
       }
-      return router.readRepository(
-          repository.getId(), GitRequests.encodeUploadPack(getProtocolVersion(exchange), spool));
+      ResourceAccess.RequestBody request =
+          GitRequests.encodeUploadPack(getProtocolVersion(exchange), spool);
+      ResumableRead.Source source = () -> router.readRepository(repository.getId(), request);
+      try (InputStream response = source.openResponse()) {
+        if (spool.getSizeBytes() > MAX_RESUMABLE_REQUEST_BYTES) {
+          spool.discardContent();
+          response.transferTo(exchange.getResponseBody());
+        } else {
+          new ResumableRead(exchange.getResponseBody(), exchange.describeForLog())
+              .sendRemainder(response, source);
+        }
+      }
     }
-  }
-
-  /** Does not buffer, so progress messages and keepalives reach the client at once. */
-  private static void streamResponse(InputStream response, Exchange exchange) throws IOException {
-    response.transferTo(exchange.getResponseBody());
     exchange.finishResponse(new byte[0]);
   }
 

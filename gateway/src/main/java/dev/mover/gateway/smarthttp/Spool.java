@@ -114,8 +114,15 @@ final class Spool implements ResourceAccess.RequestBody, Closeable {
 
   @Override
   public void close() throws IOException {
+    discardContent();
+  }
+
+  /** Releases the memory and the disk space before the spool is closed. */
+  void discardContent() throws IOException {
     try (disk;
         MemoryReservation _ = memory) {
+      memory = null;
+      head = new byte[0];
       if (tail != null) {
         tail.close();
       }

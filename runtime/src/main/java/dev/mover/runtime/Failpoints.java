@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +55,16 @@ public final class Failpoints {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Like {@link #reachUnchecked} followed by {@code continuation}, but never blocks the caller. */
+  public static <T> CompletableFuture<T> reachAsync(
+      String name, String resourceId, Supplier<CompletableFuture<T>> continuation) {
+    return isConfigured(name)
+        ? CompletableFuture.runAsync(
+                () -> reachUnchecked(name, resourceId), Thread::startVirtualThread)
+            .thenCompose(_ -> continuation.get())
+        : continuation.get();
   }
 
   /**

@@ -30,6 +30,10 @@ final class EventLoop {
     return nowMillis;
   }
 
+  long getTimeNanos() {
+    return nowMillis * 1_000_000;
+  }
+
   void scheduleAction(long delayMillis, Runnable action) {
     events.add(new Event(nowMillis + delayMillis, nextSequence++, action));
   }

@@ -30,9 +30,9 @@ final class Network {
 
   /**
    * Runs {@code handler} zero or more times, at any later time. Exactly one of {@code onReply} and
-   * {@code onTimeout} runs, once.
+   * {@code onTimeout} runs, once. Returns whether the request is duplicated.
    */
-  <R> void sendRequest(
+  <R> boolean sendRequest(
       String group, Consumer<Consumer<R>> handler, Consumer<R> onReply, Runnable onTimeout) {
     AtomicBoolean completed = new AtomicBoolean();
     Consumer<Runnable> completeOnce =
@@ -49,10 +49,12 @@ final class Network {
           }
         };
     sendMessage(delivery);
-    if (drawFault(duplicationProbability)) {
+    boolean isDuplicated = drawFault(duplicationProbability);
+    if (isDuplicated) {
       loop.scheduleAction(drawLongDelayMillis(), delivery);
     }
     loop.scheduleAction(CALL_TIMEOUT_MILLIS, () -> completeOnce.accept(onTimeout));
+    return isDuplicated;
   }
 
   /** Returns the time that a message, or a log entry, takes to arrive. */

@@ -11,15 +11,18 @@ import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.WriteRequest;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** Checks the invariants after every entry of every log, and on every acknowledgement. */
 final class SafetyChecker {
   private final Map<String, ResourceModel> modelsByResourceId = new HashMap<>();
   private final Map<String, String> resourceIdsByName = new HashMap<>();
   private final Map<ByteString, WriteRequest> requestsById = new HashMap<>();
+  private final Set<ByteString> refusedRequestIds = new HashSet<>();
 
   void recordRequest(WriteRequest request) {
     requestsById.put(request.getRequestId(), request);
@@ -35,6 +38,10 @@ final class SafetyChecker {
     for (Change change : command.getWrite().getChangesList()) {
       WriteRequest request = requestsById.get(change.getReceipt().getRequestId());
       model.checkWrite(record.getId(), change, Objects.requireNonNull(request));
+      checkInvariant(
+          !refusedRequestIds.contains(request.getRequestId()),
+          "a write was applied after its refusal",
+          request);
     }
     model.checkEntry(command, record, files);
   }
@@ -58,6 +65,15 @@ final class SafetyChecker {
         getModel(resourceId).isApplied(request.getRequestId()),
         "an acknowledged write was not applied",
         request);
+  }
+
+  /** Takes a write whose client was told that it is not applied and never will be. */
+  void checkRefused(String resourceId, WriteRequest request) {
+    checkInvariant(
+        !getModel(resourceId).isApplied(request.getRequestId()),
+        "a refused write was applied",
+        request);
+    refusedRequestIds.add(request.getRequestId());
   }
 
   private void checkResource(ResourceRecord resource) {

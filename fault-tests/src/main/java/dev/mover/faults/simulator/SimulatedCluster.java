@@ -142,11 +142,13 @@ final class SimulatedCluster {
         respond.accept(new Reply.CopyReply(CommandResult.newBuilder().setRecord(record).build()));
       }
       case Step.CatchUp(String name, CopyId id, _) ->
-          new TransferRound(this, getNamespace(name).getLog(), id, /* appendOnly= */ false, respond)
-              .startRound();
+          new SimulatedCatchUp(
+                  this, getNamespace(name).getLog(), id, /* appendOnly= */ false, respond)
+              .performNextAction();
       case Step.AppendRemainder(String name, CopyId id, _) ->
-          new TransferRound(this, getNamespace(name).getLog(), id, /* appendOnly= */ true, respond)
-              .startRound();
+          new SimulatedCatchUp(
+                  this, getNamespace(name).getLog(), id, /* appendOnly= */ true, respond)
+              .performNextAction();
       case Step.Inspect(String name, CopyId id) ->
           respond.accept(new Reply.InspectReply(getNamespace(name).inspectCopy(id)));
       case Step.UpdateDirectory(DirectoryCommand command) ->

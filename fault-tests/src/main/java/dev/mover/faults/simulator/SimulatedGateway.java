@@ -17,13 +17,16 @@ import dev.mover.protocol.WriterFence;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.plan.Reply;
 import dev.mover.protocol.plan.Step;
+import dev.mover.protocol.routing.ReplayProcedure;
+import dev.mover.protocol.routing.ReplayProcedure.Action;
+import dev.mover.protocol.routing.ReplayProcedure.FailureReason;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 
-/** A gateway with a route cache that may be stale. It replays writes and follows tombstones. */
+/** A gateway with a route cache that may be stale. Each write follows a {@link ReplayProcedure}. */
 final class SimulatedGateway {
   private static final int MAX_ATTEMPTS = 12;
   private static final int MAX_REPLAY_DELAY_MILLIS = 100;
@@ -40,8 +43,6 @@ final class SimulatedGateway {
       route = resource.getRoute();
     }
   }
-
-  private record Attempt(WriteRequest request, Route route, int number) {}
 
   private final SimulatedCluster cluster;
   private final EventLoop loop;
@@ -86,7 +87,7 @@ final class SimulatedGateway {
                   .setFence(entry.fence)
                   .build();
           cluster.getChecker().recordRequest(request);
-          sendWrite(entry, new Attempt(request, entry.route, 1));
+          new Write(entry, request).sendAttempt();
         });
   }
 
@@ -148,45 +149,89 @@ final class SimulatedGateway {
         });
   }
 
-  private void sendWrite(CacheEntry entry, Attempt attempt) {
-    WriteRequest.Builder request = attempt.request().toBuilder();
-    request
-        .getCredentialBuilder()
-        .setCopy(Copies.createId(entry.resourceId, attempt.route().getEpoch()));
-    SimulatedNamespace namespace = cluster.getNamespace(attempt.route().getNamespace());
-    cluster
-        .getNetwork()
-        .<AccessResponse>sendRequest(
-            namespace.getName(),
-            respond -> namespace.serveWrite(request.build(), respond),
-            response -> acceptResponse(entry, attempt, response),
-            () -> replayWrite(entry, attempt.request(), attempt.number()));
-  }
+  private final class Write {
+    private final CacheEntry entry;
+    private final WriteRequest request;
+    private final ReplayProcedure procedure;
+    private int attemptCount;
 
-  private void acceptResponse(CacheEntry entry, Attempt attempt, AccessResponse response) {
-    CopyRecord record = response.getRecord();
-    entry.knownVersion = Math.max(entry.knownVersion, record.getVersion());
-    loop.recordEvent("gateway", "write " + response.getStatus().name(), attempt.request());
-    switch (response.getStatus()) {
-      case OK -> {
-        cluster.getChecker().checkAcknowledged(entry.resourceId, attempt.request());
+    Write(CacheEntry entry, WriteRequest request) {
+      this.entry = entry;
+      this.request = request;
+      procedure = new ReplayProcedure(request.getKnownVersion());
+    }
+
+    void sendAttempt() {
+      if (++attemptCount > MAX_ATTEMPTS) {
+        performAction(procedure.createTimeoutFailure());
+        return;
+      }
+      procedure.acceptCachedRoute(entry.route);
+      Route route = procedure.getRoute();
+      WriteRequest.Builder attempt =
+          request.toBuilder().setKnownVersion(procedure.getKnownVersion());
+      attempt.getCredentialBuilder().setCopy(Copies.createId(entry.resourceId, route.getEpoch()));
+      SimulatedNamespace namespace = cluster.getNamespace(route.getNamespace());
+      boolean isDuplicated =
+          cluster
+              .getNetwork()
+              .<AccessResponse>sendRequest(
+                  namespace.getName(),
+                  respond -> namespace.serveWrite(attempt.build(), respond),
+                  this::acceptResponse,
+                  () -> {
+                    procedure.recordUnknownOutcome();
+                    performAction(procedure.acceptUnavailability("timeout"));
+                  });
+      if (isDuplicated) {
+        // TCP delivers an attempt once, so a duplicate is an attempt that the gateway abandoned.
+        procedure.recordUnknownOutcome();
+      }
+    }
+
+    private void acceptResponse(AccessResponse response) {
+      CopyRecord record = response.getRecord();
+      loop.recordEvent("gateway", "write " + response.getStatus().name(), request);
+      if (response.getStatus() == Status.OK || response.getStatus() == Status.FENCED) {
         entry.fence = record.getAttributes().getFence();
-        Operation operation = attempt.request().getOperation();
-        if (operation == Operation.CLOSE || operation == Operation.REOPEN) {
-          sendClosedHint(record);
+      }
+      if (response.getStatus() != Status.OK) {
+        performAction(procedure.acceptRefusal(response));
+        return;
+      }
+      cluster.getChecker().checkAcknowledged(entry.resourceId, request);
+      entry.knownVersion = Math.max(entry.knownVersion, record.getVersion());
+      procedure
+          .acceptSuccess()
+          .filter(route -> route.getEpoch() > entry.route.getEpoch())
+          .ifPresent(route -> entry.route = route);
+      if (request.getOperation() == Operation.CLOSE || request.getOperation() == Operation.REOPEN) {
+        sendClosedHint(record);
+      }
+    }
+
+    private void performAction(Action action) {
+      switch (action) {
+        case Action.Replay _ -> sendAttempt();
+        case Action.Hold _ ->
+            loop.scheduleAction(loop.drawInteger(MAX_REPLAY_DELAY_MILLIS), this::sendAttempt);
+        case Action.Activate(NamespaceCommand command) -> {
+          loop.recordEvent("gateway", "write activates", command);
+          cluster.sendStep(
+              new Step.Execute(procedure.getRoute().getNamespace(), command),
+              reply ->
+                  performAction(
+                      reply instanceof Reply.CopyReply(CommandResult result)
+                          ? procedure.acceptActivation(result)
+                          : procedure.acceptUnavailability("timeout")));
+        }
+        case Action.Fail(FailureReason reason, _) -> {
+          loop.recordEvent("gateway", "write failed: " + reason, request);
+          if (reason != FailureReason.UNKNOWN_OUTCOME) {
+            cluster.getChecker().checkRefused(entry.resourceId, request);
+          }
         }
       }
-      case FENCED -> entry.fence = record.getAttributes().getFence();
-      case MOVED, RETRY, NOT_ACTIVE -> {
-        if (record.getSuccessor().getEpoch() > entry.route.getEpoch()) {
-          entry.route = record.getSuccessor();
-          cluster.sendActivation(record);
-        }
-        replayWrite(entry, attempt.request(), attempt.number());
-      }
-      case CLOSED, RECEIPT_EVICTED -> {}
-      case INVALID, STATUS_UNSPECIFIED, UNRECOGNIZED ->
-          throw new InvariantViolation("a valid write was answered with " + response.getStatus());
     }
   }
 
@@ -199,14 +244,6 @@ final class SimulatedGateway {
                   .setResourceId(record.getId().getResourceId())
                   .setClosed(record.getAttributes().getClosed())
                   .setVersion(record.getVersion()));
-    }
-  }
-
-  private void replayWrite(CacheEntry entry, WriteRequest request, int attemptCount) {
-    if (attemptCount < MAX_ATTEMPTS) {
-      loop.scheduleAction(
-          loop.drawInteger(MAX_REPLAY_DELAY_MILLIS),
-          () -> sendWrite(entry, new Attempt(request, entry.route, attemptCount + 1)));
     }
   }
 }

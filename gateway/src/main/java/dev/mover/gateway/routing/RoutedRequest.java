@@ -6,11 +6,11 @@ import dev.mover.gateway.routing.NamespaceLimiter.Permit;
 import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
-import dev.mover.protocol.CopyRecord;
-import dev.mover.protocol.CopyState;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.Route;
-import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.routing.ReplayProcedure;
+import dev.mover.protocol.routing.ReplayProcedure.Action;
+import dev.mover.protocol.routing.ReplayProcedure.FailureReason;
 import dev.mover.rpc.GroupClient;
 import dev.mover.rpc.NamespaceLocator;
 import dev.mover.rpc.RpcException;
@@ -26,19 +26,7 @@ import java.util.concurrent.ConcurrentMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client request, replayed until a copy answers it or its hold times out.
- *
- * <p>Storage fences and deduplicates. This class must keep three rules:
- *
- * <ol>
- *   <li>After an attempt that may have been applied, the known version never changes. Storage then
- *       either finds the attempt's receipt or refuses the replay.
- *   <li>After such an attempt, every failure is reported as an unknown outcome, except FENCED:
- *       storage looks for the receipt first, and a fence is never lowered.
- *   <li>A destination is activated only with the version and digest of its sealed source, and
- *       enters the route table only once it has served a request. Until then every request passes
- *       through the source, so each can complete the activation.
- * </ol>
+ * Performs the actions of one {@link ReplayProcedure} until a copy answers or the hold times out.
  */
 final class RoutedRequest {
   /** The state that the requests of one {@link Router} share. */
@@ -52,23 +40,16 @@ final class RoutedRequest {
   private final String resourceId;
   private final boolean isWrite;
   private final HoldTimer timer;
+  private final ReplayProcedure procedure;
 
-  private Route route = Route.getDefaultInstance();
-  private long knownVersion;
-  private boolean mayBeApplied;
-  private boolean metCutover;
   private boolean needsStream;
   private int attemptCount;
-  private String holdReason = "";
 
   /** The next attempt follows a failure or a redirect, so it does not queue a second time. */
   private boolean hasPriority;
 
   /** How far the storage clock is ahead; learned when storage finds a credential expired. */
   private long clockOffsetMillis;
-
-  /** The copy that forwarded this request to {@link #route}, if any. */
-  private @Nullable CopyRecord sealedSource;
 
   RoutedRequest(
       Context context,
@@ -81,7 +62,7 @@ final class RoutedRequest {
     this.requestClass = requestClass;
     this.resourceId = resourceId;
     this.isWrite = isWrite;
-    this.knownVersion = knownVersion;
+    this.procedure = new ReplayProcedure(knownVersion);
     this.timer = timer;
   }
 
@@ -97,10 +78,9 @@ final class RoutedRequest {
    * @param sender must not block
    */
   CompletableFuture<Answer> sendAsync(Route cachedRoute, AttemptSender sender) {
-    route = cachedRoute;
+    procedure.acceptCachedRoute(cachedRoute);
     CompletableFuture<Answer> result = new CompletableFuture<>();
-    if (!context.namespaces().getClient(route.getNamespace()).hasPresumedLeader()
-        || Failpoints.isConfigured("gateway.")) {
+    if (!getGroupClient().hasPresumedLeader()) {
       continueOnThread(sender, null, result);
       return result;
     }
@@ -146,25 +126,24 @@ final class RoutedRequest {
         hasPriority = true;
         Answer answer = awaitResult(sent);
         if (answer.isOk()) {
-          if (sealedSource != null) {
-            context.routes().advanceRoute(resourceId, route);
-          }
+          procedure
+              .acceptSuccess()
+              .ifPresent(route -> context.routes().advanceRoute(resourceId, route));
           return answer;
         }
         answer.close();
         handleRefusal(answer.response());
       } catch (RpcException e) {
         if (e.getStatus() == RpcException.Status.INVALID) {
-          throw createFailure(Reason.INVALID, String.valueOf(e.getMessage()));
+          throw createFailure(FailureReason.INVALID, String.valueOf(e.getMessage()));
         }
-        holdRequest(
-            "namespace " + route.getNamespace() + " is unavailable (" + e.getStatus() + ")");
+        performAction(procedure.acceptUnavailability(e.getStatus().name()));
         if (timer.isExpiredFor(e.getStatus())) {
           break;
         }
       }
     } while (!timer.isExpired());
-    throw createFailure(Reason.UNAVAILABLE, "timed out, please retry: " + holdReason);
+    throw toException(procedure.createTimeoutFailure());
   }
 
   int getAttemptCount() {
@@ -177,7 +156,7 @@ final class RoutedRequest {
   }
 
   boolean hasMetCutover() {
-    return metCutover;
+    return procedure.hasMetCutover();
   }
 
   private void refreshRoute() throws AccessException {
@@ -185,22 +164,19 @@ final class RoutedRequest {
     try {
       cached = context.routes().findRoute(resourceId);
     } catch (IOException e) {
-      throw createFailure(Reason.UNAVAILABLE, "the directory is unavailable, please retry");
+      throw createFailure(FailureReason.UNAVAILABLE, "the directory is unavailable, please retry");
     }
     if (cached.isEmpty()) {
-      throw createFailure(Reason.NOT_FOUND, "the resource does not exist");
+      throw createFailure(FailureReason.NOT_FOUND, "the resource does not exist");
     }
-    if (cached.get().getEpoch() > route.getEpoch()) {
-      route = cached.get();
-      sealedSource = null;
-    }
+    procedure.acceptCachedRoute(cached.get());
   }
 
   private CompletableFuture<Permit> requestPermit() {
-    long epoch = route.getEpoch();
+    long epoch = procedure.getRoute().getEpoch();
     return context
         .limitersByNamespace()
-        .computeIfAbsent(route.getNamespace(), _ -> new NamespaceLimiter())
+        .computeIfAbsent(procedure.getRoute().getNamespace(), _ -> new NamespaceLimiter())
         .requestPermit(
             requestClass,
             resourceId,
@@ -228,7 +204,7 @@ final class RoutedRequest {
 
   /** Updates the presumed leader before the result completes, and so before the next attempt. */
   private CompletableFuture<Answer> sendToLeader(AttemptSender sender) throws RpcException {
-    GroupClient group = context.namespaces().getClient(route.getNamespace());
+    GroupClient group = getGroupClient();
     String address = group.getLeaderAddress();
     long storageTimeMillis = System.currentTimeMillis() + clockOffsetMillis;
     attemptCount++;
@@ -237,7 +213,8 @@ final class RoutedRequest {
     try {
       answer =
           sender.sendAttempt(
-              new Attempt(group, address, getCopyId(), knownVersion, storageTimeMillis));
+              new Attempt(
+                  group, address, getCopyId(), procedure.getKnownVersion(), storageTimeMillis));
     } catch (IOException e) {
       answer = CompletableFuture.failedFuture(e);
     }
@@ -258,8 +235,8 @@ final class RoutedRequest {
     try {
       return result.join();
     } catch (CompletionException e) {
-      if (e.getCause() instanceof RpcException failure) {
-        mayBeApplied |= isWrite && failure.isOutcomeUnknown();
+      if (e.getCause() instanceof RpcException failure && isWrite && failure.isOutcomeUnknown()) {
+        procedure.recordUnknownOutcome();
       }
       if (e.getCause() instanceof IOException failure) {
         throw failure;
@@ -270,74 +247,55 @@ final class RoutedRequest {
 
   /** Prepares the next attempt, or throws if the refusal is final. */
   private void handleRefusal(AccessResponse response) throws IOException {
-    metCutover |=
-        response.getRecord().hasSuccessor() || response.getRecord().getState() == CopyState.PAUSED;
     if (response.getTimeMillis() != 0) {
       clockOffsetMillis = response.getTimeMillis() - System.currentTimeMillis();
     }
-    switch (response.getStatus()) {
-      case MOVED -> {
-        sealedSource = response.getRecord();
-        route = response.getRecord().getSuccessor();
-        holdReason = "the resource is moving to namespace " + route.getNamespace();
+    if (response.getStatus() == AccessResponse.Status.RETRY) {
+      needsStream |= response.getNeedsStream();
+      hasPriority = false; // Paused resources would otherwise keep the whole window.
+    }
+    performAction(procedure.acceptRefusal(response));
+  }
+
+  private void performAction(Action action) throws IOException {
+    switch (action) {
+      case Action.Replay _ -> {}
+      case Action.Hold _ -> timer.waitBeforeRetry();
+      case Action.Activate(NamespaceCommand command) -> {
+        Failpoints.reach("gateway.before-activate", resourceId);
+        CommandResult result =
+            getGroupClient().call(StorageMethods.EXECUTE, command, timer.getAttemptTimeout());
+        Failpoints.reach("gateway.after-activate", resourceId);
+        performAction(procedure.acceptActivation(result));
       }
-      case NOT_ACTIVE -> {
-        if (!completeActivation(response.getRecord())) {
-          holdRequest("the copy in namespace " + route.getNamespace() + " is not active");
-        }
-      }
-      case RETRY -> {
-        needsStream |= response.getNeedsStream();
-        hasPriority = false; // Paused resources would otherwise keep the whole window.
-        holdRequest(response.getMessage().isEmpty() ? "writes are paused" : response.getMessage());
-      }
-      case RECEIPT_EVICTED -> {
-        holdReason = "storage has evicted the receipts after version " + knownVersion;
-        if (mayBeApplied) {
-          throw createFailure(Reason.UNKNOWN_OUTCOME, "please retry: " + holdReason);
-        }
-        knownVersion = response.getRecord().getVersion();
-      }
-      case FENCED ->
-          throw new AccessException(Reason.FENCED, "the attachment or session is not current");
-      case CLOSED ->
-          throw createFailure(
-              Reason.NOT_FOUND,
-              "the resource is deleted or closed; see `repo restore` and `volume reopen`");
-      case INVALID -> throw createFailure(Reason.INVALID, response.getMessage());
-      case OK, STATUS_UNSPECIFIED, UNRECOGNIZED ->
-          throw new IOException("unexpected storage status " + response.getStatusValue());
+      case Action.Fail failure -> throw toException(failure);
     }
   }
 
-  /** Rolls a sealed move forward, so that clients do not wait for its coordinator. */
-  private boolean completeActivation(CopyRecord destination) throws IOException {
-    if (sealedSource == null || destination.getState() != CopyState.STAGING) {
-      return false;
-    }
-    NamespaceCommand command = Copies.createActivation(sealedSource);
-    Failpoints.reach("gateway.before-activate", resourceId);
-    CommandResult result =
-        context
-            .namespaces()
-            .getClient(route.getNamespace())
-            .call(StorageMethods.EXECUTE, command, timer.getAttemptTimeout());
-    Failpoints.reach("gateway.after-activate", resourceId);
-    return result.getRecord().getState() != CopyState.STAGING;
+  private AccessException createFailure(FailureReason reason, String message) {
+    return toException(procedure.createFailure(reason, message));
   }
 
-  private void holdRequest(String reason) {
-    holdReason = reason;
-    timer.waitBeforeRetry();
+  private static AccessException toException(Action.Fail failure) {
+    Reason reason =
+        switch (failure.reason()) {
+          case NOT_FOUND -> Reason.NOT_FOUND;
+          case FENCED -> Reason.FENCED;
+          case INVALID -> Reason.INVALID;
+          case UNAVAILABLE -> Reason.UNAVAILABLE;
+          case UNKNOWN_OUTCOME -> Reason.UNKNOWN_OUTCOME;
+        };
+    return new AccessException(reason, failure.message());
   }
 
-  private AccessException createFailure(Reason reason, String message) {
-    return mayBeApplied
-        ? new AccessException(Reason.UNKNOWN_OUTCOME, message + "; the write may have been applied")
-        : new AccessException(reason, message);
+  private GroupClient getGroupClient() {
+    return context.namespaces().getClient(procedure.getRoute().getNamespace());
   }
 
   private CopyId getCopyId() {
-    return CopyId.newBuilder().setResourceId(resourceId).setEpoch(route.getEpoch()).build();
+    return CopyId.newBuilder()
+        .setResourceId(resourceId)
+        .setEpoch(procedure.getRoute().getEpoch())
+        .build();
   }
 }

@@ -40,8 +40,9 @@ import org.jspecify.annotations.Nullable;
  * rules.
  */
 public final class Router implements ResourceAccess {
-  /** Follows the validation of a dedicated connection, so only a streamed write reaches it. */
-  public static final String BEFORE_SEND_FAILPOINT = "gateway.before-send";
+  private static final String AFTER_CREDENTIAL_FAILPOINT = "gateway.after-credential";
+  private static final String BEFORE_SEND_FAILPOINT = "gateway.before-send";
+  private static final String AFTER_WRITE_FAILPOINT = "gateway.after-write";
 
   /** Storage may compute a large pack without output. Keepalives detect a failed node earlier. */
   private static final Duration READ_INACTIVITY_TIMEOUT = Duration.ofMinutes(30);
@@ -197,21 +198,16 @@ public final class Router implements ResourceAccess {
   public CompletableFuture<ByteString> writeAsync(ResourceRoute resource, ByteString body) {
     Write write =
         new Write(RequestClass.PUSH, resource.getId(), WriteRequest.newBuilder(), Duration.ZERO);
-    AttemptSender sender =
-        attempt -> {
-          if (write.routed.needsStream()) {
-            // Only a replay gets here, and it has a thread.
-            return attempt.streamWrite(write.updateRequest(attempt), body::writeTo, write.timer);
-          }
-          Duration timeout = write.timer.getAttemptTimeout();
-          WriteRequest request =
-              write.updateRequest(attempt).setTimeoutMillis(timeout.toMillis()).build();
-          return attempt.sendMultiplexed(StorageMethods.WRITE, request, body, timeout);
-        };
     return write
         .routed
-        .sendAsync(resource.getRoute(), sender)
-        .thenApply(answer -> write.acceptAnswer(answer).getOutcome())
+        .sendAsync(resource.getRoute(), attempt -> write.sendMultiplexed(attempt, body))
+        .thenCompose(
+            answer ->
+                Failpoints.reachAsync(
+                    AFTER_WRITE_FAILPOINT,
+                    resource.getId(),
+                    () ->
+                        CompletableFuture.completedFuture(write.acceptAnswer(answer).getOutcome())))
         .whenComplete(
             (_, failure) -> write.recordOutcome(failure == null ? null : failure.getCause()));
   }
@@ -254,11 +250,33 @@ public final class Router implements ResourceAccess {
             Failpoints.reachUnchecked(BEFORE_SEND_FAILPOINT, resourceId);
             body.writeTo(output);
           };
-      return attempt -> attempt.streamWrite(updateRequest(attempt), observedBody, timer);
+      return attempt -> {
+        WriteRequest.Builder signed = updateRequest(attempt);
+        Failpoints.reachUnchecked(AFTER_CREDENTIAL_FAILPOINT, resourceId);
+        return attempt.streamWrite(signed, observedBody, timer);
+      };
+    }
+
+    CompletableFuture<Answer> sendMultiplexed(Attempt attempt, ByteString body) throws IOException {
+      if (routed.needsStream()) {
+        // Only a replay gets here, and it has a thread.
+        return createStreamSender(body::writeTo).sendAttempt(attempt);
+      }
+      Duration timeout = timer.getAttemptTimeout();
+      WriteRequest signed = updateRequest(attempt).setTimeoutMillis(timeout.toMillis()).build();
+      return Failpoints.reachAsync(
+          AFTER_CREDENTIAL_FAILPOINT,
+          resourceId,
+          () ->
+              Failpoints.reachAsync(
+                  BEFORE_SEND_FAILPOINT,
+                  resourceId,
+                  () -> attempt.sendMultiplexed(StorageMethods.WRITE, signed, body, timeout)));
     }
 
     AccessResponse commit(AttemptSender sender) throws IOException {
       try (Answer answer = routed.sendUntilAnswered(sender)) {
+        Failpoints.reachUnchecked(AFTER_WRITE_FAILPOINT, resourceId);
         AccessResponse response = acceptAnswer(answer);
         recordOutcome(null);
         return response;
@@ -272,13 +290,10 @@ public final class Router implements ResourceAccess {
       request
           .setCredential(credentials.issue(attempt.copy(), attempt.storageTimeMillis()))
           .setKnownVersion(attempt.knownVersion());
-      Failpoints.reachUnchecked("gateway.after-credential", resourceId);
-
       return request;
     }
 
     AccessResponse acceptAnswer(Answer answer) {
-      Failpoints.reachUnchecked("gateway.after-write", resourceId);
       recordVersion(resourceId, answer.response());
       return answer.response();
     }

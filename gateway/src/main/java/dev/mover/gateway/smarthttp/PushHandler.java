@@ -1,5 +1,6 @@
 package dev.mover.gateway.smarthttp;
 
+import com.google.common.base.Throwables;
 import com.google.common.io.ByteStreams;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
@@ -12,7 +13,6 @@ import dev.mover.git.wire.PushReport;
 import dev.mover.git.wire.PushRequest;
 import dev.mover.protocol.ResourceRoute;
 import dev.mover.rpc.RpcClient;
-import dev.mover.runtime.Failpoints;
 import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.storage.spi.AccessException;
 import java.io.Closeable;
@@ -46,6 +46,12 @@ public final class PushHandler implements Closeable {
   private static final long LARGE_PUSH_BYTES = 8 << 20;
   private static final long MIN_TRANSFER_BYTES_PER_SECOND = 256 << 10;
 
+  /** Starts the write of one push, and yields its committed outcome. */
+  @FunctionalInterface
+  private interface PushWriter {
+    CompletableFuture<ByteString> startWrite() throws IOException;
+  }
+
   private final Router router;
   private final SpoolFactory spools;
   private final long maxPushBytes;
@@ -65,7 +71,7 @@ public final class PushHandler implements Closeable {
       if (refusal.isPresent()) {
         reportRefusal(spool, refusal.get(), report);
       } else {
-        forwardPush(exchange, repository.getId(), spool, report);
+        forwardSpooledPush(exchange, repository, spool, report);
       }
     }
     report.finishResponse();
@@ -76,9 +82,7 @@ public final class PushHandler implements Closeable {
       Exchange exchange, ResourceRoute repository) {
     long sizeBytes = exchange.getRequestBodyLength();
 
-    if (sizeBytes < 0
-        || sizeBytes > MAX_MULTIPLEXED_PUSH_BYTES
-        || Failpoints.isConfigured(Router.BEFORE_SEND_FAILPOINT)) {
+    if (sizeBytes < 0 || sizeBytes > MAX_MULTIPLEXED_PUSH_BYTES) {
       return HttpService.declineAsync();
     }
     MemoryReservation memory = spools.getMemoryAccount(repository).tryReserve(sizeBytes);
@@ -88,7 +92,7 @@ public final class PushHandler implements Closeable {
     exchange.setContentType(RESULT_TYPE);
     return exchange
         .bufferRequestBody()
-        .thenCompose(body -> forwardPushAsync(exchange, repository, body))
+        .thenCompose(body -> forwardBufferedPush(exchange, repository, body))
         .whenComplete((_, _) -> memory.close())
         .thenApply(Optional::of);
   }
@@ -132,54 +136,75 @@ public final class PushHandler implements Closeable {
     PushReport.writeUnpackError(request, refusal.getMessage(), report);
   }
 
-  private void forwardPush(Exchange exchange, String resourceId, Spool spool, OutputStream report)
+  private void forwardSpooledPush(
+      Exchange exchange, ResourceRoute repository, Spool spool, OutputStream report)
       throws IOException {
-    PushRequest request = PushRequest.parse(spool::openForParsing);
-    if (request.commandCount() == 0) {
-      return; // The probe with which git tests its credentials before a large push.
-    }
-    try (Closeable _ = keepalives.registerPush(request, exchange)) {
-      ByteString outcome =
-          router.writeWithAllowance(
-              resourceId,
-              GitRequests.encodePush(spool),
-              computeTransferAllowance(spool.getSizeBytes()));
-      reportOutcome(request, outcome, report);
-    } catch (AccessException e) {
-      reportFailure(exchange, resourceId, request, e, report);
+    Duration allowance = computeTransferAllowance(spool.getSizeBytes());
+    PushWriter writer =
+        () ->
+            CompletableFuture.completedFuture(
+                router.writeWithAllowance(
+                    repository.getId(), GitRequests.encodePush(spool), allowance));
+    try {
+      forwardPush(exchange, repository, PushRequest.parse(spool::openForParsing), writer, report)
+          .join();
+    } catch (CompletionException e) {
+      Throwables.throwIfInstanceOf(unwrapFailure(e), IOException.class);
+      throw e;
     }
   }
 
-  private CompletableFuture<ByteString> forwardPushAsync(
+  private CompletableFuture<ByteString> forwardBufferedPush(
       Exchange exchange, ResourceRoute repository, ByteString body) {
-    PushRequest request;
-    CompletableFuture<ByteString> write;
+    PushWriter writer = () -> router.writeAsync(repository, GitRequests.encodeBufferedPush(body));
+    ByteString.Output report = ByteString.newOutput();
     try {
-      request = PushRequest.parse(body::newInput);
-      if (request.commandCount() == 0) {
-        return CompletableFuture.completedFuture(ByteString.EMPTY);
-      }
-      write = router.writeAsync(repository, GitRequests.encodeBufferedPush(body));
+      return forwardPush(exchange, repository, PushRequest.parse(body::newInput), writer, report)
+          .thenApply(_ -> report.toByteString());
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  /** Writes a push of any size and reports its result. Blocks only if {@code writer} does. */
+  private CompletableFuture<?> forwardPush(
+      Exchange exchange,
+      ResourceRoute repository,
+      PushRequest request,
+      PushWriter writer,
+      OutputStream report) {
+    if (request.commandCount() == 0) {
+      // The probe with which git tests its credentials before a large push.
+      return CompletableFuture.completedFuture(report);
+    }
+    PushKeepalives.Registration registration = keepalives.registerPush(request, exchange);
+    CompletableFuture<ByteString> write;
+    try {
+      write = writer.startWrite();
+    } catch (IOException | RuntimeException e) {
+      write = CompletableFuture.failedFuture(e);
+    }
     return write.handleAsync(
         (outcome, failure) -> {
-          ByteString.Output report = ByteString.newOutput();
           try {
             if (failure == null) {
               reportOutcome(request, outcome, report);
-            } else if (failure.getCause() instanceof AccessException refusal) {
+            } else if (unwrapFailure(failure) instanceof AccessException refusal) {
               reportFailure(exchange, repository.getId(), request, refusal, report);
             } else {
-              throw new CompletionException(failure.getCause());
+              throw new CompletionException(unwrapFailure(failure));
             }
           } catch (IOException e) {
             throw new CompletionException(e);
           }
-          return report.toByteString();
+          return report;
         },
-        keepalives.registerPush(request, exchange)::closeAndRun);
+        registration::closeAndRun);
+  }
+
+  private static Throwable unwrapFailure(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return failure instanceof CompletionException && cause != null ? cause : failure;
   }
 
   private static void reportOutcome(PushRequest request, ByteString outcome, OutputStream report)

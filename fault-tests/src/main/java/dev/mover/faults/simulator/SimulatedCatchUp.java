@@ -1,0 +1,150 @@
+package dev.mover.faults.simulator;
+
+import dev.mover.protocol.CatchUpResponse;
+import dev.mover.protocol.Change;
+import dev.mover.protocol.CopyId;
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.GetChangesResponse;
+import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.plan.Reply;
+import dev.mover.protocol.transfer.CatchUpProcedure;
+import dev.mover.protocol.transfer.CatchUpProcedure.Action;
+import dev.mover.protocol.transfer.Convergence;
+import dev.mover.protocol.transfer.TransferFailure;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Performs the actions of one {@link CatchUpProcedure} as the destination's leader. */
+final class SimulatedCatchUp {
+  private final SimulatedCluster cluster;
+  private final EventLoop loop;
+  private final Network network;
+  private final NamespaceLog log;
+  private final CopyId id;
+  private final CopyRecord initialRecord;
+  private final CatchUpProcedure procedure;
+  private final Consumer<Reply> respond;
+
+  SimulatedCatchUp(
+      SimulatedCluster cluster,
+      NamespaceLog log,
+      CopyId id,
+      boolean appendOnly,
+      Consumer<Reply> respond) {
+    this.cluster = cluster;
+    this.loop = cluster.getLoop();
+    this.network = cluster.getNetwork();
+    this.log = log;
+    this.id = id;
+    this.initialRecord = log.getRecord(id);
+    this.procedure = new CatchUpProcedure(id, appendOnly, new Convergence());
+    this.respond = respond;
+  }
+
+  void performNextAction() {
+    switch (procedure.planNext(log.getRecord(id), loop.getTimeNanos())) {
+      case Action.FetchChanges(long baseVersion, boolean includeReceipts) ->
+          fetchChanges(
+              (int) baseVersion,
+              includeReceipts,
+              changes -> {
+                procedure.acceptChanges(injectSourceFault(changes), loop.getTimeNanos());
+                performNextAction();
+              });
+      case Action.CopyInBulk _ -> fetchChanges(0, /* includeReceipts= */ false, this::copySnapshot);
+      case Action.Propose(NamespaceCommand command) ->
+          log.proposeCommand(
+              command,
+              result -> {
+                procedure.acceptResult(result, loop.getTimeNanos());
+                performNextAction();
+              });
+      case Action.ReadReplica _ -> {
+        CopyFiles files = log.getFiles(id);
+        procedure.acceptReplica(
+            files.isComplete() ? files.getChanges().size() : -1, files.getDigest());
+        performNextAction();
+      }
+      case Action.Finish(CatchUpResponse outcome) -> sendResponse(outcome);
+    }
+  }
+
+  private void copySnapshot(GetChangesResponse snapshot) {
+    new SimulatedBulkCopy(
+            cluster,
+            log,
+            id,
+            snapshot.getRange().getChangesList(),
+            outcome -> {
+              procedure.acceptBulkCopy(outcome);
+              performNextAction();
+            })
+        .startNextAttempt();
+  }
+
+  private void fetchChanges(
+      int baseVersion, boolean includeReceipts, Consumer<GetChangesResponse> onChanges) {
+    Runnable failRound =
+        () -> {
+          procedure.acceptFailure(
+              TransferFailure.createTransient("the source is unavailable or not pinned"));
+          performNextAction();
+        };
+    network.<Optional<GetChangesResponse>>sendRequest(
+        initialRecord.getPredecessor().getNamespace(),
+        reply -> reply.accept(readSource(baseVersion, includeReceipts)),
+        changes -> changes.ifPresentOrElse(onChanges, failRound),
+        failRound);
+  }
+
+  private Optional<GetChangesResponse> readSource(int baseVersion, boolean includeReceipts) {
+    NamespaceLog source =
+        cluster.getNamespace(initialRecord.getPredecessor().getNamespace()).getLog();
+    CopyRecord record = source.getRecord(Copies.getPredecessorId(initialRecord));
+    if (record.getPinEpoch() != id.getEpoch()) {
+      return Optional.empty();
+    }
+    CopyFiles files = source.getFiles(record.getId());
+    List<Change> changes = files.getChanges();
+    GetChangesResponse.Builder response =
+        GetChangesResponse.newBuilder().setVersion(record.getVersion());
+    if (baseVersion > changes.size()) {
+      // A stale round has read the destination's replicas after their activation.
+      InvariantViolation.checkInvariant(
+          record.hasSuccessor(), "a destination is ahead of its unsealed source", record);
+      return Optional.of(response.build());
+    }
+    response
+        .getRangeBuilder()
+        .setBaseVersion(baseVersion)
+        .addAllChanges(changes.subList(baseVersion, changes.size()))
+        .setDigest(files.getDigest())
+        .setAttributes(record.getAttributes());
+    if (includeReceipts) {
+      response.setReceipts(
+          source.getState().getReceipts(record.getId()).getHistory(record.getVersion()));
+    }
+    return Optional.of(response.build());
+  }
+
+  /** A source defers changes under a bandwidth limit, and loses them when it restarts. */
+  private GetChangesResponse injectSourceFault(GetChangesResponse changes) {
+    if (network.drawFault(0.05)) {
+      return GetChangesResponse.newBuilder().setDeferred(true).build();
+    }
+    return changes.getRange().getChangesCount() > 0 && network.drawFault(0.2)
+        ? changes.toBuilder().clearRange().build()
+        : changes;
+  }
+
+  private void sendResponse(CatchUpResponse outcome) {
+    InvariantViolation.checkInvariant(
+        !outcome.getFailure().contains("digest differs"), "a transfer altered its copy", outcome);
+    // A poll that ends before the round does has no outcome.
+    CatchUpResponse.Builder response =
+        network.drawFault(0.2) ? CatchUpResponse.newBuilder() : outcome.toBuilder();
+    respond.accept(new Reply.TransferReply(response.setRecord(log.getRecord(id)).build()));
+  }
+}

@@ -1,0 +1,171 @@
+package dev.mover.protocol.routing;
+
+import dev.mover.protocol.AccessResponse;
+import dev.mover.protocol.CommandResult;
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.CopyState;
+import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.Route;
+import dev.mover.protocol.namespace.Copies;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether and where a gateway replays one client request. Not thread-safe.
+ *
+ * <p>Storage fences and deduplicates, and the transport must deliver each attempt at most once.
+ * This class keeps three rules:
+ *
+ * <ol>
+ *   <li>After an attempt that may have been applied, the known version never changes. Storage then
+ *       either finds the attempt's receipt or refuses the replay.
+ *   <li>After such an attempt, every failure is reported as an unknown outcome, except FENCED:
+ *       storage looks for the receipt first, and a fence is never lowered.
+ *   <li>A destination is activated only with the version and digest of its sealed source, and
+ *       enters the route cache only once it has served a request. Until then every request passes
+ *       through the source, so each can complete the activation.
+ * </ol>
+ */
+public final class ReplayProcedure {
+  /** With any reason but {@link #UNKNOWN_OUTCOME}, the write was not and never will be applied. */
+  public enum FailureReason {
+    NOT_FOUND,
+    FENCED,
+    INVALID,
+    UNAVAILABLE,
+    UNKNOWN_OUTCOME
+  }
+
+  public sealed interface Action {
+    /** Sends the next attempt at once. */
+    record Replay() implements Action {}
+
+    /** Sends the next attempt after a backoff. */
+    record Hold() implements Action {}
+
+    /** Executes {@code command} at the current route, so that no client waits for a coordinator. */
+    record Activate(NamespaceCommand command) implements Action {}
+
+    /** Ends the request. {@code message} is for the user. */
+    record Fail(FailureReason reason, String message) implements Action {}
+  }
+
+  private Route route = Route.getDefaultInstance();
+  private long knownVersion;
+  private boolean mayBeApplied;
+  private boolean hasMetCutover;
+  private String holdReason = "";
+
+  /** The copy that forwarded this request to {@link #route}, if any. */
+  private @Nullable CopyRecord sealedSource;
+
+  /** {@code knownVersion} is one that the resource had reached before the first attempt. */
+  public ReplayProcedure(long knownVersion) {
+    this.knownVersion = knownVersion;
+  }
+
+  public Route getRoute() {
+    return route;
+  }
+
+  public long getKnownVersion() {
+    return knownVersion;
+  }
+
+  public boolean hasMetCutover() {
+    return hasMetCutover;
+  }
+
+  /** Takes the route cache's entry before each attempt. */
+  public void acceptCachedRoute(Route cached) {
+    if (cached.getEpoch() > route.getEpoch()) {
+      route = cached;
+      sealedSource = null;
+    }
+  }
+
+  /** Takes an answer with status OK, and returns the route that the cache may lack. */
+  public Optional<Route> acceptSuccess() {
+    return sealedSource == null ? Optional.empty() : Optional.of(route);
+  }
+
+  /** Takes an answer with any other status. */
+  public Action acceptRefusal(AccessResponse response) {
+    CopyRecord record = response.getRecord();
+    hasMetCutover |= record.hasSuccessor() || record.getState() == CopyState.PAUSED;
+    return switch (response.getStatus()) {
+      case MOVED -> followSuccessor(record);
+      case NOT_ACTIVE ->
+          sealedSource != null && record.getState() == CopyState.STAGING
+              ? new Action.Activate(Copies.createActivation(sealedSource))
+              : holdUntilActive();
+      case RETRY ->
+          holdRequest(
+              response.getMessage().isEmpty() ? "writes are paused" : response.getMessage());
+      case RECEIPT_EVICTED -> advanceKnownVersion(record.getVersion());
+      case FENCED ->
+          new Action.Fail(FailureReason.FENCED, "the attachment or session is not current");
+      case CLOSED ->
+          createFailure(
+              FailureReason.NOT_FOUND,
+              "the resource is deleted or closed; see `repo restore` and `volume reopen`");
+      case INVALID -> createFailure(FailureReason.INVALID, response.getMessage());
+      case OK, STATUS_UNSPECIFIED, UNRECOGNIZED ->
+          new Action.Fail(
+              FailureReason.UNKNOWN_OUTCOME,
+              "unexpected storage status " + response.getStatusValue());
+    };
+  }
+
+  public Action acceptActivation(CommandResult result) {
+    return result.getRecord().getState() == CopyState.STAGING
+        ? holdUntilActive()
+        : new Action.Replay();
+  }
+
+  /** Records that a write's attempt has no answer and may have been applied. */
+  public void recordUnknownOutcome() {
+    mayBeApplied = true;
+  }
+
+  /** Takes the failure of an attempt or of an activation to get an answer. */
+  public Action acceptUnavailability(String cause) {
+    return holdRequest("namespace " + route.getNamespace() + " is unavailable (" + cause + ")");
+  }
+
+  public Action.Fail createTimeoutFailure() {
+    return createFailure(FailureReason.UNAVAILABLE, "timed out, please retry: " + holdReason);
+  }
+
+  public Action.Fail createFailure(FailureReason reason, String message) {
+    return mayBeApplied
+        ? new Action.Fail(
+            FailureReason.UNKNOWN_OUTCOME, message + "; the write may have been applied")
+        : new Action.Fail(reason, message);
+  }
+
+  private Action followSuccessor(CopyRecord source) {
+    sealedSource = source;
+    route = source.getSuccessor();
+    holdReason = "the resource is moving to namespace " + route.getNamespace();
+    return new Action.Replay();
+  }
+
+  private Action advanceKnownVersion(long version) {
+    holdReason = "storage has evicted the receipts after version " + knownVersion;
+    if (mayBeApplied) {
+      return createFailure(FailureReason.UNKNOWN_OUTCOME, "please retry: " + holdReason);
+    }
+    knownVersion = version;
+    return new Action.Replay();
+  }
+
+  private Action holdUntilActive() {
+    return holdRequest("the copy in namespace " + route.getNamespace() + " is not active");
+  }
+
+  private Action holdRequest(String reason) {
+    holdReason = reason;
+    return new Action.Hold();
+  }
+}

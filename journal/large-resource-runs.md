@@ -16,7 +16,7 @@ of one name and sweeps, and leaves both repositories under `bench-*/`. `--help` 
 |---|---|
 | Import | Pushes of up to 300 MiB, four at a time; the client stores only those. Four linear histories of 125,000 commits are merged into `main`: 3 million objects, with trees in delta chains of 50 and changes skewed over 4,096 directories. Incompressible blobs supply the size. The 500,000 refs point at commits throughout the history |
 | Traffic | 50 open-loop pushes of 1 KiB a second, and a probe that pushes back to back, 2 ms apart. **These omit the ref advertisement**, which is over 30 MB here. One further push a second reads it first, as stock git does |
-| Move | Copy time runs from the start of the move to its first pause, so it includes verification. [Cutover delay](../docs/benchmark.md#cutover-delay) comes from the probe |
+| Move | Copy time runs from the start of the move to its first pause, so it includes verification. [Cutover delay](../docs/benchmark.md#traffic) comes from the probe |
 | Read-back | Every ref is compared with its acknowledged value. Stock git clones the branches without blobs above 2,500 bytes, which hashes every commit and tree, and every object of the traffic |
 
 The run had 18 cores, and three replicas per namespace. It had no client error, and lost none of 512,638 writes; each imported ref counts as one.

@@ -39,3 +39,6 @@ Each of those shallow fetches took 5 to 6 s once warm. Deflate level 6 instead o
 The target of twice git's speed is missed: later rounds are 1.4 times as fast, and the first is half as fast, because the
 bitmap is not stored and one thread walks the history. Selecting and writing a pack take about half of a clone's CPU time;
 the rest is presumably the copies through two sockets.
+
+Stock clients would hide the difference. `git index-pack --threads=2` of this history took 28 s and 33 s of CPU time, so
+sixteen clients on 32 cores need at least 17 s with either server (extrapolated).

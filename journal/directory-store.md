@@ -72,7 +72,7 @@ every route in 95–114 s. At `41f4429`, with [32 MiB](soak.md#memory) and on a 
 in its third round. **The cache and the load were not separated, so a regression is not excluded.** At 2.19 million, the earlier build made 16,800 creates/s
 and 1,120–1,600 moves/s on a shared host, which the later one exceeds.
 
-## Capacity at 41f4429
+## Capacity
 
 Three member processes with 1 GiB heaps and fsync, on 16 cores of one VM. Names have about 27 characters. Every figure is
 measured at `41f4429`. Ranges cover two or three rounds; creates ran once. The larger run shared its cores and disk with a cluster at peak load,

@@ -4,7 +4,7 @@ Every figure is measured, once. No acknowledged write was lost and no answer was
 
 | Claim | Measured on [96 machines](#full-size), at `2a00410` | Not measured |
 |---|---|---|
-| Key count | 2,100,000 repositories and 90,000 volumes in 60 namespaces, each with content in three replica directories | Ten times that, except for [the directory alone](directory-store.md#capacity-at-41f4429) |
+| Key count | 2,100,000 repositories and 90,000 volumes in 60 namespaces, each with content in three replica directories | Ten times that, except for [the directory alone](directory-store.md#capacity) |
 | Bytes | 28.7 GB imported, before replication; 1.5–2.4 GB per drain | 180 TB, or a drain that bandwidth limits; see the extrapolation in [Sizing](../docs/deployment.md#sizing) |
 | Push rate | 4,000/s with 20,000 reads/s beside drains and sweeps; 42,000/s for 15 s without them | More than 5 minutes of continuous load |
 

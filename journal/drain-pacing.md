@@ -139,3 +139,24 @@ The results at `41f4429`, where † marks the slower machine:
 | Sequential volume writes | 40% of the raw 3-way rate | 187 MiB/s: 52% † | Met in a run of 5 s |
 | Leader SIGKILL at peak | Writes stall ≤ 1 s; no client error | 1.27 s at the source, 1.01 s at a destination; no client error † | Stall missed |
 | Silent leader failure at peak | Writes stall ≤ 3 s | 2.82 s; no client error † | Met |
+
+## A queue for processor time
+
+After `e92e71a` replaced the coordinator's pacer and slow start by the nodes' background scheduler, a standard drain started 150 moves a second
+and was invalid (92.8% of pushes within 2 s). The attempted remedy was a third `PacedQueue`, which charges each inbound replica and each old copy's inspection.
+
+**The lateness of a timed wake-up does not measure saturation.** With 48 processes offering 50, 85, 95 and 120% of 8 cores, a sleeping thread's median
+lateness was 115, 120, 116 and 75 µs. Its median run-queue wait in `schedstat` was 0. The signal became the runnable count in `/proc/loadavg`, at 4 ms per queued thread and core.
+
+Single runs on one 32-core virtual machine, all with the `DrainQueue` that spreads small moves. An inspection cost half as much as a replica.
+
+| Target; minimum replicas/s per node | Steal in the drain, cores | Drain time, s | Pushes within 2 s | Push p50 / p99, ms |
+|---|---|---|---|---|
+| No limit | 4–9 | 106.0 | 94.6%, invalid | 283 / 5,722 |
+| 2 ms; 20 | 1–6 | 71.0 | 95.2%, invalid | 103 / 4,534 |
+| 0.7 ms; 20 | 0 | 66.4 | 99.988%, valid | 43 / 853 |
+
+These runs differ by steal more than by pacing. Both targets held the rate at its minimum: the clients alone keep 31–53 threads runnable.
+
+**Wrong guess:** that the burst of moves alone saturates the host. Without a limit, a destination node also began with only 20 replicas a second.
+In all three runs, the first 10 s had 26–28 busy cores and 120–177 runnable threads. Large transfers and JIT compilation are the suspects; neither was profiled.

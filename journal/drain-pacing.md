@@ -160,3 +160,10 @@ These runs differ by steal more than by pacing. Both targets held the rate at it
 
 **Wrong guess:** that the burst of moves alone saturates the host. Without a limit, a destination node also began with only 20 replicas a second.
 In all three runs, the first 10 s had 26–28 busy cores and 120–177 runnable threads. Large transfers and JIT compilation are the suspects; neither was profiled.
+
+A fourth run used 5 ms, a minimum of 10 and inspections at a quarter of the cost, on a machine whose push p99 was 80 ms before the drain, and without a control run.
+With up to 3 cores of steal it took 108.5 s and was invalid: 88.4% within 2 s, p50 173 ms, p99 6,554 ms, and 14,355 of 435,232 pushes failed.
+The rate stayed at its minimum for 95 s, about 30 moves a second in all, and 101–152 threads were still runnable, against 61 before the drain.
+
+**The queue was not adopted**, because no run shows that it improves validity. Most of the added load does not seem to follow the rate of moves.
+Not yet examined: the cost of moves that have begun and wait at the destination, and that of repeated sweeps (54 in the fourth run, 6–12 in the others).

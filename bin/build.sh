@@ -44,7 +44,10 @@ stage_sources() {
   # Only changed files are copied, and get a new modification time: Maven rebuilds their modules.
   local file
   while IFS= read -r -d '' file; do
-    cmp -s "$file" "$staging_directory/$file" || cp -f --parents "$file" "$staging_directory"
+    cmp -s "$file" "$staging_directory/$file" && continue
+    cp -f --parents "$file" "$staging_directory"
+    # Maven also keeps the classes of messages that a schema no longer has.
+    [[ "$file" != *.proto ]] || rm -rf "$staging_directory/${file%%/src/*}/target"
   done <"$staging_directory/sources"
 }
 

@@ -30,6 +30,8 @@ public final class Convergence {
   private long laggingNanos;
   private long transferredBytes;
   private boolean isFallingBehind;
+  private boolean isPassLimited;
+  private boolean grewDespiteLimit;
 
   /** Returns the bytes that one replica has received. */
   public synchronized long getTransferredBytes() {
@@ -50,6 +52,11 @@ public final class Convergence {
 
   /** Records that {@code remainingBytes} are still to be copied at {@code nowNanos}. */
   synchronized void recordRemainder(long remainingBytes, long nowNanos) {
+    // Each such pass is longer than the previous one, so further reductions would take too long.
+    grewDespiteLimit =
+        isPassLimited
+            && remainingBytes > Math.max(previousRemainingBytes, NEGLIGIBLE_BYTES)
+            && nowNanos - previousNanos >= MIN_GROWTH_WINDOW_NANOS;
     if (previousRemainingBytes > 0
         && remainingBytes > Math.max(previousRemainingBytes / 2, NEGLIGIBLE_BYTES)) {
       reduceLimit(previousRemainingBytes, nowNanos - previousNanos);
@@ -58,6 +65,7 @@ public final class Convergence {
     }
     previousRemainingBytes = remainingBytes;
     previousNanos = nowNanos;
+    isPassLimited = limitBytesPerSecond > 0;
   }
 
   /**
@@ -101,6 +109,8 @@ public final class Convergence {
    */
   synchronized void reset() {
     isFallingBehind = false;
+    isPassLimited = false;
+    grewDespiteLimit = false;
     growthBaseline = null;
     previousRemainingBytes = 0;
     limitBytesPerSecond = 0;
@@ -116,11 +126,12 @@ public final class Convergence {
   }
 
   /**
-   * Returns whether the copy still falls behind after repeated reductions. No write is delayed for
-   * long, so enough concurrent writers can outrun a slow copy however they are throttled.
+   * Returns whether the copy still falls behind after repeated reductions, or the remainder grew
+   * during a whole pass under a limit. No write is delayed for long, so enough concurrent writers
+   * can outrun a slow copy however they are throttled.
    */
   public synchronized boolean cannotConverge() {
-    return isFallingBehind && reductionCount > MAX_REDUCTION_COUNT;
+    return isFallingBehind && (grewDespiteLimit || reductionCount > MAX_REDUCTION_COUNT);
   }
 
   private void reduceLimit(long copiedBytes, long elapsedNanos) {

@@ -51,6 +51,17 @@ class ConvergenceTest {
   }
 
   @Test
+  void aRemainderThatGrowsUnderALimitIsReportedAfterOnePass() {
+    convergence.recordRemainder(8 * MIB, 0);
+    convergence.recordRemainder(60 * MIB, 8 * SECOND_NANOS);
+    assertThat(convergence.cannotConverge()).isFalse();
+    convergence.recordRemainder(120 * MIB, 68 * SECOND_NANOS);
+    assertThat(convergence.cannotConverge()).isTrue();
+    convergence.recordRemainder(8 * MIB, 83 * SECOND_NANOS);
+    assertThat(convergence.cannotConverge()).isFalse();
+  }
+
+  @Test
   void aFailedCutoverDoesNotRepeatTheReductions() {
     for (int count = 0; count < 5; count++) {
       convergence.recordObsoleteRestore(64 * MIB, 8 * SECOND_NANOS);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -97,6 +99,8 @@ final class DiskFailureTest extends RecoveryTestBase {
     destination.forEachMember(id -> awaitFailpoint(id, "git.initialize.synced"));
     source.setFailpoint("storage.serveSnapshot", Action.BLOCK);
     long startBytes = network.countBytes(source.getMemberIds(), destination.getMemberIds());
+    Map<String, Long> startBytesByMember =
+        Maps.toMap(destination.getMemberIds(), this::countReceivedBytes);
 
     destination.setFailpoint("git.initialize.synced", Action.THROW);
     destination.forEachMember(id -> awaitLogMessage(id, "failpoint git.initialize.synced"));
@@ -107,8 +111,12 @@ final class DiskFailureTest extends RecoveryTestBase {
 
     awaitMove(movePath, "SWITCHED");
     assertThat(network.countBytes(source.getMemberIds(), destination.getMemberIds()) - startBytes)
-        .as("bytes that a majority fetched again")
-        .isGreaterThan(4L * MEBIBYTE);
+        .as("bytes that the source sent again")
+        .isGreaterThan(2L * MEBIBYTE);
+    assertThat(destination.getMemberIds())
+        .filteredOn(id -> countReceivedBytes(id) - startBytesByMember.get(id) > 2L * MEBIBYTE)
+        .as("members that fetched the copy again")
+        .hasSizeGreaterThanOrEqualTo(2);
     repository.assertContent();
   }
 
@@ -257,11 +265,11 @@ final class DiskFailureTest extends RecoveryTestBase {
       destination.startMembers();
       // A checkpoint on the full file system would halt the node, and the others would continue.
       cluster.getFailpoints(nodeId).setAction("storage.writeCheckpoint", Action.BLOCK);
-      source.setFailpoint("storage.serveSnapshot", Action.BLOCK);
+      destination.setFailpoint("storage.fetchSnapshot", Action.BLOCK);
       String movePath = startMove(resource, destination);
-      source.forEachMember(id -> awaitFailpoint(id, "storage.serveSnapshot"));
+      destination.forEachMember(id -> awaitFailpoint(id, "storage.fetchSnapshot"));
       fileSystem.exhaustSpace();
-      source.clearFailpoint("storage.serveSnapshot");
+      destination.clearFailpoint("storage.fetchSnapshot");
 
       JsonNode move = awaitMove(movePath, "ABORTED");
 
@@ -274,6 +282,12 @@ final class DiskFailureTest extends RecoveryTestBase {
       fileSystem.releaseSpace();
       sweepOldCopy(moveResource(resource), "COMPLETED");
     }
+  }
+
+  /** Counts what the source and the relaying members have sent to {@code nodeId}. */
+  private long countReceivedBytes(String nodeId) {
+    return network.countBytes(source.getMemberIds(), List.of(nodeId))
+        + network.countBytes(destination.getPeerIds(nodeId), List.of(nodeId));
   }
 
   private List<SmallFileSystem> mountSmallFileSystems(Closer mounts) throws IOException {

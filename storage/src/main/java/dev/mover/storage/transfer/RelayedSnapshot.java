@@ -3,6 +3,7 @@ package dev.mover.storage.transfer;
 import com.google.protobuf.ByteString;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.Deadline;
+import dev.mover.runtime.Failpoints;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.storage.peer.InlineFetch;
@@ -62,6 +63,7 @@ final class RelayedSnapshot implements SnapshotSource {
 
   @Override
   public InputStream fetch(ByteString request) throws IOException {
+    Failpoints.reach("storage.fetchSnapshot");
     InlineFetch inline = snapshot.getInline();
     if (snapshot.hasInline() && inline.getRequest().equals(request)) {
       observer.recordReceivedBytes(inline.getResponse().size());

@@ -48,7 +48,7 @@ which reads nothing and is an upper bound for a copy.
 
 ## Compared with `6a2d335`
 
-Three alternating pairs for each workload, at 500 pushes/s. [The manual](../docs/performance.md#against-the-baseline) has the current comparison, on another machine.
+Three alternating pairs for each workload, at 500 pushes/s. [The manual](one-host-runs.md#against-the-baseline) has the current comparison, on another machine.
 
 | Workload | Commit | Drain time, s | Valid runs | Cutover p50, ms |
 |---|---|---|---|---|

@@ -141,7 +141,7 @@ allocator. Its block cache was cut from 256 to 32 MiB. The peak RSS still rose f
 
 ## Thirty minutes at `41f4429`
 
-[The manual](../docs/performance.md#thirty-minutes-of-drains) has the run. It made fewer moves than that of `b2e95a5` (114,982 against 174,018), at higher
+[The manual](one-host-runs.md#thirty-minutes-of-drains) has the run. It made fewer moves than that of `b2e95a5` (114,982 against 174,018), at higher
 latencies. It ran on another virtual machine, and one run of each cannot tell the commit from the machine.
 
 **Wrong guess:** that a smaller block cache would flatten the directory's RSS within that run. It rose by 2.6 MiB a minute, which looked like a leak.

@@ -7,7 +7,7 @@ On a quiet machine, 4 KiB writes at depth 32 reached 3,907/s against a target of
 
 Unless stated, the figures below come from fio against one namespace and one gateway, on a 32-core VM whose cores and disk
 ran other builds and benchmarks (load average 40 to 130). A run lasted 2 to 6 s. A temporary switch changed one thing in
-the running cluster, so compare figures only within a row or a table. [performance.md](../docs/performance.md#volumes) has the result.
+the running cluster, so compare figures only within a row or a table. [performance.md](one-host-runs.md#volumes) has the result.
 
 ## Small writes
 

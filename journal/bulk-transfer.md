@@ -1,0 +1,70 @@
+# Bulk transfer
+
+## The problem
+
+At `006c4ee` each source member sent the whole namespace to one member of the destination, at full speed. On
+[the fleet benchmark](fleet-benchmark.md) that was 3.2 bytes sent per byte moved, 25–29% of the roofline on links of 1 Gbit/s,
+and a push p99 of 26–32 s. Every destination member also walked all objects, so git/git took 7–21 s where its bytes needed 2.
+
+## Design
+
+A copy is divided into pieces of 1 MiB that any source member can serve. One receiver fetches a piece, from the sender with the lowest
+response time multiplied by its outstanding requests, and the others fetch it from that receiver. Receivers pull, so a failed relay needs
+no recovery protocol: the next receiver in the piece's order asks the source. Each receiver checks the source's checksums itself.
+
+| Change | Gain, measured |
+|---|---|
+| Relaying and striping | 3.15–3.25 bytes sent per byte became 1.05–1.08. The rate is that of [the scheduler](background-scheduler.md): 13% of the roofline with its first version, 82% with its last |
+| Striping, with one member at a quarter of the speed | 82% of the sum of the three links; the members sent 104, 103 and 28 MiB/s. `006c4ee` reached 12% on one host |
+| Recorded proofs in place of the walk | git/git on one host with TLS: 1.2–1.7 s, against 6.7–9.1 s. Not timed apart from the new transfer, which took one blob of that size from 1.8–3.1 s to 0.7–2.5 s |
+| Spreading the small moves | Push p99 during the drain fell from 653 to 115 ms, and the rate rose from 45% to 59% (one run each, with 40% of the final jitter allowance) |
+
+## Chain or scatter
+
+Both are in the parent of `4bedfbc`, selected by the property `mover.relayChain`. In the chain, one receiver per copy fetches everything
+and each passes it to the next. In the scatter, a piece's hash selects the receiver that fetches it. Single runs on 19 machines, without read-back:
+
+| Source links | Scatter | Chain |
+|---|---|---|
+| 1 Gbit/s | 81.6% | 80.4%, 81.3% |
+| 1 Gbit/s, 40% of the jitter allowance | 58.9% | 62.9% |
+| Uncapped | 39.6 s | 38.3 s |
+
+The differences are within the noise of those machines: with eight or more moves at once, the chain's heads are spread too. The scatter
+stays, because a single large copy then needs two thirds of a receiver's uplink and not all of it, and a piece takes two hops and not three.
+
+## The order of a drain
+
+The first order filled the concurrency of 256 with the smallest resources at the start. At the end, the byte window again admitted 256 moves
+of 1–2 MiB. Both bursts opened hundreds of TLS connections and ran cold code. Pushes to *other* namespaces had a p99 of 190–1,240 ms.
+
+**Wrong guess:** that this was the queue on the source's links. Halving the rate left that p99 at 653 ms. The smallest resources now get the
+fraction of the concurrency that per-move work has in the remaining work, about 19 moves here, and both ends meet at the middle sizes.
+A namespace of only tiny resources still gets all 256.
+
+## What failed
+
+- Volume pieces first began at each receiver's first missing chunk. After an interruption the receivers asked for different ranges and
+  shared none: 74 MB were sent where the test allows 67. Pieces are now aligned.
+- Packs have one checksum per chunk of many pieces. Pieces are fetched in file order and their CRC32C values are concatenated, so that no chunk is
+  read back for its check and an interruption loses at most two chunks.
+- A volume of 8 MiB under a ceiling of 1 MiB/s neither moved nor reported "cannot converge" in five minutes. The first guess was that each pass is longer
+  than the last, so one pass under a limit that leaves a larger remainder now suffices for the report. That alone changed nothing: the move was replaying over 200 MB
+  of overwrites from its first seconds. The source now asks for another bulk copy when its changes exceed 64 MiB and twice the copy's size.
+- Two cases of `DiskFailureTest` assumed that every source member sends. They now count the bytes that each destination member receives, and stop the copy at the receivers.
+
+## The limit on uncapped links
+
+The senders' schedulers allowed 400–1,900 MiB/s there and granted 40–400, so the senders wait for requests. Each of the six destination hosts
+receives half of the drain's rate and relays a third, through a user-space tunnel, and some lost 25–45% of their processor time to other tenants.
+A copy proceeds at the pace of its slowest relay. 70% of the roofline would need about 650 MiB/s into each of them.
+A window of 2 GiB in place of 512 MiB was tried only with a reduced jitter allowance, and was slower (62 s). More destination hosts were not tried.
+
+In a profile of one sender, hashing volume chunks for the old copies' digests was the largest item (16% of the Java samples), followed by merging unflushed packs (9%),
+reading pieces (9%) and connection handshakes (4%). The profiler does not sample the AES intrinsics.
+
+## One member, 40 GB
+
+`bench monorepo --size 40GB`, one replica per namespace, TLS, the source on disk and the destination in tmpfs: 114 s, or 351 MB/s. The rate alternated between
+about 240 MiB/s and bursts of 900–1,340 MiB/s, in which the source used 2.0–2.7 cores. In the slow periods the destination used four cores, probably
+for the virtual machine's first touch of each page of tmpfs. That was not confirmed.

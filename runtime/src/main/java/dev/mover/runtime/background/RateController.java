@@ -46,11 +46,11 @@ final class RateController {
   private long sampleNanos;
   private long updateNanos;
 
-  /** The rate never falls below a quarter of {@code initialBytesPerSecond}. */
-  RateController(Duration target, long initialBytesPerSecond, long nowNanos) {
+  RateController(
+      Duration target, long initialBytesPerSecond, long minBytesPerSecond, long nowNanos) {
     minTargetSeconds = target.toNanos() / 1e9;
     capacityBytesPerSecond = (double) initialBytesPerSecond;
-    minBytesPerSecond = initialBytesPerSecond / 4.0;
+    this.minBytesPerSecond = (double) minBytesPerSecond;
     updateNanos = nowNanos;
   }
 

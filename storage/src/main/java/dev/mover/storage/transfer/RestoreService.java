@@ -99,7 +99,7 @@ public final class RestoreService {
                 .formatted(group.getNodeId(), diskSpace.getFreeBytes(), request.getSizeBytes()),
             true);
       } else {
-        BackgroundScheduler.PROCESS.awaitDisk(BackgroundScheduler.REPLICA_CREATION_COST_BYTES);
+        BackgroundScheduler.PROCESS.awaitReplicaCreation();
         restoreFromSource(record);
       }
     }

@@ -10,9 +10,9 @@ import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Meters a node's background use of its disk, uplink and processors, so that clients and the log
- * find them without a queue. Each has a {@link PacedQueue} whose rate follows the measured queueing
- * delay, so there is nothing to tune, and nodes that share a device or a link adapt to each other.
+ * Meters a node's background use of its disk and its uplink, so that clients and the log find both
+ * without a queue. Each has a {@link PacedQueue} whose rate follows the measured queueing delay, so
+ * there is nothing to tune, and nodes that share a device or a link adapt to each other.
  * Thread-safe.
  */
 public final class BackgroundScheduler {
@@ -30,12 +30,6 @@ public final class BackgroundScheduler {
   private static final int MAX_DISK_OPERATION_COUNT = 4;
   private static final Duration DISK_TARGET_DELAY = Duration.ofMillis(2);
   private static final Duration UPLINK_TARGET_DELAY = Duration.ofMillis(1);
-  private static final Duration PROCESSOR_TARGET_DELAY = Duration.ofMillis(5);
-
-  /**
-   * 10 replicas a second. It is the initial rate too, because a move's code is not compiled yet.
-   */
-  private static final long MIN_PROCESSOR_RATE = 10L * REPLICA_CREATION_COST_BYTES;
 
   /** One write to a socket occupies the link for about this long. */
   private static final double QUANTUM_SECONDS = 0.0005;
@@ -53,12 +47,9 @@ public final class BackgroundScheduler {
   }
 
   private final PacedQueue disk =
-      new PacedQueue(DISK_TARGET_DELAY, 64 << 20, 16 << 20, MAX_DISK_OPERATION_COUNT);
+      new PacedQueue(DISK_TARGET_DELAY, 64 << 20, MAX_DISK_OPERATION_COUNT);
   private final PacedQueue uplink =
-      new PacedQueue(UPLINK_TARGET_DELAY, 16 << 20, 4 << 20, Integer.MAX_VALUE);
-  private final PacedQueue processorTime =
-      new PacedQueue(
-          PROCESSOR_TARGET_DELAY, MIN_PROCESSOR_RATE, MIN_PROCESSOR_RATE, Integer.MAX_VALUE);
+      new PacedQueue(UPLINK_TARGET_DELAY, 16 << 20, Integer.MAX_VALUE);
 
   /** The other half is for the kernel's copies of the responses, and for small requests. */
   private final Semaphore processors =
@@ -78,27 +69,6 @@ public final class BackgroundScheduler {
 
   public PacedQueue getUplink() {
     return uplink;
-  }
-
-  /** Its costs are in units of {@link #REPLICA_CREATION_COST_BYTES} for each new replica. */
-  public PacedQueue getProcessorTime() {
-    return processorTime;
-  }
-
-  /** Waits before an inbound replica is restored, which also paces the other steps of its move. */
-  public void awaitReplicaCreation() {
-    awaitProcessorTime(REPLICA_CREATION_COST_BYTES);
-    awaitDisk(REPLICA_CREATION_COST_BYTES);
-  }
-
-  /** Waits before an old copy's content is verified, which also paces its deletion. */
-  public void awaitOldCopyInspection() {
-    awaitProcessorTime(REPLICA_CREATION_COST_BYTES / 4);
-  }
-
-  private void awaitProcessorTime(long costBytes) {
-    processorTime.beginWork(costBytes, System.nanoTime());
-    processorTime.endWork();
   }
 
   /** Waits before the computation of a long response. */

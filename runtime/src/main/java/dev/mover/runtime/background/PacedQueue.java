@@ -36,14 +36,8 @@ public final class PacedQueue {
   private long grantedBytes;
   private volatile Runnable activityListener = () -> {};
 
-  PacedQueue(
-      Duration targetDelay,
-      long initialBytesPerSecond,
-      long minBytesPerSecond,
-      int maxRunningCount) {
-    controller =
-        new RateController(
-            targetDelay, initialBytesPerSecond, minBytesPerSecond, System.nanoTime());
+  PacedQueue(Duration targetDelay, long initialBytesPerSecond, int maxRunningCount) {
+    controller = new RateController(targetDelay, initialBytesPerSecond, System.nanoTime());
     bytesPerSecond = (double) initialBytesPerSecond;
     this.maxRunningCount = maxRunningCount;
   }

@@ -46,11 +46,11 @@ final class RateController {
   private long sampleNanos;
   private long updateNanos;
 
-  RateController(
-      Duration target, long initialBytesPerSecond, long minBytesPerSecond, long nowNanos) {
+  /** The rate never falls below a quarter of {@code initialBytesPerSecond}. */
+  RateController(Duration target, long initialBytesPerSecond, long nowNanos) {
     minTargetSeconds = target.toNanos() / 1e9;
     capacityBytesPerSecond = (double) initialBytesPerSecond;
-    this.minBytesPerSecond = (double) minBytesPerSecond;
+    minBytesPerSecond = initialBytesPerSecond / 4.0;
     updateNanos = nowNanos;
   }
 

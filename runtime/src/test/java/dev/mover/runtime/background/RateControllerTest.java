@@ -86,8 +86,7 @@ class RateControllerTest {
   private List<RateController> createControllers(int count) {
     queuedBytes = 0;
     feedbackNanos.clear();
-    return Stream.generate(
-            () -> new RateController(Duration.ofMillis(1), 16 << 20, 4 << 20, nowNanos))
+    return Stream.generate(() -> new RateController(Duration.ofMillis(1), 16 << 20, nowNanos))
         .limit(count)
         .toList();
   }

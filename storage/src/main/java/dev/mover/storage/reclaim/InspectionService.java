@@ -7,7 +7,6 @@ import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.runtime.Failpoints;
-import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaHandle;
 import dev.mover.storage.replica.ReplicaSet;
@@ -42,9 +41,6 @@ public final class InspectionService {
           .setNodeId(nodeId)
           .setCondition(ReplicaReport.Condition.MISSING)
           .build();
-    }
-    if (request.getDepth() == InspectRequest.Depth.CONTENT && replica.getRecord().hasSuccessor()) {
-      BackgroundScheduler.PROCESS.awaitOldCopyInspection();
     }
     CopyState state = replica.getRecord().getState();
     boolean precedesDeletion =

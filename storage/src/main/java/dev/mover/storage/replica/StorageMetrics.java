@@ -34,15 +34,6 @@ public record StorageMetrics(
         "storage.payload.bytes", "Payload files of the log's entries", payloads.measureFileBytes());
     addQueueMetrics(metrics, "disk", BackgroundScheduler.PROCESS.getDisk());
     addQueueMetrics(metrics, "uplink", BackgroundScheduler.PROCESS.getUplink());
-    PacedQueue processorTime = BackgroundScheduler.PROCESS.getProcessorTime();
-    metrics.addSample(
-        "storage.background.processor.rate.replicas",
-        "Inbound replicas per second for which the processors have spare time",
-        processorTime.getBytesPerSecond() / BackgroundScheduler.REPLICA_CREATION_COST_BYTES);
-    metrics.addSample(
-        "storage.background.processor.delay.seconds",
-        "Queueing delay of the processors, estimated from the host's runnable threads",
-        processorTime.getDelayNanos() / 1e9);
   }
 
   private static void addQueueMetrics(NodeMetrics metrics, String resource, PacedQueue queue) {

@@ -9,7 +9,6 @@ import dev.mover.runtime.PeriodicTask;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.background.BaseDelay;
 import dev.mover.runtime.background.PacedQueue;
-import dev.mover.runtime.background.RunQueue;
 import dev.mover.storage.peer.PeerMethods;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -33,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 public final class DelayProbes {
   private static final Duration UPLINK_INTERVAL = Duration.ofMillis(4);
   private static final Duration DISK_INTERVAL = Duration.ofMillis(25);
-  private static final Duration PROCESSOR_INTERVAL = Duration.ofMillis(10);
   private static final Duration IDLE_INTERVAL = Duration.ofSeconds(5);
   private static final int MAX_TARGET_COUNT = 3;
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
@@ -46,7 +44,6 @@ public final class DelayProbes {
   }
 
   private final BackgroundScheduler scheduler = BackgroundScheduler.PROCESS;
-  private final RunQueue runQueue = new RunQueue(Path.of("/proc"));
   private final RpcClient client;
   private final Path probeFile;
   private final SequencedMap<String, Target> targets = new LinkedHashMap<>();
@@ -69,12 +66,7 @@ public final class DelayProbes {
   public List<PeriodicTask> startTasks() {
     return List.of(
         startTask("uplink-probe", scheduler.getUplink(), UPLINK_INTERVAL, this::probeUplink),
-        startTask("disk-probe", scheduler.getDisk(), DISK_INTERVAL, this::probeDisk),
-        startTask(
-            "processor-probe",
-            scheduler.getProcessorTime(),
-            PROCESSOR_INTERVAL,
-            this::probeProcessors));
+        startTask("disk-probe", scheduler.getDisk(), DISK_INTERVAL, this::probeDisk));
   }
 
   private static PeriodicTask startTask(
@@ -115,10 +107,6 @@ public final class DelayProbes {
                   PROBE_TIMEOUT)
               .whenComplete((_, failure) -> recordReply(address, startNanos, failure == null));
     }
-  }
-
-  private void probeProcessors() throws IOException {
-    scheduler.getProcessorTime().recordDelay(runQueue.sampleDelayNanos());
   }
 
   private void probeDisk() throws IOException {

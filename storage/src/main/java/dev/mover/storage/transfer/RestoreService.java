@@ -99,7 +99,7 @@ public final class RestoreService {
                 .formatted(group.getNodeId(), diskSpace.getFreeBytes(), request.getSizeBytes()),
             true);
       } else {
-        BackgroundScheduler.PROCESS.awaitReplicaCreation();
+        BackgroundScheduler.PROCESS.awaitDisk(BackgroundScheduler.REPLICA_CREATION_COST_BYTES);
         restoreFromSource(record);
       }
     }

@@ -29,7 +29,6 @@ import dev.mover.protocol.directory.DirectoryCommands;
 import dev.mover.rpc.GroupClient;
 import dev.mover.rpc.RpcClient;
 import dev.mover.rpc.RpcException;
-import dev.mover.runtime.BuildVersion;
 import dev.mover.runtime.RandomIds;
 import java.io.IOException;
 import java.time.Duration;
@@ -218,7 +217,6 @@ public final class DirectoryClient {
         heartbeat.toBuilder()
             .setDirectoryId(Objects.requireNonNull(directoryId.get()))
             .setFeatureLevel(FeatureLevel.CURRENT)
-            .setVersion(BuildVersion.CURRENT)
             .build();
     for (String address : getAddresses()) {
       Thread.startVirtualThread(

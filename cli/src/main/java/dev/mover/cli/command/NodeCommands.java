@@ -74,9 +74,7 @@ final class NodeCommands extends CommandSupport {
             "namespace",
             "address",
             "leader",
-            "ready",
-            "version",
-            "featureLevel");
+            "ready");
   }
 
   @Command(

@@ -69,10 +69,6 @@ final class ResourceWriteRoutes {
     boolean force = request.parameters().getBooleanOrDefault("force", false);
     ResourceRoute repository = resolveName(request, ResourceKind.REPOSITORY);
     ResourceRecord resource = DirectoryCalls.getResource(directory, repository.getName());
-    if (!resource.getId().equals(repository.getId())) {
-      throw HttpError.refused(
-          "another repository has taken the name " + repository.getName() + "; repeat the request");
-    }
     router.write(
         repository.getId(),
         WriterFence.getDefaultInstance(),
@@ -85,7 +81,7 @@ final class ResourceWriteRoutes {
   private ResourceView setClosed(ApiRequest request, ResourceKind kind, boolean closed)
       throws IOException {
     ResourceRoute resource = resolveName(request, kind);
-    CopyRecord copy = router.setClosed(resource, closed);
+    CopyRecord copy = router.setClosed(resource.getId(), closed);
     DirectoryCalls.recordCompletedAction(
         directory, request, formatCloseAction(kind, closed), resource.getName(), "");
     DirectoryCommand.SetClosed.Builder hint =

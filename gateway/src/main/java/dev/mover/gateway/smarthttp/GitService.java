@@ -169,7 +169,7 @@ public final class GitService implements HttpService {
     admitRequest(exchange, request, repository);
     try {
       switch (request.path().endpoint()) {
-        case ADVERTISEMENT -> serveAdvertisement(exchange, request.service(), repository);
+        case ADVERTISEMENT -> serveAdvertisement(exchange, request.service(), repository.getId());
         case UPLOAD_PACK -> serveFetch(exchange, repository);
         case RECEIVE_PACK -> pushes.servePush(exchange, repository);
       }
@@ -221,10 +221,10 @@ public final class GitService implements HttpService {
         : GitRequests.encodeUploadPackAdvertisement(getProtocolVersion(exchange));
   }
 
-  private void serveAdvertisement(Exchange exchange, String service, ResourceRoute repository)
+  private void serveAdvertisement(Exchange exchange, String service, String resourceId)
       throws IOException {
     ResourceAccess.RequestBody request = prepareAdvertisement(exchange, service);
-    ResumableRead.Source source = () -> router.readRepository(repository, request);
+    ResumableRead.Source source = () -> router.readRepository(resourceId, request);
     try (InputStream response = source.openResponse()) {
       byte[] head = response.readNBytes(SMALL_ADVERTISEMENT_BYTES);
       if (head.length < SMALL_ADVERTISEMENT_BYTES) {
@@ -247,7 +247,7 @@ public final class GitService implements HttpService {
       }
       ResourceAccess.RequestBody request =
           GitRequests.encodeUploadPack(getProtocolVersion(exchange), spool);
-      ResumableRead.Source source = () -> router.readRepository(repository, request);
+      ResumableRead.Source source = () -> router.readRepository(repository.getId(), request);
       try (InputStream response = source.openResponse()) {
         if (spool.getSizeBytes() > MAX_RESUMABLE_REQUEST_BYTES) {
           spool.discardContent();

@@ -100,8 +100,7 @@ final class DirectoryTables {
         resources.find(builder.getId()).orElse(ResourceRecord.getDefaultInstance());
     boolean live = builder.getState() == ResourceRecord.State.LIVE;
     if (live != Resources.isLive(before)
-        || (live && !builder.getRoute().equals(before.getRoute()))
-        || (live && !builder.getName().equals(before.getName()))) {
+        || (live && !builder.getRoute().equals(before.getRoute()))) {
       builder.setRevision(appendChange(builder.getId()));
     }
     ResourceRecord after = builder.build();

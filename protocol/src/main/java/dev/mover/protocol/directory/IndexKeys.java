@@ -19,10 +19,6 @@ final class IndexKeys {
     return joinKey("name", ResourceNames.normalize(name));
   }
 
-  static String getPendingNameKey(String name) {
-    return getSubsetPrefix(Subset.RENAMING) + ResourceNames.normalize(name);
-  }
-
   static String getNamespaceKey(String namespace, String name) {
     return joinKey("namespace", namespace, ResourceNames.normalize(name));
   }
@@ -45,9 +41,6 @@ final class IndexKeys {
       case RESERVED -> keys.add(getSubsetPrefix(Subset.RESERVED) + resource.getId());
       case LIVE -> {
         keys.add(getNamespaceKey(resource.getRoute().getNamespace(), resource.getName()));
-        if (!resource.getPendingName().isEmpty()) {
-          keys.add(getPendingNameKey(resource.getPendingName()));
-        }
         if (resource.getClosed()) {
           keys.add(getSubsetPrefix(Subset.CLOSED) + resource.getId());
         }

@@ -29,8 +29,7 @@ import java.util.regex.Pattern;
  *
  * <p>A copy is listed before any namespace can create it, because its epoch is allocated by the
  * same command. It leaves the list only after every member of its namespace has unlinked it. The
- * name is released exactly when the list becomes empty, so no name is reused while a copy exists,
- * other than after a rename ({@link RenameTransitions}).
+ * name is released exactly when the list becomes empty, so no name is reused while a copy exists.
  */
 final class ResourceTransitions {
   private static final Pattern RESOURCE_ID = Pattern.compile("[0-9a-f]{32}");
@@ -227,19 +226,15 @@ final class ResourceTransitions {
     return Resources.findCopy(resource, id.getEpoch());
   }
 
-  ResourceRecord requireResource(String id) throws GuardException {
+  private ResourceRecord requireResource(String id) throws GuardException {
     return requireFound(tables.resources.find(id), "resource", id);
   }
 
-  void requireAvailableName(String name) throws GuardException {
+  private void requireAvailableName(String name) throws GuardException {
     Optional<String> violation = ResourceNames.findViolation(name);
     require(violation.isEmpty(), "%s", violation.orElse(""));
     Optional<ResourceRecord> owner = tables.findResourceByName(name);
     require(owner.isEmpty(), "%s", owner.map(ResourceTransitions::describeConflict).orElse(""));
-    require(
-        !tables.resourceIndex.contains(IndexKeys.getPendingNameKey(name)),
-        "name %s is reserved by an unfinished rename",
-        name);
   }
 
   private static String describeConflict(ResourceRecord owner) {

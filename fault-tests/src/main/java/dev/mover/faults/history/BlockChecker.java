@@ -20,18 +20,17 @@ import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 
 /**
- * Checks the blocks of one volume. Ranks order its writes, including those with an unknown outcome,
- * which must never overwrite a later write.
+ * Checks the blocks of one volume. Sequence numbers order its writes, including those with an
+ * unknown outcome, which must never overwrite a later write.
  */
 final class BlockChecker {
-  static final int MAX_ATOMIC_BLOCK_COUNT = 1024;
+  private static final int MAX_ATOMIC_BLOCK_COUNT = 1024;
 
   private final Consumer<Violation> violations;
   private final Map<Long, Call> writesBySequence = new HashMap<>();
   private final Map<Long, Call> firstReadsBySequence = new HashMap<>();
   private final Map<Integer, NavigableSet<Long>> trimSequences = new HashMap<>();
   private final Map<Integer, List<Observation>> observations = new TreeMap<>();
-  private final BlockAtomicityChecker atomicity = new BlockAtomicityChecker(writesBySequence);
 
   BlockChecker(Consumer<Violation> violations) {
     this.violations = violations;
@@ -59,7 +58,6 @@ final class BlockChecker {
         addRead(call, read);
       }
     }
-    atomicity.checkOverlapOrders().forEach(violations);
     firstReadsBySequence.forEach(this::addAtomicEffect);
     observations.forEach(
         (block, items) ->
@@ -68,8 +66,7 @@ final class BlockChecker {
 
   private void addWrite(Call call, BlockWrite write) {
     writesBySequence.put(write.sequence(), call);
-    atomicity.addWrite(write);
-    Observation observation = new Observation(call, true, ImmutableSortedSet.of(write.rank()));
+    Observation observation = new Observation(call, true, ImmutableSortedSet.of(write.sequence()));
     for (int block = write.firstBlock(); block < write.firstBlock() + write.blockCount(); block++) {
       if (write.trim()) {
         getTrimSequences(block).add(write.sequence());
@@ -86,10 +83,7 @@ final class BlockChecker {
       if (sequence == BlockRead.ZEROS) {
         addObservation(block, new Observation(call, false, getTrimSequences(block)));
       } else if (isWritten(block, sequence, call)) {
-        addObservation(
-            block,
-            new Observation(
-                call, false, ImmutableSortedSet.of(atomicity.getWrite(sequence).rank())));
+        addObservation(block, new Observation(call, false, ImmutableSortedSet.of(sequence)));
         firstReadsBySequence.merge(
             sequence, call, BinaryOperator.minBy(Comparator.comparingLong(Call::endMicros)));
       } else {
@@ -102,7 +96,6 @@ final class BlockChecker {
       }
       block++;
     }
-    atomicity.checkRead(call, read).ifPresent(violations);
   }
 
   /** An atomic write has reached all of its blocks once a read of any of them has returned it. */
@@ -121,7 +114,7 @@ final class BlockChecker {
             write,
             call.outcome(),
             "endMicros is that of the first read that returned one of its blocks");
-    Observation observation = new Observation(effect, false, ImmutableSortedSet.of(write.rank()));
+    Observation observation = new Observation(effect, false, ImmutableSortedSet.of(sequence));
     for (int block = write.firstBlock(); block < write.firstBlock() + write.blockCount(); block++) {
       addObservation(block, observation);
     }
@@ -133,7 +126,8 @@ final class BlockChecker {
         && !call.outcome().isRefusal()
         && call.startMicros() <= read.endMicros()
         && call.operation() instanceof BlockWrite write
-        && write.containsBlock(block);
+        && block >= write.firstBlock()
+        && block < write.firstBlock() + write.blockCount();
   }
 
   private NavigableSet<Long> getTrimSequences(int block) {

@@ -18,7 +18,6 @@ public final class HistoryChecker {
     }
     PauseChecker.checkCalls(calls, violations::add);
     CutoverChecker.checkCalls(calls, violations::add);
-    RepairChecker.checkCalls(calls, violations::add);
     return violations;
   }
 }

@@ -7,7 +7,6 @@ import dev.mover.cli.cluster.LocalCluster;
 import dev.mover.cli.cluster.LocalNode;
 import dev.mover.faults.load.LoadSpec;
 import dev.mover.runtime.DurableFiles;
-import dev.mover.runtime.tls.TlsTrust;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,12 +68,6 @@ public final class FaultRunCommand implements Callable<Integer> {
   int coldResourceCount;
 
   @Option(
-      names = "--imports",
-      description =
-          "Number of additional repositories that are imported repeatedly from a changing source.")
-  int importCount = 1;
-
-  @Option(
       names = "--output-directory",
       description = "Receives a subdirectory with each run's history, report and node logs.")
   Path outputDirectory = Path.of("target", "fault-runs");
@@ -90,9 +83,6 @@ public final class FaultRunCommand implements Callable<Integer> {
 
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every node.")
   Map<String, String> settings = new HashMap<>();
-
-  @Option(names = "--tls", description = "Require TLS on every listener of the local cluster.")
-  boolean tls;
 
   private final Set<String> haltedFailpoints = ConcurrentHashMap.newKeySet();
 
@@ -113,9 +103,6 @@ public final class FaultRunCommand implements Callable<Integer> {
         required = true,
         description = "File with an admin token of that cluster.")
     Path tokenFile = Path.of("");
-
-    @Option(names = "--ca-file", description = "CA certificate of that cluster, if it uses TLS.")
-    @Nullable Path caFile;
   }
 
   public static void main(String[] arguments) {
@@ -136,16 +123,14 @@ public final class FaultRunCommand implements Callable<Integer> {
         Files.createTempDirectory(Files.createDirectories(outputDirectory), "seed-" + seed + "-");
     System.out.println("seed " + seed + ": writing to " + directory);
     FaultRun run =
-        new FaultRun(
-            directory, seed, duration, new LoadSpec(thinkTime, coldResourceCount, importCount));
+        new FaultRun(directory, seed, duration, new LoadSpec(thinkTime, coldResourceCount));
     RunReport report =
         remote == null
             ? run.runLocally(
-                new FaultSpec(faultKinds, cutoverResourceCount, settings, haltedFailpoints, tls))
+                new FaultSpec(faultKinds, cutoverResourceCount, settings, haltedFailpoints))
             : run.runRemotely(
                 remote.urls.stream().map(ApiClient::parseGatewayUrl).toList(),
-                Files.readString(remote.tokenFile).strip(),
-                remote.caFile == null ? TlsTrust.SYSTEM : TlsTrust.fromCaFile(remote.caFile));
+                Files.readString(remote.tokenFile).strip());
     System.out.printf(
         "faults: %d %s%nfailpoints halted at: %d%ncalls: %s%ncutovers: %s%nmoves: %s%nviolations: %d%n",
         report.faultCount(),

@@ -10,11 +10,9 @@ import java.util.Set;
  * @param cutoverResourceCount the number of additional resources with a {@link CutoverNemesis}
  * @param settings cluster settings that override those of the seed
  * @param haltedFailpoints a thread-safe set to which the run adds; halts prefer other failpoints
- * @param tls whether every listener requires TLS
  */
 record FaultSpec(
     Set<FaultKind> kinds,
     int cutoverResourceCount,
     Map<String, String> settings,
-    Set<String> haltedFailpoints,
-    boolean tls) {}
+    Set<String> haltedFailpoints) {}

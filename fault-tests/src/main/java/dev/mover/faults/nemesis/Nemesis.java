@@ -30,25 +30,22 @@ final class Nemesis {
   private static final int MAX_GAP_MILLIS = 8000;
 
   private final FaultCluster cluster;
-  private volatile NodeGroup group;
+  private final NodeGroup group;
   private final Random random;
   private final History history;
   private final Set<String> haltedFailpoints;
-  private final ReplicaCorruptor corruptor;
 
   Nemesis(
       FaultCluster cluster,
       NodeGroup group,
       Random random,
       History history,
-      Set<String> haltedFailpoints,
-      ReplicaCorruptor corruptor) {
+      Set<String> haltedFailpoints) {
     this.cluster = cluster;
     this.group = group;
     this.random = random;
     this.history = history;
     this.haltedFailpoints = haltedFailpoints;
-    this.corruptor = corruptor;
   }
 
   /**
@@ -92,9 +89,6 @@ final class Nemesis {
 
   private void injectAndRestart(FaultInjector injector, FaultKind kind) throws IOException {
     injector.injectFault(kind);
-    if (kind == FaultKind.REPLACE_NODE) {
-      group = new NodeGroup(group.name(), group.role(), cluster.getMemberIds(group.name()));
-    }
     if (kind == FaultKind.WIPE_DISK && group.role() == NodeRole.STORAGE && random.nextInt(3) == 0) {
       for (String nodeId : group.nodeIds()) {
         if (!cluster.isRunning(nodeId)) {
@@ -136,11 +130,11 @@ final class Nemesis {
 
   private FaultInjector createInjector() {
     return new FaultInjector(
-        cluster, group, new Random(random.nextLong()), history, haltedFailpoints, corruptor);
+        cluster, group, new Random(random.nextLong()), history, haltedFailpoints);
   }
 
   private boolean isApplicable(FaultKind kind) {
-    return kind.isApplicable(group);
+    return group.hasReplicatedLog() || !kind.requiresReplicatedLog();
   }
 
   private FaultKind drawFault(Predicate<FaultKind> filter) {

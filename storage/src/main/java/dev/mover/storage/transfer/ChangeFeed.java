@@ -156,9 +156,6 @@ public final class ChangeFeed {
             handle.getStore().getVersionedDigest(),
             request.getBaseVersion());
       }
-      if (ChangeRanges.exceedsBulkCopy(response)) {
-        response.clearRange().clearRemainingBytes();
-      }
       if (response.hasRange() && request.getIncludeReceipts()) {
         long endVersion = request.getBaseVersion() + response.getRange().getChangesCount();
         response.setReceipts(state.getRecords().getReceipts(record.getId()).getHistory(endVersion));

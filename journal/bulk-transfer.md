@@ -49,8 +49,9 @@ A namespace of only tiny resources still gets all 256.
 - Packs have one checksum per chunk of many pieces. Pieces are fetched in file order and their CRC32C values are concatenated, so that no chunk is
   read back for its check and an interruption loses at most two chunks.
 - A volume of 8 MiB under a ceiling of 1 MiB/s neither moved nor reported "cannot converge" in five minutes. The first guess was that each pass is longer
-  than the last, so one pass under a limit that leaves a larger remainder now suffices for the report. That alone changed nothing: the move was replaying over 200 MB
-  of overwrites from its first seconds. The source now asks for another bulk copy when its changes exceed 64 MiB and twice the copy's size.
+  than the last, so one pass under a limit that leaves a larger remainder now suffices for the report. That changed nothing. The second guess, a replay of over 200 MB
+  of overwrites, was wrong too: the source retains only 64 MiB, so its fix (`6db646a`) could never run. A trace then showed the cycle. The remainder grew from 40 MiB until
+  the source dropped changes, and the restage that followed was not counted as falling behind. It now is.
 - Two cases of `DiskFailureTest` assumed that every source member sends. They now count the bytes that each destination member receives, and stop the copy at the receivers.
 
 ## The limit on uncapped links

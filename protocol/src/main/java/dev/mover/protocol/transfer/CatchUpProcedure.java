@@ -68,6 +68,7 @@ public final class CatchUpProcedure {
   private long passEndVersion;
   private int stepCount;
   private int completeCount;
+  private boolean hadRemainder;
 
   /** {@code isAppendOnly} means that the source is paused, so that the round must be short. */
   public CatchUpProcedure(CopyId copy, boolean isAppendOnly, Convergence convergence) {
@@ -89,6 +90,7 @@ public final class CatchUpProcedure {
     if (response.getDeferred()) {
       return;
     }
+    hadRemainder = changes.getRemainingBytes() > 0;
     changes = response;
     if (changes.getGateClosed()) {
       gateClosedNanos = OptionalLong.of(requestNanos);
@@ -162,7 +164,9 @@ public final class CatchUpProcedure {
     if (record.getState() != CopyState.STAGING) {
       return finishRound(/* isCaughtUp= */ false, nowNanos);
     }
-    stepCount++;
+    if (stepCount++ == 0) {
+      startMeasurement(nowNanos);
+    }
     restored = null;
     return Copies.isVerified(record)
         ? new Action.FetchChanges(record.getVersion(), /* includeReceipts= */ false)
@@ -175,9 +179,13 @@ public final class CatchUpProcedure {
           TransferFailure.createTransient(
               "the remainder needs a bulk copy, which does not fit a pause"));
     }
+    startMeasurement(nowNanos);
+    return new Action.CopyInBulk();
+  }
+
+  private void startMeasurement(long nowNanos) {
     stepStartNanos = nowNanos;
     stepStartBytes = convergence.getTransferredBytes();
-    return new Action.CopyInBulk();
   }
 
   private Action planVerify(NamespaceCommand.Builder command, BulkCopyOutcome.Copied copied) {
@@ -197,13 +205,17 @@ public final class CatchUpProcedure {
 
   /** A rejected Restage means that the copy has advanced, so the result is irrelevant. */
   private void acceptRestage(long nowNanos) {
-    if (restored == null) {
-      action = planBulkCopy(nowNanos);
+    long copiedBytes = convergence.getTransferredBytes() - stepStartBytes;
+    if (restored != null) {
+      convergence.recordObsoleteRestore(copiedBytes, nowNanos - stepStartNanos);
+      action = null;
       return;
     }
-    convergence.recordObsoleteRestore(
-        convergence.getTransferredBytes() - stepStartBytes, nowNanos - stepStartNanos);
-    action = null;
+    // Without an earlier remainder, a payload or a new source leader is the cause, not the writers.
+    if (hadRemainder) {
+      convergence.recordDroppedChanges(copiedBytes, nowNanos - stepStartNanos);
+    }
+    action = planBulkCopy(nowNanos);
   }
 
   private boolean differsFromSource(long version, ByteString digest) {

@@ -103,6 +103,12 @@ public final class Convergence {
     previousRestoreBytes = copiedBytes;
   }
 
+  /** Records that the source dropped changes while the copy was still appending earlier ones. */
+  synchronized void recordDroppedChanges(long copiedBytes, long elapsedNanos) {
+    grewDespiteLimit = isPassLimited && elapsedNanos >= MIN_GROWTH_WINDOW_NANOS;
+    reduceLimit(copiedBytes, elapsedNanos);
+  }
+
   /**
    * Removes the limit once the destination has caught up. The cutover may still fail, so the
    * reductions keep counting toward {@link #cannotConverge}.

@@ -62,6 +62,19 @@ class ConvergenceTest {
   }
 
   @Test
+  void droppedChangesLimitWritersAndAreThenReported() {
+    convergence.recordRemainder(40 * MIB, 32 * SECOND_NANOS);
+    convergence.recordDroppedChanges(48 * MIB, 48 * SECOND_NANOS);
+    assertThat(convergence.getWriterLimitBytesPerSecond()).isEqualTo(MIB / 2);
+    assertThat(convergence.cannotConverge()).isFalse();
+
+    convergence.recordRemainder(0, 64 * SECOND_NANOS);
+    convergence.recordRemainder(44 * MIB, 80 * SECOND_NANOS);
+    convergence.recordDroppedChanges(48 * MIB, 48 * SECOND_NANOS);
+    assertThat(convergence.cannotConverge()).isTrue();
+  }
+
+  @Test
   void aFailedCutoverDoesNotRepeatTheReductions() {
     for (int count = 0; count < 5; count++) {
       convergence.recordObsoleteRestore(64 * MIB, 8 * SECOND_NANOS);

@@ -182,13 +182,15 @@ public final class FaultCluster implements Closeable {
   public void close() throws IOException {
     try (network;
         rpcClient) {
-      cluster.kill();
+      killAllNodes();
       Runtime.getRuntime().removeShutdownHook(shutdownHook);
     }
   }
 
   private void killAllNodes() {
     try {
+      // A command in another process may have added nodes.
+      cluster.reloadNodes();
       cluster.kill();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -172,6 +172,10 @@ class DelayedRequestTest extends ScheduleTestBase {
     try (ResourceConnection connection = resource.connectWriter(gatewayIndex)) {
       // The gateway learns the source's leader and version from this write.
       resource.writeKey(connection, resource.allocateKey());
+      if (connection instanceof RepositoryConnection repository) {
+        // After the failpoint, a multiplexed push may wait for a ping and never enter the network.
+        repository.enableChunkedPushes();
+      }
       Breakpoint send = cluster.armFailpoint(gatewayIds, "gateway.before-send", Action.BLOCK);
       CompletableFuture<Optional<IOException>> write =
           Tasks.startCall(() -> resource.tryWriteKey(connection, key));

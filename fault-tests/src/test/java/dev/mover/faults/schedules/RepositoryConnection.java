@@ -17,12 +17,18 @@ final class RepositoryConnection implements ResourceConnection {
   private final String name;
   private final Map<ObjectId, Long> valuesByCommit;
   private final Map<String, ObjectId> knownRefs = new HashMap<>();
+  private volatile boolean sendsChunkedPushes;
 
   /** All connections to one repository share {@code valuesByCommit}. */
   RepositoryConnection(SmartHttpClient client, String name, Map<ObjectId, Long> valuesByCommit) {
     this.client = client;
     this.name = name;
     this.valuesByCommit = valuesByCommit;
+  }
+
+  /** A gateway streams a push that has no Content-Length. */
+  void enableChunkedPushes() {
+    sendsChunkedPushes = true;
   }
 
   /** Overwriting a key requires that this connection has read or written its current value. */
@@ -36,8 +42,11 @@ final class RepositoryConnection implements ResourceConnection {
     SmartHttpClient.RefCommand command =
         new SmartHttpClient.RefCommand(
             ref, knownRefs.getOrDefault(ref, ObjectId.zeroId()), commit.commitId());
-    Map<String, String> rejections =
-        client.push(name, List.of(command), new SmartHttpClient.BufferedPack(commit.pack()));
+    SmartHttpClient.PackSource pack =
+        sendsChunkedPushes
+            ? commit.pack()::writeTo
+            : new SmartHttpClient.BufferedPack(commit.pack());
+    Map<String, String> rejections = client.push(name, List.of(command), pack);
     if (!rejections.isEmpty()) {
       throw new IOException("the push was rejected: " + rejections);
     }

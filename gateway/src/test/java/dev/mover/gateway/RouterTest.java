@@ -18,11 +18,11 @@ import dev.mover.protocol.ResourceRoute;
 import dev.mover.protocol.Route;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.WriterFence;
+import dev.mover.protocol.routing.FailureReason;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.Conditions;
 import dev.mover.storage.WriteCredentials;
 import dev.mover.storage.spi.AccessException;
-import dev.mover.storage.spi.AccessException.Reason;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -184,7 +184,7 @@ class RouterTest {
 
   @ParameterizedTest
   @CsvSource({"CLOSED,NOT_FOUND", "FENCED,FENCED", "INVALID,INVALID"})
-  void reportsADefiniteRefusal(Status status, Reason expected) {
+  void reportsADefiniteRefusal(Status status, FailureReason expected) {
     cluster.source.setReplies(replyWith(status, 1));
 
     assertWriteFails(expected);
@@ -198,7 +198,7 @@ class RouterTest {
     "RECEIPT_EVICTED,UNKNOWN_OUTCOME",
     "FENCED,FENCED"
   })
-  void keepsAnUnknownOutcomeAcrossCutoverUnlessFenced(Status status, Reason expected) {
+  void keepsAnUnknownOutcomeAcrossCutoverUnlessFenced(Status status, FailureReason expected) {
     cluster.source.setReplies(
         failWith(RpcException.Status.INTERNAL), replyWith(Status.MOVED, SEALED));
     cluster.destination.setReplies(replyWith(status, 90), replyWith(Status.OK, 91));
@@ -212,7 +212,7 @@ class RouterTest {
     router = cluster.createRouter(SHORT_HOLD);
     cluster.source.close();
 
-    assertWriteFails(Reason.UNAVAILABLE);
+    assertWriteFails(FailureReason.UNAVAILABLE);
   }
 
   @Test
@@ -221,7 +221,7 @@ class RouterTest {
     CompletableFuture<AccessResponse> response = new CompletableFuture<>();
     cluster.source.setReplies(response::join);
 
-    assertWriteFails(Reason.UNKNOWN_OUTCOME);
+    assertWriteFails(FailureReason.UNKNOWN_OUTCOME);
     response.complete(AccessResponse.getDefaultInstance());
   }
 
@@ -347,7 +347,7 @@ class RouterTest {
     router.write(RESOURCE_ID, WriterFence.getDefaultInstance(), BODY::writeTo);
   }
 
-  private void assertWriteFails(Reason expected) {
+  private void assertWriteFails(FailureReason expected) {
     assertThatThrownBy(this::sendWrite)
         .isInstanceOfSatisfying(
             AccessException.class, failure -> assertThat(failure.getReason()).isEqualTo(expected));

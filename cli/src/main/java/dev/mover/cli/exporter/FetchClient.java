@@ -3,10 +3,10 @@ package dev.mover.cli.exporter;
 import com.google.common.base.Splitter;
 import com.google.common.io.CountingInputStream;
 import dev.mover.cli.api.ApiClient;
+import dev.mover.cli.api.UploadPackCommands;
 import dev.mover.git.wire.PacketLines;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.transport.PacketLineOut;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one repository through a gateway with version 2 of git's protocol. Not thread-safe. */
@@ -102,18 +101,7 @@ final class FetchClient {
     HttpURLConnection connection =
         client.openAuthorizedConnection("/" + repository.name() + ".git/git-upload-pack");
     connection.setReadTimeout(Math.toIntExact(INACTIVITY_TIMEOUT.toMillis()));
-    connection.setRequestProperty("Content-Type", "application/x-git-upload-pack-request");
-    connection.setRequestProperty("Git-Protocol", "version=2");
-    connection.setDoOutput(true);
-    try (OutputStream body = connection.getOutputStream()) {
-      PacketLines.writeLine(body, "command=" + command);
-      new PacketLineOut(body).writeDelim();
-      for (String argument : arguments) {
-        PacketLines.writeLine(body, argument);
-      }
-      PacketLines.writeFlush(body);
-    }
-    return ApiClient.openSuccessfulBody(connection);
+    return UploadPackCommands.sendCommand(connection, command, arguments);
   }
 
   private static @Nullable String readLine(InputStream response) throws IOException {

@@ -5,13 +5,13 @@ import com.google.common.base.Splitter;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.api.ApiException;
 import dev.mover.cli.api.RequestFields;
+import dev.mover.cli.api.UploadPackCommands;
 import dev.mover.git.wire.PacketLines;
 import dev.mover.storage.spi.ResourceAccess.RequestBody;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -29,10 +29,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RemoteRepository implements PushTarget {
   private static final String TARGET_ATTRIBUTE = "symref-target:";
-
-  /** Only protocol version 2 reports the target of an unborn HEAD. */
-  private static final String LIST_REQUEST =
-      "0014command=ls-refs\n0001000csymrefs\n000bunborn\n0000";
 
   /** The remote refs and HEAD, and separately the commits of the completed stages. */
   record Advertisement(SourceRefs refs, Set<ObjectId> checkpoints) {}
@@ -113,16 +109,12 @@ final class RemoteRepository implements PushTarget {
   Advertisement listRefs() throws IOException {
     HttpURLConnection connection =
         client.openAuthorizedConnection("/" + name + ".git/git-upload-pack");
-    connection.setRequestProperty("Content-Type", "application/x-git-upload-pack-request");
-    connection.setRequestProperty("Git-Protocol", "version=2");
-    connection.setDoOutput(true);
-    try (OutputStream body = connection.getOutputStream()) {
-      body.write(LIST_REQUEST.getBytes(StandardCharsets.US_ASCII));
-    }
     SortedMap<String, ObjectId> refs = new TreeMap<>();
     Set<ObjectId> checkpoints = new HashSet<>();
     String headTarget = "";
-    try (InputStream response = ApiClient.openSuccessfulBody(connection)) {
+    // Only protocol version 2 reports the target of an unborn HEAD.
+    try (InputStream response =
+        UploadPackCommands.sendCommand(connection, "ls-refs", List.of("symrefs", "unborn"))) {
       for (String line : readSection(response)) {
         List<String> fields = Splitter.on(' ').splitToList(line);
         if (fields.get(1).equals(Constants.HEAD)) {

@@ -14,6 +14,7 @@ import dev.mover.git.wire.GitRequests;
 import dev.mover.git.wire.PacketLines;
 import dev.mover.git.wire.PushRequest;
 import dev.mover.protocol.ReplicaReport;
+import dev.mover.protocol.routing.FailureReason;
 import dev.mover.rpc.RpcCall;
 import dev.mover.storage.spi.AccessException;
 import dev.mover.storage.spi.ResourceAccess;
@@ -64,7 +65,7 @@ record RepositoryRecovery(
           "the current repository, since no replica has the sealed refs; later pushes appear too",
           readCurrentRefs(router, copy.move().getResourceId()));
     } catch (AccessException e) {
-      if (e.getReason() != AccessException.Reason.NOT_FOUND) {
+      if (e.getReason() != FailureReason.NOT_FOUND) {
         throw e;
       }
       return new RepositoryRecovery(

@@ -16,6 +16,7 @@ import dev.mover.protocol.ResourceRoute;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.WriterFence;
 import dev.mover.protocol.namespace.Admission;
+import dev.mover.protocol.routing.FailureReason;
 import dev.mover.storage.spi.AccessException;
 import java.io.IOException;
 import java.util.List;
@@ -117,7 +118,7 @@ final class ResourceWriteRoutes {
     try {
       attributes = router.attachForImport(volume.getId(), isForced);
     } catch (AccessException e) {
-      if (e.getReason() != AccessException.Reason.FENCED) {
+      if (e.getReason() != FailureReason.FENCED) {
         throw e;
       }
       throw HttpError.refused(

@@ -8,16 +8,15 @@ import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.Route;
+import dev.mover.protocol.routing.FailureReason;
 import dev.mover.protocol.routing.ReplayProcedure;
 import dev.mover.protocol.routing.ReplayProcedure.Action;
-import dev.mover.protocol.routing.ReplayProcedure.FailureReason;
 import dev.mover.rpc.GroupClient;
 import dev.mover.rpc.NamespaceLocator;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.StorageMethods;
 import dev.mover.runtime.Failpoints;
 import dev.mover.storage.spi.AccessException;
-import dev.mover.storage.spi.AccessException.Reason;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -277,15 +276,7 @@ final class RoutedRequest {
   }
 
   private static AccessException toException(Action.Fail failure) {
-    Reason reason =
-        switch (failure.reason()) {
-          case NOT_FOUND -> Reason.NOT_FOUND;
-          case FENCED -> Reason.FENCED;
-          case INVALID -> Reason.INVALID;
-          case UNAVAILABLE -> Reason.UNAVAILABLE;
-          case UNKNOWN_OUTCOME -> Reason.UNKNOWN_OUTCOME;
-        };
-    return new AccessException(reason, failure.message());
+    return new AccessException(failure.reason(), failure.message());
   }
 
   private GroupClient getGroupClient() {

@@ -15,6 +15,7 @@ import dev.mover.gateway.routing.Router;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceRoute;
+import dev.mover.protocol.routing.FailureReason;
 import dev.mover.storage.spi.AccessException;
 import dev.mover.storage.spi.ResourceAccess;
 import java.io.IOException;
@@ -151,7 +152,7 @@ public final class GitService implements HttpService {
 
   /** Every git operation starts with an advertisement, so that is where a stale name is retried. */
   private static boolean mayHaveStaleName(GitRequest request, AccessException refusal) {
-    return refusal.getReason() == AccessException.Reason.NOT_FOUND
+    return refusal.getReason() == FailureReason.NOT_FOUND
         && request.path().endpoint() == GitPath.Endpoint.ADVERTISEMENT
         && request.claims().coversAllResources();
   }

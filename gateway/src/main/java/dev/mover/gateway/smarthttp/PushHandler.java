@@ -12,6 +12,7 @@ import dev.mover.git.wire.GitRequests;
 import dev.mover.git.wire.PushReport;
 import dev.mover.git.wire.PushRequest;
 import dev.mover.protocol.ResourceRoute;
+import dev.mover.protocol.routing.FailureReason;
 import dev.mover.rpc.RpcClient;
 import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.storage.spi.AccessException;
@@ -230,7 +231,7 @@ public final class PushHandler implements Closeable {
       LOGGER.warn("{} resource_id={} failed: {}", exchange.describeForLog(), resourceId, message);
       message += "; request_id=" + exchange.getRequestId();
     }
-    if (failure.getReason() == AccessException.Reason.INVALID) {
+    if (failure.getReason() == FailureReason.INVALID) {
       PushReport.writeUnpackError(request, message, report);
     } else {
       PushReport.writeRefusal(request, message, report);

@@ -27,15 +27,6 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 public final class ReplayProcedure {
-  /** With any reason but {@link #UNKNOWN_OUTCOME}, the write was not and never will be applied. */
-  public enum FailureReason {
-    NOT_FOUND,
-    FENCED,
-    INVALID,
-    UNAVAILABLE,
-    UNKNOWN_OUTCOME
-  }
-
   public sealed interface Action {
     /** Sends the next attempt at once. */
     record Replay() implements Action {}

@@ -2,6 +2,7 @@ package dev.mover.volume.nbd;
 
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.WriterFence;
+import dev.mover.protocol.routing.FailureReason;
 import dev.mover.storage.spi.AccessException;
 import dev.mover.storage.spi.ResourceAccess;
 import dev.mover.volume.BlockWrite;
@@ -49,7 +50,7 @@ final class WriteSession {
     try {
       if (ended) {
         throw new AccessException(
-            AccessException.Reason.FENCED,
+            FailureReason.FENCED,
             "session %d of attachment %d has ended"
                 .formatted(fence.getSession(), fence.getAttachment()));
       }

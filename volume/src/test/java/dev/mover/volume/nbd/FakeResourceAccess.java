@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.mover.protocol.Attributes;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.WriterFence;
+import dev.mover.protocol.routing.FailureReason;
 import dev.mover.storage.spi.AccessException;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.PreparedWrite;
@@ -77,7 +78,7 @@ final class FakeResourceAccess implements ResourceAccess {
     if (hold != null) {
       hold.arrival.complete(() -> commitWrite(fence, prepared));
       if (!hold.release.join()) {
-        throw new AccessException(AccessException.Reason.UNKNOWN_OUTCOME, "injected timeout");
+        throw new AccessException(FailureReason.UNKNOWN_OUTCOME, "injected timeout");
       }
     }
     return commitWrite(fence, prepared);
@@ -109,7 +110,7 @@ final class FakeResourceAccess implements ResourceAccess {
     try {
       return new ByteArrayInputStream(volume.serveRead(body));
     } catch (CorruptCopyException e) {
-      throw new AccessException(AccessException.Reason.UNAVAILABLE, e.toString());
+      throw new AccessException(FailureReason.UNAVAILABLE, e.toString());
     }
   }
 
@@ -122,7 +123,7 @@ final class FakeResourceAccess implements ResourceAccess {
 
   private static void checkFence(boolean isCurrent) throws AccessException {
     if (!isCurrent) {
-      throw new AccessException(AccessException.Reason.FENCED, "the fence is not current");
+      throw new AccessException(FailureReason.FENCED, "the fence is not current");
     }
   }
 }

@@ -1,0 +1,244 @@
+package dev.mover.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Repeats, follows and finalizes the import of a source that keeps receiving pushes. */
+final class LiveImportTest extends ImportTestBase {
+  @Test
+  void repeatSendsOnlyUpdatesRewindsDeletionsAndHead() throws Exception {
+    Path work = createRepository("work");
+    commitRandomFile(work, "large", 300_000);
+    runScript(work, "git branch rewound; git branch swapped; git tag deleted");
+    String command = "repo import " + work + " --name live/incremental";
+    runner.runJson(command);
+    runScript(
+        work,
+        """
+        git branch -f rewound HEAD~; git branch -m swapped swapped/below; git tag -d deleted
+        git checkout -b next; git commit --allow-empty -m next; git branch -D trunk
+        """);
+
+    assertThat(runner.runJson(command).at("/0/sentBytes").asLong()).isBetween(1L, 2_000L);
+    assertReplicaMatches("live/incremental", work);
+
+    runGit(work, "update-ref -d refs/heads/next");
+    runner.runJson(command);
+    assertReplicaMatches("live/incremental", work);
+    assertThat(runner.runJson(command).at("/0/status").asText()).isEqualTo("UNCHANGED");
+
+    Files.writeString(work.resolve(".git/refs/heads/rewound"), "");
+    assertThat(runner.runCommand(command).standardError()).contains("is corrupt in the source");
+    assertThat(runGit(getReplicaPath("live/incremental"), "branch")).contains("rewound");
+  }
+
+  @Test
+  void repeatKeepsAPushToMoverAndRefusesAConflict() throws Exception {
+    Path work = createRepository("work");
+    runScript(work, "git branch deleted; git clone . ../client");
+    String command = "repo import " + work + " --name live/conflict";
+    runner.runJson(command);
+    Path client = directory.resolve("client");
+    commitRandomFile(client, "accepted", 10);
+    runGit(client, "push " + formatAuthorizedUrl("live/conflict") + " trunk :deleted");
+    runGit(work, "tag later");
+
+    assertThat(runner.runJson(command).at("/0/warnings/0").asText())
+        .isEqualTo("changed in mover and kept: refs/heads/deleted, refs/heads/trunk");
+    commitRandomFile(work, "conflicting", 10);
+    runner.assertFailure(command + " --finalize", 1, "refs/heads/trunk changed in both");
+
+    Path replica = getReplicaPath("live/conflict");
+    assertThat(runGit(replica, "rev-parse trunk")).isEqualTo(runGit(client, "rev-parse trunk"));
+    assertThat(runGit(replica, "for-each-ref")).contains("later").doesNotContain("deleted");
+    commitRandomFile(work, "still-writable", 10);
+  }
+
+  @Test
+  void adoptsADestinationWithoutABaselineOnlyByFastForward() throws Exception {
+    Path work = createRepository("work");
+    String command = "repo import " + work + " --name live/adopted --state-dir " + directory;
+    runner.runJson(command + "/first");
+    commitRandomFile(work, "second", 10);
+
+    runner.assertFailure(command + "/second", 1, "--adopt");
+    runner.runJson(command + "/second --adopt");
+    assertReplicaMatches("live/adopted", work);
+    runGit(work, "commit --amend -m rewritten");
+    runner.assertFailure(command + "/third --adopt", 1, "does not contain its value");
+  }
+
+  @Test
+  void finalStepImportsATransactionThatHasPassedTheFence() throws Exception {
+    Path source = createServedRepository("reference-transaction");
+    CompletableFuture<String> push = startSuspendedPush();
+    String command = "repo import " + source + " --name live/in-flight --finalize";
+    var finalStep =
+        CompletableFuture.supplyAsync(
+            () -> runner.runCommand(command + " --public-url https://git.example.invalid"),
+            Thread::startVirtualThread);
+    waitForFile("source.git/mover-import/block.*");
+    assertThat(runPush("HEAD:refs/heads/other")).contains("briefly read-only", "status=1");
+
+    Files.createFile(directory.resolve("resume"));
+
+    assertThat(push.get()).contains("status=0");
+    assertThat(finalStep.get().standardOutput()).contains("FINALIZED");
+    assertThat(runGit(source, "log trunk")).contains("pushed");
+    assertReplicaMatches("live/in-flight", source);
+    assertThat(runPush("HEAD:refs/heads/other"))
+        .contains("moved to https://git.example.invalid/live/in-flight.git", "status=1");
+    assertThat(runner.runJson(command).at("/0/status").asText()).isEqualTo("FINALIZED");
+    assertThat(runner.runCommand(command.replace("in-flight", "again")).standardError())
+        .contains("has already moved");
+
+    runGit(source, "-c core.hooksPath=/dev/null tag bypass trunk");
+    assertThat(runner.runCommand(command).standardError()).contains("a writer bypasses its hooks");
+    assertReplicaMatches("live/in-flight", source);
+  }
+
+  @Test
+  void finalStepRefusesAPushThatHasPassedPreReceive() throws Exception {
+    Path source = createServedRepository("pre-receive");
+    CompletableFuture<String> push = startSuspendedPush();
+
+    runner.runJson("repo import " + source + " --name live/late --finalize");
+    Files.createFile(directory.resolve("resume"));
+
+    assertThat(push.get()).contains("has moved to").doesNotContain("status=0");
+    assertReplicaMatches("live/late", source);
+  }
+
+  @Test
+  void expiredBlockAdmitsPushesAndCannotBeCommitted() throws Exception {
+    Path source = createServedRepository("unused");
+    Path lockFile = Files.createFile(source.resolve("refs/heads/stale.lock"));
+    String command = "repo import " + source + " --name live/expired --finalize";
+    assertThat(runner.runCommand(command + " --block-timeout 10ms").standardError())
+        .contains("stale.lock was held");
+    Path expiredBlock = Files.createFile(source.resolve("mover-import/block.killed.1"));
+    assertThat(runPush("trunk")).contains("status=0");
+    assertThat(expiredBlock).doesNotExist();
+
+    var finalStep =
+        CompletableFuture.supplyAsync(() -> runner.runCommand(command), Thread::startVirtualThread);
+    waitForFile("source.git/mover-import/block.*");
+    runScript(source, "rm mover-import/block.*");
+    Files.delete(lockFile);
+
+    assertThat(finalStep.get().standardError()).contains("the write block expired");
+    assertThat(runPush("HEAD:refs/heads/other")).contains("status=0");
+    runner.runJson(command);
+    assertReplicaMatches("live/expired", source);
+  }
+
+  @Test
+  void sharedHooksKeepWorkingForOtherRepositories() throws Exception {
+    createRepository("work");
+    runScript(
+        directory,
+        """
+        mkdir shared
+        printf '#!/bin/sh\\n. "$(dirname "$0")/policy"\\n' >shared/dispatch
+        echo 'echo "ran $(basename "$0")"; ! grep forbidden' >shared/policy
+        chmod +x shared/dispatch; ln -s dispatch shared/pre-receive
+        for name in source other; do git clone --bare -c core.hooksPath=../shared work $name.git; done
+        """);
+
+    runner.runJson("repo import " + directory + "/source.git --name live/shared --finalize");
+
+    assertThat(runPush("HEAD:refs/heads/allowed")).contains("has moved to", "status=1");
+    String push = "git -C work push ../other.git HEAD:refs/heads/";
+    assertThat(runScript(directory, push + "allowed")).contains("ran pre-receive");
+    assertThat(runScript(directory, "! " + push + "forbidden")).contains("hook declined");
+  }
+
+  @Test
+  void followImportsChangesAndNewRepositoriesUntilAllAreFinalized() throws Exception {
+    Path first = createRepository("followed/first");
+    String command =
+        "repo import "
+            + directory.resolve("followed")
+            + " --name followed --state-dir "
+            + directory.resolve("state");
+    var follower =
+        CompletableFuture.supplyAsync(
+            () -> runner.runCommand(command + " --follow --interval 20ms"),
+            Thread::startVirtualThread);
+    waitForFile("state/*.json");
+    commitRandomFile(first, "later", 10);
+    Path second = Files.move(createRepository("second"), directory.resolve("followed/second"));
+
+    for (Path source : List.of(first, second)) {
+      waitUntil(
+          "git ls-remote %s | grep $(git -C %s rev-parse HEAD)"
+              .formatted(formatAuthorizedUrl("followed/" + source.getFileName()), source));
+    }
+    runner.runJson(command + " --finalize");
+
+    assertThat(follower.get().exitStatus()).isZero();
+  }
+
+  /** Creates source.git, whose hook waits for the file "resume", and a client one commit ahead. */
+  private Path createServedRepository(String hookName) throws Exception {
+    Path work = createRepository("work");
+    runGit(directory, "clone --bare work source.git");
+    commitRandomFile(work, "pushed", 10);
+    Path source = directory.resolve("source.git");
+    Files.writeString(
+        Files.createDirectories(source.resolve("hooks")).resolve(hookName),
+        """
+        #!/bin/sh
+        [ "${1:-prepared}" = prepared ] || exit 0
+        touch ../suspended
+        timeout 120 sh -c 'until [ -e ../resume ]; do sleep 0.02; done'
+        """);
+    runScript(source, "chmod +x hooks/" + hookName);
+    return source;
+  }
+
+  private CompletableFuture<String> startSuspendedPush() throws Exception {
+    CompletableFuture<String> push = new CompletableFuture<>();
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            push.complete(runPush("trunk"));
+          } catch (Exception e) {
+            push.completeExceptionally(e);
+          }
+        });
+    waitForFile("suspended");
+    return push;
+  }
+
+  private String runPush(String refspec) throws Exception {
+    return runScript(
+        directory, "set +e; git -C work push ../source.git " + refspec + "; echo status=$?");
+  }
+
+  private void waitForFile(String pattern) throws Exception {
+    waitUntil("ls " + pattern);
+  }
+
+  private void waitUntil(String condition) throws Exception {
+    runScript(
+        directory,
+        "until { " + condition + "; } &>/dev/null; do ((SECONDS < 60)); sleep 0.02; done");
+  }
+
+  private static String formatAuthorizedUrl(String name) throws IOException {
+    JsonNode status = runner.runJson("cluster status");
+    String token = runner.runJson("token create --scope write --resource *").get("token").asText();
+    return status.at("/gatewayUrls/0").asText().replace("://", "://x:" + token + "@")
+        + "/"
+        + name
+        + ".git";
+  }
+}

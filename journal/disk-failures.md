@@ -37,7 +37,7 @@ error at failpoints, not in a device.
 |---|---|
 | A call to the running survivor | MicroRaft cannot change its membership without a quorum, so the member would have to be restarted inside its process. Not built |
 | Offline, keeping the group id | A lost member that returned with a longer log would bring committed entries that the survivor has replaced. Not built |
-| Offline, with a new group id | Chosen. A returning member gets no valid probe reply from the survivor, so even both together never pass the recovery gate |
+| Offline, with a new group id | Chosen. A returning member gets no valid probe reply from the survivor, so even both together never pass the recovery barrier |
 
 The lost nodes stay as learners with unused disk ids. No command to add a member was needed: an empty disk rejoins, and
 `node replace` works.

@@ -33,7 +33,7 @@ Reused segments. Reuse creates the risks that the format answers:
 - **No truncation in place.** Overwriting a conflicting suffix could leave an old record aligned after a new one. An entry
   record instead replaces all entries from its index on, and each process starts a new segment.
 - **Torn tail or damage.** Each header stores the valid length of the previous segment, so only the newest segment may end
-  early. Damage there is equivalent to a rollback, which the recovery gate covers.
+  early. Damage there is equivalent to a rollback, which the recovery barrier covers.
 - **Term and vote are records too.** A vote costs one fdatasync, where replacing a file costs two syncs and a rename.
 - **Order is in the header**, so starting a reused segment needs no rename or directory sync on the write path.
 - **Each entry stores the commit index**, so a restart can apply the committed prefix without loading it into MicroRaft.

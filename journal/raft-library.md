@@ -4,7 +4,7 @@
 
 One host runs up to 180 members. Entries range from 2 KiB pushes to 8 MiB volume writes, on heaps of 512 MB to 1 GB.
 The state is terabytes of files, so a snapshot can be neither synchronous nor held in memory. A member must also be able
-to withhold votes and acknowledgements ([recovery-gate.md](recovery-gate.md)), which needs a seam between library and network.
+to withhold votes and acknowledgements ([recovery-barrier.md](recovery-barrier.md)), which needs a seam between library and network.
 
 ## Options
 
@@ -55,7 +55,7 @@ check each when the library is upgraded.
 | A member whose pre-vote is rejected for its low term keeps that term | * It adopts the reported term |
 | Learners count in the leader's check that it still has a quorum | * A second check counts voters |
 | Four voters commit with two | The old member is removed before the new one is promoted |
-| A snapshot is acknowledged when it is handled | `AppendGate` delivers it after the state transfer, and a heartbeat until then |
+| A snapshot is acknowledged when it is handled | `AppendReceiver` delivers it after the state transfer, and a heartbeat until then |
 | Restoring a member whose role differs between the initial and the snapshot membership uses the store before it is set | The snapshot's membership is passed as the initial one |
 
 A short heartbeat timeout would also have given a fast failover, but a 500 ms fsync stall on the followers would then

@@ -7,7 +7,7 @@ import java.util.Set;
 /**
  * What one member knows about its group.
  *
- * @param ready the member has passed the recovery gate and has caught up since it started
+ * @param ready the member has passed the recovery barrier and has caught up since it started
  * @param leader the member is ready and leads {@code term}
  * @param members the voters and learners, each node once
  * @param voterIds the node ids of the voters

@@ -25,12 +25,14 @@ public record RaftOptions(
     List<NodeAddress> peers,
     Settings settings,
     BiConsumer<String, Throwable> haltHandler) {
+  public static final int MAX_VOTER_COUNT = 3;
+
   public RaftOptions {
     Preconditions.checkArgument(
-        peers.size() <= MembershipManager.MAX_VOTER_COUNT,
+        peers.size() <= MAX_VOTER_COUNT,
         "peers has %s entries; a group has at most %s members",
         peers.size(),
-        MembershipManager.MAX_VOTER_COUNT);
+        MAX_VOTER_COUNT);
     peers = peers.isEmpty() ? List.of(localNode) : List.copyOf(peers);
   }
 

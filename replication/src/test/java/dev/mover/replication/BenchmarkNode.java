@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.ListValue;
 import com.google.protobuf.StringValue;
 import dev.mover.protocol.NodeAddress;
+import dev.mover.replication.group.RaftLog;
 import dev.mover.rpc.ClusterSecret;
 import dev.mover.rpc.RpcClient;
 import dev.mover.rpc.RpcMethod;

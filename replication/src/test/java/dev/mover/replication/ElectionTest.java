@@ -2,6 +2,13 @@ package dev.mover.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mover.replication.context.Lifecycle;
+import dev.mover.replication.microraft.Endpoint;
+import dev.mover.replication.microraft.MessageCodec;
+import dev.mover.replication.microraft.RaftCore;
+import dev.mover.replication.microraft.RaftExecutor;
+import dev.mover.replication.microraft.RaftModels;
+import dev.mover.replication.microraft.StoreAdapter;
 import dev.mover.replication.proto.AppendRequest;
 import dev.mover.replication.proto.ElectionRequest;
 import dev.mover.replication.proto.ElectionResponse;
@@ -34,7 +41,7 @@ class ElectionTest {
   private final BlockingQueue<RaftMessage> sentMessages = new LinkedBlockingQueue<>();
   private final BlockingQueue<Throwable> haltCauses = new LinkedBlockingQueue<>();
   private final Lifecycle lifecycle = new Lifecycle((_, cause) -> haltCauses.add(cause));
-  private final RaftThread thread = new RaftThread(lifecycle, () -> {});
+  private final RaftExecutor executor = new RaftExecutor(lifecycle, () -> {});
   private LogStore store;
   private RaftCore core;
 
@@ -53,16 +60,16 @@ class ElectionTest {
         new RaftCore(
             RaftModels.restoreState(store, VOTERS.getFirst()),
             new StoreAdapter(store, lifecycle),
-            thread,
+            executor,
             lifecycle,
             Duration.ofSeconds(2),
             (_, message) -> sentMessages.add(message));
-    thread.submit(core::start);
+    executor.submit(core::start);
   }
 
   @AfterEach
   void stopMember() throws IOException {
-    thread.close();
+    executor.close();
     store.close();
     assertThat(haltCauses).isEmpty();
   }
@@ -102,7 +109,7 @@ class ElectionTest {
         MessageCodec.decodeAppendRequest(
             new Endpoint(VOTERS.getLast()), 2, decreasingTerms.build());
 
-    CompletableFuture.runAsync(() -> core.handleMessage(request), thread::submit)
+    CompletableFuture.runAsync(() -> core.handleMessage(request), executor::submit)
         .get(60, TimeUnit.SECONDS);
 
     assertThat(haltCauses.poll()).rootCause().hasMessageContaining("term");
@@ -123,7 +130,7 @@ class ElectionTest {
               sentMessages.clear();
               return core.getTerm();
             },
-            thread::submit)
+            executor::submit)
         .get(60, TimeUnit.SECONDS);
   }
 }

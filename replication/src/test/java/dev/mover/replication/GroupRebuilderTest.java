@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mover.protocol.GroupStatus;
+import dev.mover.replication.recovery.GroupRebuilder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -41,7 +42,7 @@ final class GroupRebuilderTest {
 
       for (TestNode node : lostNodes) {
         group.waitUntil(
-            node.id + " waits at the recovery gate",
+            node.id + " waits at the recovery barrier",
             () -> group.getStatus(node).getAwaitedNodeIdsList().equals(List.of(survivor.id)));
         assertThat(group.getStatus(node).getPhase()).isEqualTo(GroupStatus.Phase.RECOVERING);
       }

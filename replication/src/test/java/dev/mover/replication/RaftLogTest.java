@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.mover.replication.apply.ProposalQueue;
 import dev.mover.rpc.RpcException;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mover.protocol.GroupStatus;
 import dev.mover.replication.proto.TermRequest;
+import dev.mover.replication.transport.PeerTransport;
 import dev.mover.rpc.RpcException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,7 +28,7 @@ class ReadIndexTest {
   @TempDir Path directory;
 
   @Test
-  void readCompletesWhileRaftThreadsOfFollowersAreBlockedAndOneIsPartitioned() throws Exception {
+  void readCompletesWhileRaftExecutorsOfFollowersAreBlockedAndOneIsPartitioned() throws Exception {
     try (TestGroup group = TestGroup.start(directory, 3, LONG_LEADER_TIMEOUT);
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       TestNode leader = group.waitForLeader();
@@ -40,7 +41,7 @@ class ReadIndexTest {
           executor.submit(() -> leader.getLog().propose(encodeCommand("payload", 0)));
       try {
         group.waitUntil(
-            "both Raft threads block",
+            "both Raft executors block",
             () -> locks.stream().allMatch(ReentrantLock::hasQueuedThreads));
         for (TestNode follower : followers) {
           follower.partitioned = true;

@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.Empty;
 import dev.mover.protocol.GroupStatus;
+import dev.mover.replication.context.Lifecycle;
+import dev.mover.replication.context.MemberContext;
 import dev.mover.replication.proto.MemberState;
+import dev.mover.replication.recovery.Prober;
+import dev.mover.replication.recovery.RecoveryBarrier;
 import dev.mover.replication.store.LogStore;
 import dev.mover.rpc.GroupMethods;
 import dev.mover.runtime.DurableFiles;
@@ -144,7 +148,7 @@ class RecoveryTest {
       List<String> expected = commitAndRollBack(group, rolledBack, lagging);
       rolledBack.start(state -> state.payloadsPresent = false);
       group.waitUntil(
-          "the gate is passed",
+          "the barrier is passed",
           () -> group.getStatus(rolledBack).getLeaderNodeId().equals(leader.id));
       assertThat(rolledBack.getLog().getStatus().ready()).isFalse();
       leader.crash();
@@ -168,7 +172,7 @@ class RecoveryTest {
         MemberContext context =
             new MemberContext(options, store, new Lifecycle(options.haltHandler()), group.client);
         group.waitUntil(
-            "the gate is passed", new RecoveryGate(context, new Prober(context))::tryPass);
+            "the barrier is passed", new RecoveryBarrier(context, new Prober(context))::tryPass);
         assertThat(store.getState().getTerm()).isEqualTo(term);
         assertThat(store.getState().getVotedDiskId()).isEqualTo(context.getDiskId());
       }

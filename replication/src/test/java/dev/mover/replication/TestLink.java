@@ -1,6 +1,7 @@
 package dev.mover.replication;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.mover.replication.context.Lifecycle;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,5 +1,6 @@
 package dev.mover.replication;
 
+import dev.mover.replication.group.RaftLog;
 import dev.mover.rpc.RpcClient;
 import dev.mover.rpc.RpcServer;
 import dev.mover.runtime.DurableFiles;

@@ -33,7 +33,7 @@ final class TestStateMachine implements ReplicatedStateMachine<Integer> {
   volatile boolean checkpointGivesUp;
   volatile Supplier<List<String>> missingData = List::of;
 
-  /** The Raft thread blocks in {@link #ensurePayloads} while a test holds this lock. */
+  /** The Raft executor blocks in {@link #ensurePayloads} while a test holds this lock. */
   final ReentrantLock payloadLock = new ReentrantLock();
 
   TestStateMachine(Path file, Function<String, Path> checkpointFileOfNode) throws IOException {

@@ -1,0 +1,226 @@
+package dev.mover.replication.apply;
+
+import com.google.common.base.Preconditions;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import dev.mover.protocol.NodeAddress;
+import dev.mover.replication.ReplicatedLog;
+import dev.mover.replication.ReplicatedStateMachine;
+import dev.mover.replication.context.Futures;
+import dev.mover.replication.context.MemberContext;
+import dev.mover.replication.store.LogStore;
+import dev.mover.replication.store.StoredEntry;
+import dev.mover.rpc.RpcException;
+import dev.mover.runtime.Failpoints;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The apply thread. It reads committed entries from the store, so its backlog is on disk, and it
+ * also starts checkpoints and runs state transfers. Any failure but that of a transfer halts.
+ */
+public final class Applier<R> implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
+  private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
+  private static final long MAX_STEP_BYTES = 1 << 20;
+
+  private record Transfer(NodeAddress peer, long minimumIndex) {}
+
+  private final MemberContext context;
+  private final ReplicatedStateMachine<R> stateMachine;
+  private final ProposalQueue<R> proposals;
+  private final Checkpointer checkpointer;
+  private final Semaphore wakeups = new Semaphore(0);
+  private final ConcurrentNavigableMap<Long, CompletableFuture<Long>> waiters =
+      new ConcurrentSkipListMap<>();
+  private volatile @Nullable Transfer requestedTransfer;
+  private volatile @Nullable Thread thread;
+  private volatile long appliedIndex;
+
+  public Applier(
+      MemberContext context, ReplicatedStateMachine<R> stateMachine, ProposalQueue<R> proposals) {
+    this.context = context;
+    this.stateMachine = stateMachine;
+    this.proposals = proposals;
+    checkpointer = new Checkpointer(context, stateMachine, wakeups::release);
+    appliedIndex = stateMachine.getDurableIndex();
+  }
+
+  public void start() {
+    thread = context.lifecycle().startThread("raft-apply", this::runLoop);
+  }
+
+  public ReplicatedStateMachine<R> getStateMachine() {
+    return stateMachine;
+  }
+
+  public long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  /** Returns the state machine's durable index without calling it, so it never blocks. */
+  public long getDurableIndex() {
+    return checkpointer.getDurableIndex();
+  }
+
+  public void wakeUp() {
+    if (wakeups.availablePermits() == 0) {
+      wakeups.release();
+    }
+  }
+
+  public void requestCheckpoint() {
+    checkpointer.requestCheckpoint();
+    wakeUp();
+  }
+
+  /** Asks for one attempt to copy the state of {@code peer}. */
+  public void requestTransfer(NodeAddress peer, long minimumIndex) {
+    requestedTransfer = new Transfer(peer, minimumIndex);
+    wakeUp();
+  }
+
+  public void awaitApplied(long index, Duration timeout) throws IOException {
+    if (appliedIndex < index) {
+      CompletableFuture<Long> waiter =
+          waiters.computeIfAbsent(index, _ -> new CompletableFuture<>());
+      completeWaiters();
+      context.lifecycle().checkRunning();
+      Futures.awaitResult(waiter, timeout, "waiting for log index " + index);
+    }
+  }
+
+  /** See {@link ReplicatedLog#readAppliedCommands}. Any thread may call it. */
+  public void readAppliedCommands(long afterIndex, ReplicatedLog.CommandConsumer consumer)
+      throws IOException {
+    long lastIndex = appliedIndex;
+    for (long index = afterIndex + 1; index <= lastIndex; index++) {
+      List<StoredEntry> entries = context.store().getEntries(index - 1, index, 0);
+      if (entries.isEmpty() || entries.getFirst().getIndex() != index) {
+        throw new IOException("log entry " + index + " is no longer retained");
+      }
+      readCommands(entries.getFirst(), consumer);
+    }
+  }
+
+  @Override
+  public void close() {
+    wakeUp();
+    Thread started = thread;
+    if (started != null) {
+      Uninterruptibles.joinUninterruptibly(started, CLOSE_TIMEOUT);
+    }
+    RpcException failure =
+        new RpcException(RpcException.Status.UNAVAILABLE, "the member has stopped");
+    waiters.values().forEach(waiter -> waiter.completeExceptionally(failure));
+  }
+
+  private void runLoop() throws IOException {
+    LogStore store = context.store();
+    while (!context.lifecycle().isStopped()) {
+      runRequestedTransfer();
+      checkpointer.startIfDue(appliedIndex);
+      List<StoredEntry> entries =
+          store.getEntries(appliedIndex, store.getCommitIndex(), MAX_STEP_BYTES);
+      for (StoredEntry entry : entries) {
+        applyEntry(entry);
+      }
+      if (entries.isEmpty()) {
+        var _ = Uninterruptibles.tryAcquireUninterruptibly(wakeups, IDLE_INTERVAL);
+      }
+    }
+    checkpointer.awaitCompletion();
+  }
+
+  private void applyEntry(StoredEntry entry) throws IOException {
+    long index = entry.getIndex();
+    Preconditions.checkState(
+        index == appliedIndex + 1, "entry %s follows applied index %s", index, appliedIndex);
+    List<R> results = new ArrayList<>();
+    if (!entry.isMembershipChange()) {
+      Failpoints.reach("log.apply");
+      ByteString body = entry.readBody();
+      for (ByteString command : Batches.decodeCommands(body)) {
+
+        results.add(stateMachine.apply(index, command));
+      }
+      checkpointer.addAppliedBytes(body.size());
+    }
+    appliedIndex = index;
+    proposals.completeEntry(entry, results);
+    completeWaiters();
+  }
+
+  private void reportUncommittedCommands() throws IOException {
+    LogStore store = context.store();
+    for (StoredEntry entry : store.getEntries(appliedIndex, store.getLastIndex(), Long.MAX_VALUE)) {
+      readCommands(entry, stateMachine::recordUncommitted);
+    }
+  }
+
+  private static void readCommands(StoredEntry entry, ReplicatedLog.CommandConsumer consumer)
+      throws IOException {
+    if (!entry.isMembershipChange()) {
+      for (ByteString command : Batches.decodeCommands(entry.readBody())) {
+        consumer.acceptCommand(command);
+      }
+    }
+  }
+
+  private void completeWaiters() {
+    waiters
+        .headMap(appliedIndex, true)
+        .forEach(
+            (index, waiter) -> {
+              waiters.remove(index, waiter);
+              waiter.complete(index);
+            });
+  }
+
+  /** Runs only after redo, which repairs what a crash left of the committed entries. */
+  private void runRequestedTransfer() {
+    Transfer transfer = requestedTransfer;
+    if (transfer == null
+        || appliedIndex < context.store().getCommitIndex()
+        || transfer.minimumIndex() <= appliedIndex) {
+      return;
+    }
+    checkpointer.awaitCompletion();
+    LOG.info(
+        "{} copies the state of {}: applied index {} is below the leader's log, which starts after {}",
+        context.getNodeId(),
+        transfer.peer().getNodeId(),
+        appliedIndex,
+        transfer.minimumIndex());
+    try {
+      reportUncommittedCommands();
+      stateMachine.transferState(transfer.peer(), transfer.minimumIndex());
+      long index = checkpointer.refreshDurableIndex();
+      Preconditions.checkState(
+          index >= transfer.minimumIndex(),
+          "transferState reached index %s; expected at least %s",
+          index,
+          transfer.minimumIndex());
+      appliedIndex = index;
+      completeWaiters();
+    } catch (IOException e) {
+      LOG.warn(
+          "The state transfer from {} failed and will be retried: {}",
+          transfer.peer().getNodeId(),
+          e.toString());
+      Uninterruptibles.sleepUninterruptibly(IDLE_INTERVAL);
+    }
+    requestedTransfer = null;
+  }
+}

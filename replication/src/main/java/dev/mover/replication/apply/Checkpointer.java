@@ -1,0 +1,99 @@
+package dev.mover.replication.apply;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.mover.replication.ReplicatedStateMachine;
+import dev.mover.replication.context.Lifecycle;
+import dev.mover.replication.context.MemberContext;
+import dev.mover.runtime.Settings;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
+import java.io.IOException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Starts one background checkpoint at a time, by size, by time or on request. Driven by the apply
+ * thread.
+ */
+final class Checkpointer {
+  private static final double MAX_OFFSET_FRACTION = 0.75;
+
+  /** A state machine may keep what it has applied on the heap until a checkpoint. */
+  private static final long MAX_TRIGGER_BYTES =
+      MemoryBudget.PROCESS.getMaxBytes(MemoryPool.UNFLUSHED_CHANGES) / 2;
+
+  private final ReplicatedStateMachine<?> stateMachine;
+  private final Lifecycle lifecycle;
+  private final Runnable completionListener;
+  private final long triggerBytes;
+  private final long intervalNanos;
+  private final Semaphore idle = new Semaphore(1);
+  private volatile boolean requested;
+  private volatile long durableIndex;
+  private long appliedBytes;
+  private long intervalStartNanos = System.nanoTime();
+
+  Checkpointer(
+      MemberContext context, ReplicatedStateMachine<?> stateMachine, Runnable completionListener) {
+    this.stateMachine = stateMachine;
+    this.completionListener = completionListener;
+    lifecycle = context.lifecycle();
+    triggerBytes = Math.min(context.getSetting(Settings.LOG_CHECKPOINT_SIZE), MAX_TRIGGER_BYTES);
+    intervalNanos = context.getSetting(Settings.LOG_CHECKPOINT_INTERVAL).toNanos();
+    durableIndex = stateMachine.getDurableIndex();
+    appliedBytes = drawOffsetBytes();
+  }
+
+  void requestCheckpoint() {
+    requested = true;
+  }
+
+  long getDurableIndex() {
+    return durableIndex;
+  }
+
+  @CanIgnoreReturnValue
+  long refreshDurableIndex() {
+    durableIndex = stateMachine.getDurableIndex();
+    return durableIndex;
+  }
+
+  void addAppliedBytes(long sizeBytes) {
+    appliedBytes += sizeBytes;
+  }
+
+  void startIfDue(long appliedIndex) throws IOException {
+    boolean due =
+        appliedBytes > triggerBytes
+            || MemoryBudget.PROCESS.isOverLimit(MemoryPool.UNFLUSHED_CHANGES)
+            || System.nanoTime() - intervalStartNanos >= intervalNanos;
+    if (!(requested || (due && appliedIndex > durableIndex)) || !idle.tryAcquire()) {
+      return;
+    }
+    requested = false;
+    appliedBytes = appliedBytes > triggerBytes ? 0 : drawOffsetBytes();
+    intervalStartNanos = System.nanoTime();
+    ReplicatedStateMachine.Checkpoint checkpoint = stateMachine.beginCheckpoint(appliedIndex);
+    lifecycle.startThread(
+        "raft-checkpoint",
+        () -> {
+          try {
+            checkpoint.persist();
+            refreshDurableIndex();
+          } finally {
+            idle.release();
+          }
+          completionListener.run();
+        });
+  }
+
+  void awaitCompletion() {
+    idle.acquireUninterruptibly();
+    idle.release();
+  }
+
+  /** Members apply the same bytes, so without an offset they would all checkpoint at once. */
+  private long drawOffsetBytes() {
+    return (long) (triggerBytes * ThreadLocalRandom.current().nextDouble(MAX_OFFSET_FRACTION));
+  }
+}

@@ -1,0 +1,361 @@
+package dev.mover.replication.group;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.GroupStatus;
+import dev.mover.protocol.MissingData;
+import dev.mover.replication.LogStatus;
+import dev.mover.replication.RaftOptions;
+import dev.mover.replication.ReplicatedLog;
+import dev.mover.replication.ReplicatedStateMachine;
+import dev.mover.replication.append.LogRetention;
+import dev.mover.replication.apply.Applier;
+import dev.mover.replication.apply.Batches;
+import dev.mover.replication.apply.ProposalQueue;
+import dev.mover.replication.context.Futures;
+import dev.mover.replication.context.Lifecycle;
+import dev.mover.replication.context.MemberContext;
+import dev.mover.replication.context.Memberships;
+import dev.mover.replication.member.RaftMember;
+import dev.mover.replication.member.ReadQueue;
+import dev.mover.replication.member.StatusTracker;
+import dev.mover.replication.proto.Member;
+import dev.mover.replication.proto.Membership;
+import dev.mover.replication.recovery.GroupBootstrap;
+import dev.mover.replication.recovery.Prober;
+import dev.mover.replication.recovery.RecoveryBarrier;
+import dev.mover.replication.store.CorruptLogException;
+import dev.mover.replication.store.LogStore;
+import dev.mover.replication.store.StoredEntry;
+import dev.mover.replication.transport.PeerTransport;
+import dev.mover.rpc.GroupMethods;
+import dev.mover.rpc.RpcClient;
+import dev.mover.rpc.RpcException;
+import dev.mover.rpc.RpcServer;
+import dev.mover.runtime.IdleBackoff;
+import dev.mover.runtime.PeriodicTask;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The {@link ReplicatedLog} on MicroRaft. A member opens its log, finds its group ({@link
+ * GroupBootstrap}), passes the {@link RecoveryBarrier}, and only then takes part in Raft ({@link
+ * RaftMember}). docs/replication.md describes the whole.
+ */
+public final class RaftLog<R> implements ReplicatedLog<R> {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
+
+  /** The parts that exist once the recovery barrier has been passed. */
+  private record Running(
+      RaftMember member, MembershipManager membership, List<PeriodicTask> tasks) {}
+
+  private final MemberContext context;
+  private final ProposalQueue<R> proposals = new ProposalQueue<>();
+  private final ReadQueue reads;
+  private final Applier<R> applier;
+  private final PeerTransport transport;
+  private final Prober prober;
+  private final RecoveryBarrier recoveryBarrier;
+  private final StatusTracker status;
+  private final DataHandover handover;
+  private final IdleBackoff idleBackoff = new IdleBackoff();
+  private final CountDownLatch startupFinished = new CountDownLatch(1);
+  private volatile @Nullable Running running;
+
+  private RaftLog(MemberContext context, ReplicatedStateMachine<R> stateMachine) {
+    this.context = context;
+    applier = new Applier<>(context, stateMachine, proposals);
+    transport = new PeerTransport(context);
+    reads = new ReadQueue(context, transport);
+    prober = new Prober(context);
+    recoveryBarrier = new RecoveryBarrier(context, prober);
+    status = new StatusTracker(context, applier);
+    handover = new DataHandover(context);
+  }
+
+  /** Opens the log and returns without waiting for the other members. */
+  public static <R> ReplicatedLog<R> start(
+      RaftOptions options,
+      ReplicatedStateMachine<R> stateMachine,
+      RpcServer server,
+      RpcClient client)
+      throws IOException {
+    LogStore store = LogStore.open(options.directory());
+    try {
+      validateStore(store, options, stateMachine.getDurableIndex());
+      for (StoredEntry entry : store.getEntries(0, Long.MAX_VALUE, Long.MAX_VALUE)) {
+        if (!entry.isMembershipChange()) {
+          Batches.ensurePayloads(stateMachine, entry.getIndex(), entry.readBody());
+        }
+      }
+    } catch (IOException e) {
+      store.close();
+      throw e;
+    }
+    Lifecycle lifecycle = new Lifecycle(options.haltHandler());
+    RaftLog<R> log =
+        new RaftLog<>(new MemberContext(options, store, lifecycle, client), stateMachine);
+    log.registerPeerMethods(server);
+    log.registerAdminMethods(server, stateMachine);
+    lifecycle.startThread("raft-startup", log::runStartup);
+    return log;
+  }
+
+  @Override
+  public R propose(ByteString command) throws IOException {
+    return commitCommand(command, true);
+  }
+
+  @Override
+  public R proposeDeferrable(ByteString command) throws IOException {
+    return commitCommand(command, false);
+  }
+
+  @Override
+  public R proposeHeldBy(Collection<String> holderIds, ByteString command) throws IOException {
+    return handover.proposeHeldBy(holderIds, () -> proposeDeferrable(command));
+  }
+
+  private R commitCommand(ByteString command, boolean urgent) throws IOException {
+    RaftMember member = getRunning().member();
+    CompletableFuture<R> result = proposals.addCommand(command, urgent);
+    if (!proposals.isAwaitingCommit()) {
+      member.wakeUp();
+    }
+    if (context.lifecycle().isStopped()) {
+      throw new RpcException(
+          RpcException.Status.DISCONNECTED, "the member stopped during the proposal");
+    }
+    return Futures.awaitResult(result, REQUEST_TIMEOUT, "the proposal");
+  }
+
+  @Override
+  public long awaitReadIndex() throws IOException {
+    var _ = getRunning();
+    long index = reads.awaitReadIndex(REQUEST_TIMEOUT);
+    applier.awaitApplied(index, REQUEST_TIMEOUT);
+    return index;
+  }
+
+  @Override
+  public void awaitApplied(long index, Duration timeout) throws IOException {
+    applier.awaitApplied(index, timeout);
+  }
+
+  @Override
+  public void readAppliedCommands(long afterIndex, CommandConsumer consumer) throws IOException {
+    applier.readAppliedCommands(afterIndex, consumer);
+  }
+
+  @Override
+  public void requestCheckpoint() {
+    applier.requestCheckpoint();
+  }
+
+  @Override
+  public void transferLeadership(String nodeId) throws IOException {
+    getRunning().membership().transferLeadership(nodeId);
+  }
+
+  @Override
+  public LogStatus getStatus() {
+    return status.getStatus();
+  }
+
+  /** Hands over leadership and stops. Call it before closing the RPC server and client. */
+  @Override
+  public void close() throws IOException {
+    try {
+      if (status.getView().leading() && !context.lifecycle().isStopped()) {
+        getRunning().membership().resignLeadership();
+      }
+    } catch (IOException e) {
+      LOG.info("{} stops without a successor: {}", context.getNodeId(), e.getMessage());
+    }
+    context.lifecycle().stop();
+    Uninterruptibles.awaitUninterruptibly(startupFinished);
+    Running current = running;
+    if (current != null) {
+      current.member().close();
+    }
+    transport.close();
+    reads.failAll();
+    applier.close();
+    proposals.failAll();
+    if (current != null) {
+      current.tasks().forEach(PeriodicTask::close);
+    }
+    context.store().close();
+  }
+
+  private static void validateStore(LogStore store, RaftOptions options, long durableIndex)
+      throws IOException {
+    if (store.getState().getGroupId().isEmpty() && durableIndex > 0) {
+      throw new CorruptLogException(
+          "%s is empty, but a checkpoint at index %d exists"
+              .formatted(options.directory(), durableIndex));
+    }
+    if (durableIndex < store.getBaseIndex()) {
+      throw new CorruptLogException(
+          "it starts after index %d, but the checkpoint is at index %d"
+              .formatted(store.getBaseIndex(), durableIndex));
+    }
+    if (store.getState().getFeatureLevel() > FeatureLevel.CURRENT) {
+      throw new IOException(
+          "%s is at feature level %d, and this version supports only %d; run a newer version"
+              .formatted(
+                  options.directory(), store.getState().getFeatureLevel(), FeatureLevel.CURRENT));
+    }
+    Membership membership = store.getLatestMembership();
+    String address = options.localNode().getAddress();
+    String knownAddress =
+        Memberships.findMember(membership, store.getState().getDiskId())
+            .map(Member::getAddress)
+            .orElse(address);
+    if (!knownAddress.equals(address) && membership.getVotersCount() > 1) {
+      LOG.warn(
+          "The advertised address is {}, but the group sends to {}; use 'node replace' to change a member's address",
+          address,
+          knownAddress);
+    }
+  }
+
+  private void runStartup() throws IOException {
+    try {
+      GroupBootstrap bootstrap = new GroupBootstrap(context, prober);
+      while (!context.lifecycle().isStopped()) {
+        if (bootstrap.tryFindGroup() && recoveryBarrier.tryPass()) {
+          startMember();
+          return;
+        }
+        Uninterruptibles.sleepUninterruptibly(PROBE_INTERVAL);
+      }
+    } finally {
+      startupFinished.countDown();
+    }
+  }
+
+  private void startMember() throws IOException {
+    status.setMembership(recoveryBarrier.getCommittedMembership());
+    FeatureNegotiator features = new FeatureNegotiator(context, prober);
+    features.raiseLevelIfSupported();
+    LogRetention retention =
+        new LogRetention(context, applier.getStateMachine(), applier::getDurableIndex);
+    RaftMember member =
+        new RaftMember(
+            context,
+            new RaftMember.Parts(
+                applier, proposals, reads, transport, recoveryBarrier, retention, status));
+    MembershipManager membership =
+        new MembershipManager(context, member, status, transport, handover);
+    GroupJoiner joiner = new GroupJoiner(context, status);
+    PeriodicTask compaction =
+        PeriodicTask.start(
+            "raft-compaction",
+            MAINTENANCE_INTERVAL,
+            () -> {
+              retention.compactLog();
+              context.store().maintainSpares();
+            });
+    PeriodicTask replacement =
+        PeriodicTask.start(
+            "raft-membership",
+            MAINTENANCE_INTERVAL,
+            () -> {
+              joiner.joinIfNeeded();
+              features.raiseLevelIfSupported();
+              membership.advanceReplacements();
+            });
+    applier.start();
+    List<PeriodicTask> tasks = List.of(compaction, replacement);
+    member.start(
+        () -> running = new Running(member, membership, tasks), () -> adjustIntervals(tasks));
+  }
+
+  private void adjustIntervals(List<PeriodicTask> tasks) {
+    LogStatus current = status.getStatus();
+    boolean hasPendingWork =
+        !current.ready()
+            || current.members().size() > current.voterIds().size()
+            || current.featureLevel() < FeatureLevel.CURRENT;
+    Duration minInterval =
+        idleBackoff.computeMinInterval(current.appliedIndex(), hasPendingWork, System.nanoTime());
+    tasks.forEach(task -> task.setMinInterval(minInterval));
+  }
+
+  private void registerPeerMethods(RpcServer server) {
+    server.registerStreaming(PeerTransport.STREAM, transport::serveStream);
+    server.register(PeerTransport.GET_TERM, transport::reportTerm);
+    server.register(
+        Prober.PROBE,
+        request -> {
+          transport.resetLink(request.getStartingDiskId());
+          return prober.answerProbe(request);
+        });
+    server.register(
+        GroupJoiner.JOIN,
+        request -> {
+          getRunning().membership().handleJoin(request);
+          return Empty.getDefaultInstance();
+        });
+  }
+
+  private void registerAdminMethods(RpcServer server, ReplicatedStateMachine<R> stateMachine) {
+    server.register(
+        GroupMethods.LIST_MISSING_DATA,
+        index -> {
+          awaitApplied(index.getValue(), REQUEST_TIMEOUT);
+          return MissingData.newBuilder().addAllItems(stateMachine.listMissingData()).build();
+        });
+    server.register(GroupMethods.GET_STATUS, _ -> describeGroup());
+    server.register(
+        GroupMethods.REPLACE_MEMBER,
+        request -> {
+          getRunning().membership().replaceMember(request);
+          return describeGroup();
+        });
+    server.register(
+        GroupMethods.REMOVE_MEMBER,
+        request -> {
+          getRunning().membership().removeNode(request.getNodeId());
+          return describeGroup();
+        });
+    server.register(
+        GroupMethods.FORCE_RECOVERY,
+        _ -> {
+          if (describeGroup().getPhase() == GroupStatus.Phase.RECOVERING) {
+            recoveryBarrier.forceRecovery();
+          }
+          return describeGroup();
+        });
+  }
+
+  private GroupStatus describeGroup() throws IOException {
+    context.lifecycle().checkRunning();
+    return status.describeGroup(recoveryBarrier);
+  }
+
+  private Running getRunning() throws RpcException {
+    context.lifecycle().checkRunning();
+    Running current = running;
+    if (current == null) {
+      throw new RpcException(
+          RpcException.Status.UNAVAILABLE,
+          "node %s is starting and waits for its peers %s"
+              .formatted(context.getNodeId(), recoveryBarrier.getAwaitedNodeIds()));
+    }
+    return current;
+  }
+}

@@ -1,0 +1,317 @@
+package dev.mover.replication.member;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.mover.replication.append.AppendReceiver;
+import dev.mover.replication.append.LeaderFlusher;
+import dev.mover.replication.append.LogRetention;
+import dev.mover.replication.append.Replicator;
+import dev.mover.replication.apply.Applier;
+import dev.mover.replication.apply.ProposalQueue;
+import dev.mover.replication.context.Futures;
+import dev.mover.replication.context.MemberContext;
+import dev.mover.replication.context.Memberships;
+import dev.mover.replication.microraft.Endpoint;
+import dev.mover.replication.microraft.FollowerProgress;
+import dev.mover.replication.microraft.MessageCodec;
+import dev.mover.replication.microraft.RaftCore;
+import dev.mover.replication.microraft.RaftExecutor;
+import dev.mover.replication.microraft.RaftModels;
+import dev.mover.replication.microraft.StoreAdapter;
+import dev.mover.replication.proto.AppendRequest;
+import dev.mover.replication.proto.Envelope;
+import dev.mover.replication.proto.Member;
+import dev.mover.replication.proto.Membership;
+import dev.mover.replication.recovery.RecoveryBarrier;
+import dev.mover.replication.store.LogStore;
+import dev.mover.replication.transport.PeerTransport;
+import dev.mover.rpc.RpcException;
+import dev.mover.runtime.Settings;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.RaftMessage;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A member that takes part in Raft: it routes messages and requests through the Raft executor. It
+ * is created only after the {@link RecoveryBarrier} has been passed.
+ */
+public final class RaftMember implements PeerTransport.Receiver, Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(500);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Time for the other follower to notice a broken connection too. */
+  private static final Duration ELECTION_DELAY = Duration.ofMillis(10);
+
+  /** Separates the followers' pre-votes after a broken connection, to avoid a split vote. */
+  private static final Duration ELECTION_STAGGER = Duration.ofMillis(80);
+
+  private static final int ELECTION_SLOT_COUNT = 6;
+
+  private final MemberContext context;
+  private final LogStore store;
+  private final Parts parts;
+  private final RaftExecutor executor;
+  private final RaftCore core;
+  private final Replicator replicator;
+  private final AppendReceiver appendReceiver;
+  private final LeaderFlusher flusher;
+  private final AtomicBoolean wakeUpPending = new AtomicBoolean();
+  private final AtomicInteger transferCount = new AtomicInteger();
+
+  // Confined to the Raft executor.
+  private boolean applyDeferred;
+  private long signaledCommitIndex;
+
+  /** The parts that exist before the recovery barrier has been passed. */
+  public record Parts(
+      Applier<?> applier,
+      ProposalQueue<?> proposals,
+      ReadQueue reads,
+      PeerTransport transport,
+      RecoveryBarrier recoveryBarrier,
+      LogRetention retention,
+      StatusTracker status) {}
+
+  public RaftMember(MemberContext context, Parts parts) throws IOException {
+    this.context = context;
+    this.parts = parts;
+    store = context.store();
+    executor = new RaftExecutor(context.lifecycle(), this::processChanges);
+    core =
+        new RaftCore(
+            RaftModels.restoreState(store, context.getLocalMember()),
+            new StoreAdapter(store, context.lifecycle()),
+            executor,
+            context.lifecycle(),
+            context.getSetting(Settings.LOG_LEADER_TIMEOUT),
+            this::sendMessage);
+    replicator =
+        new Replicator(
+            store,
+            core,
+            executor,
+            parts.transport(),
+            parts.retention(),
+            parts.proposals()::getUrgentIndex);
+    appendReceiver = new AppendReceiver(store, core, executor, parts.applier());
+    flusher = new LeaderFlusher(context, core, executor);
+  }
+
+  /**
+   * Starts Raft after {@code publisher} has run, and before any task that other threads submit.
+   * {@code tickListener} runs on the Raft executor at every tick.
+   */
+  public void start(Runnable publisher, Runnable tickListener) {
+    CountDownLatch published = new CountDownLatch(1);
+    executor.submit(
+        () -> {
+          Uninterruptibles.awaitUninterruptibly(published);
+          core.start();
+        });
+    publisher.run();
+    executor.submit(() -> runTick(tickListener));
+    parts.transport().setReceiver(this);
+    published.countDown();
+  }
+
+  /** Makes the Raft executor process the queued proposals. */
+  public void wakeUp() {
+    if (!wakeUpPending.getAndSet(true)) {
+      executor.runOrSubmit(() -> wakeUpPending.set(false));
+    }
+  }
+
+  /** Runs {@code function} on the Raft executor and returns its result. */
+  public <T> T callCore(Function<RaftCore, T> function) throws IOException {
+    context.lifecycle().checkRunning();
+    return Futures.awaitResult(
+        CompletableFuture.supplyAsync(() -> function.apply(core), executor::submit),
+        CALL_TIMEOUT,
+        "a call to the Raft executor");
+  }
+
+  /** Holds new proposals until {@code target} has every entry, then makes it start an election. */
+  public void transferLeadership(Member target, Duration timeout) throws IOException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    transferCount.incrementAndGet();
+    try {
+      while (!callCore(_ -> isReadyForTransfer(new Endpoint(target)))) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new RpcException(
+              RpcException.Status.UNAVAILABLE,
+              "node " + target.getNodeId() + " lacks entries and cannot lead");
+        }
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+      }
+      Futures.awaitResult(
+          callCore(_ -> core.transferLeadership(target)),
+          timeout,
+          "the leadership transfer to " + target.getNodeId());
+    } finally {
+      transferCount.decrementAndGet();
+      wakeUp();
+    }
+  }
+
+  @Override
+  public void receiveMessage(Member sender, Envelope envelope, Runnable completion) {
+    executor.execute(
+        () -> {
+          try {
+            dispatchMessage(new Endpoint(sender), envelope);
+          } catch (IOException e) {
+            LOG.warn("Dropped a malformed message from {}: {}", sender.getNodeId(), e.toString());
+          } finally {
+            completion.run();
+          }
+        });
+  }
+
+  /** A pre-vote succeeds only if the other follower has lost the leader too. */
+  @Override
+  public void handleDisconnect(Member sender) {
+    executor.submit(
+        () -> {
+          if (!new Endpoint(sender).equals(core.getLeader())) {
+            return;
+          }
+          core.expireLeader();
+          int rank =
+              store.getLatestMembership().getVotersList().stream()
+                  .map(Member::getDiskId)
+                  .filter(diskId -> !diskId.equals(sender.getDiskId()))
+                  .toList()
+                  .indexOf(context.getDiskId());
+          int term = core.getTerm();
+          for (int slot = rank; slot >= 0 && slot < ELECTION_SLOT_COUNT; slot += 2) {
+            executor.schedule(
+                () -> startPreVote(term), ELECTION_DELAY.plus(ELECTION_STAGGER.multipliedBy(slot)));
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    executor.close();
+    flusher.close();
+  }
+
+  private void startPreVote(int expectedTerm) {
+    if (core.getTerm() == expectedTerm) {
+      core.startPreVote();
+    }
+  }
+
+  private boolean isReadyForTransfer(Endpoint target) {
+    return !core.isLeaderOf(target)
+        || (core.getCommitIndex() == store.getLastIndex()
+            && core.getNextIndex(target) > store.getLastIndex());
+  }
+
+  private void dispatchMessage(Endpoint sender, Envelope envelope) throws IOException {
+    int term = envelope.getTerm();
+    if (!parts.recoveryBarrier().permitsMessage(envelope)) {
+      return;
+    }
+    switch (envelope.getMessageCase()) {
+      case APPEND_REQUEST -> {
+        AppendRequest request = envelope.getAppendRequest();
+        if (term >= core.getTerm()) {
+          parts.retention().setRetentionIndex(request.getRetentionIndex());
+          parts.status().recordLeaderCommit(request.getCommitIndex());
+        }
+        applyDeferred = request.getDeferApply();
+        appendReceiver.handleRequest(sender, term, request);
+      }
+      case APPEND_RESPONSE -> replicator.handleResponse(sender, term, envelope.getAppendResponse());
+      case ELECTION_REQUEST ->
+          core.handleMessage(
+              MessageCodec.decodeElectionRequest(sender, term, envelope.getElectionRequest()));
+      case ELECTION_RESPONSE ->
+          core.handleMessage(
+              MessageCodec.decodeElectionResponse(sender, term, envelope.getElectionResponse()));
+      case MESSAGE_NOT_SET -> throw new IOException("the envelope has no known message");
+    }
+  }
+
+  private void sendMessage(Endpoint target, RaftMessage message) {
+    parts.reads().publishState(core);
+    if (message instanceof AppendEntriesRequest request) {
+      replicator.sendRequest(target, request.getFlowControlSequenceNumber());
+    } else if (message instanceof InstallSnapshotRequest request) {
+      replicator.sendRequest(target, request.getFlowControlSequenceNumber());
+    } else {
+      Envelope.Builder builder = MessageCodec.encodeMessage(message);
+      if (builder.hasAppendResponse()) {
+        context.flushLog(); // A former leader may acknowledge entries that it has not flushed.
+        builder
+            .getAppendResponseBuilder()
+            .setLastIndex(store.getLastIndex())
+            .setCommitIndex(core.getCommitIndex())
+            .setBlocked(appendReceiver.isBlocked());
+      }
+      if (parts.recoveryBarrier().permitsMessage(builder.build())) {
+        parts.transport().send(target.member(), builder, List.of());
+      }
+    }
+  }
+
+  private void processChanges() {
+    parts.reads().publishState(core);
+    if (core.getCommitIndex() > store.getCommitIndex()) {
+      store.advanceCommitIndex(core.getCommitIndex());
+    }
+    if (!applyDeferred && store.getCommitIndex() > signaledCommitIndex) {
+      signaledCommitIndex = store.getCommitIndex();
+      parts.applier().wakeUp();
+    }
+    applyDeferred = false;
+    if (core.isLeader() && parts.applier().getAppliedIndex() > store.getLastIndex()) {
+      throw new IllegalStateException(
+          "the leader's log ends at index %d, below its applied index %d: committed entries were lost"
+              .formatted(store.getLastIndex(), parts.applier().getAppliedIndex()));
+    }
+    parts.status().publishState(core);
+    if (transferCount.get() == 0) {
+      parts.proposals().appendQueued(core, store);
+    }
+    flusher.flushIfNeeded();
+  }
+
+  private void runTick(Runnable tickListener) {
+    tickListener.run();
+    List<FollowerProgress> followers = core.getFollowers();
+    List<FollowerProgress> responsive =
+        followers.stream().filter(FollowerProgress::responsive).toList();
+    store.evictThrough(
+        responsive.stream()
+            .mapToLong(FollowerProgress::matchIndex)
+            .reduce(parts.applier().getAppliedIndex(), Math::min));
+    if (core.isLeader()) {
+      parts.retention().updateFromFollowers(followers);
+      // MicroRaft's own check counts learners toward the quorum.
+      Membership membership = store.getLatestMembership();
+      long voterCount =
+          1
+              + responsive.stream()
+                  .filter(
+                      follower -> Memberships.isVoter(membership, follower.member().getDiskId()))
+                  .count();
+      if (voterCount <= membership.getVotersCount() / 2) {
+        core.stepDown();
+      }
+    }
+    executor.schedule(() -> runTick(tickListener), TICK_INTERVAL);
+  }
+}

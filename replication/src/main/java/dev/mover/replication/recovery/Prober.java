@@ -1,0 +1,125 @@
+package dev.mover.replication.recovery;
+
+import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.NodeAddress;
+import dev.mover.replication.context.MemberContext;
+import dev.mover.replication.proto.LogPosition;
+import dev.mover.replication.proto.MemberState;
+import dev.mover.replication.proto.ProbeRequest;
+import dev.mover.replication.proto.ProbeResponse;
+import dev.mover.replication.store.LogStore;
+import dev.mover.rpc.RpcException;
+import dev.mover.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Asks other nodes for their durable Raft state, and answers for this one at any time. */
+public final class Prober {
+  public static final RpcMethod<ProbeRequest, ProbeResponse> PROBE =
+      new RpcMethod<>("raft.probe", ProbeRequest.parser(), ProbeResponse.parser());
+  private static final Logger LOG = LoggerFactory.getLogger(Prober.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private final MemberContext context;
+  private final Set<NodeAddress> reportedMismatches = ConcurrentHashMap.newKeySet();
+
+  public Prober(MemberContext context) {
+    this.context = context;
+  }
+
+  public ProbeResponse answerProbe(ProbeRequest request) throws RpcException {
+    context.lifecycle().checkRunning();
+    LogStore store = context.store();
+    LogPosition last = store.getLastPosition();
+    MemberState state = store.getState();
+    ProbeResponse response =
+        ProbeResponse.newBuilder()
+            .setNonce(request.getNonce())
+            .setGroupName(context.options().groupName())
+            .setGroupId(state.getGroupId())
+            .setMember(context.getLocalMember())
+            .setTerm(state.getTerm())
+            .setLast(last)
+            .setInitialMembership(state.getInitialMembership())
+            .setCommittedMembership(store.getCommittedMembership())
+            .setLatestMembership(store.getLatestMembership())
+            .setFeatureLevel(context.getFeatureLevel())
+            .setSupportedFeatureLevel(FeatureLevel.CURRENT)
+            .build();
+    context.flushLog(); // No candidate could reach a reported position that a crash then erased.
+    return response;
+  }
+
+  /** Probes the other nodes among {@code nodes} concurrently and returns the valid replies. */
+  List<ProbeResponse> probeNodes(Stream<NodeAddress> nodes) {
+    return probeNodes(nodes, context.getDiskId());
+  }
+
+  /** Like {@link #probeNodes}, but the receivers keep their Raft streams to this member. */
+  public List<ProbeResponse> probeRunningNodes(Stream<NodeAddress> nodes) {
+    return probeNodes(nodes, "");
+  }
+
+  private List<ProbeResponse> probeNodes(Stream<NodeAddress> nodes, String startingDiskId) {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<CompletableFuture<Optional<ProbeResponse>>> replies =
+          nodes
+              .distinct()
+              .filter(node -> !node.getNodeId().equals(context.getNodeId()))
+              .map(
+                  node ->
+                      CompletableFuture.supplyAsync(
+                          () -> probeNode(node, startingDiskId), executor))
+              .toList();
+      return replies.stream().flatMap(reply -> reply.join().stream()).toList();
+    }
+  }
+
+  private Optional<ProbeResponse> probeNode(NodeAddress node, String startingDiskId) {
+    ProbeRequest request =
+        ProbeRequest.newBuilder()
+            .setNonce(UUID.randomUUID().toString())
+            .setStartingDiskId(startingDiskId)
+            .build();
+    try {
+      return Optional.of(context.client().call(node.getAddress(), PROBE, request, TIMEOUT))
+          .filter(
+              reply -> reply.getNonce().equals(request.getNonce()) && isExpectedNode(node, reply));
+    } catch (RpcException e) {
+      LOG.debug("Node {} did not answer a probe", node.getNodeId(), e);
+      return Optional.empty();
+    }
+  }
+
+  private boolean isExpectedNode(NodeAddress node, ProbeResponse reply) {
+    String groupId = context.getGroupId();
+    boolean expected =
+        reply.getMember().getNodeId().equals(node.getNodeId())
+            && reply.getGroupName().equals(context.options().groupName())
+            && (groupId.isEmpty()
+                || reply.getGroupId().isEmpty()
+                || groupId.equals(reply.getGroupId()));
+    if (!expected && reportedMismatches.add(node)) {
+      LOG.error(
+          "{} is node {} of {} (group id '{}'); expected node {} of {} (group id '{}')",
+          node.getAddress(),
+          reply.getMember().getNodeId(),
+          reply.getGroupName(),
+          reply.getGroupId(),
+          node.getNodeId(),
+          context.options().groupName(),
+          groupId);
+    }
+    return expected;
+  }
+}

@@ -1,0 +1,176 @@
+package dev.mover.replication.recovery;
+
+import dev.mover.protocol.NodeAddress;
+import dev.mover.replication.context.MemberContext;
+import dev.mover.replication.context.Memberships;
+import dev.mover.replication.proto.Envelope;
+import dev.mover.replication.proto.LogPosition;
+import dev.mover.replication.proto.Member;
+import dev.mover.replication.proto.Membership;
+import dev.mover.replication.proto.ProbeResponse;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a restart safe even if the disk was rolled back, which the member cannot detect.
+ *
+ * <p>A vote or acknowledgement that the disk forgot went to another voter, whose term and log still
+ * reflect it. So the member takes no part in Raft until every other voter has answered a probe. It
+ * then adopts the highest reported term with its vote spent, and supports only candidates, itself
+ * included, whose log is at least as up to date as every reported log.
+ *
+ * <p>{@link #tryPass} is called by one thread; the other methods are thread-safe.
+ */
+public final class RecoveryBarrier {
+  private static final Logger LOG = LoggerFactory.getLogger(RecoveryBarrier.class);
+  private static final Comparator<LogPosition> LOG_ORDER =
+      Comparator.comparingInt(LogPosition::getTerm).thenComparingLong(LogPosition::getIndex);
+
+  private final MemberContext context;
+  private final Prober prober;
+  private final Map<String, ProbeResponse> repliesByNodeId = new ConcurrentHashMap<>();
+  private volatile List<String> awaitedNodeIds = List.of();
+  private volatile ProbeResponse mostUpToDateReply = ProbeResponse.getDefaultInstance();
+  private volatile boolean forced;
+  private volatile boolean passed;
+
+  public RecoveryBarrier(MemberContext context, Prober prober) {
+    this.context = context;
+    this.prober = prober;
+  }
+
+  /** Probes the nodes that have not answered, and returns whether the member may start. */
+  public boolean tryPass() {
+    Stream<NodeAddress> targets = findMissingVoters().map(Memberships::toNodeAddress);
+    if (!isListed()) {
+      targets = Stream.concat(targets, context.options().peers().stream());
+    }
+    prober
+        .probeNodes(targets)
+        .forEach(reply -> repliesByNodeId.put(reply.getMember().getNodeId(), reply));
+    if (!isListed()
+        && repliesByNodeId.values().stream().anyMatch(reply -> !reply.getGroupId().isEmpty())) {
+      // A new identity has never voted or acknowledged, so it has nothing to forget.
+      context.store().updateState(state -> state.setDiskId(UUID.randomUUID().toString()));
+    } else if (!hasRequiredReplies() && !forced) {
+      return false;
+    } else {
+      adoptReplies();
+    }
+    context.flushLog();
+    awaitedNodeIds = List.of();
+    passed = true;
+    return true;
+  }
+
+  public boolean isPassed() {
+    return passed;
+  }
+
+  /** Stops waiting for unreachable members and their logs, at the operator's risk. */
+  public void forceRecovery() {
+    LOG.warn(
+        "An operator forced {} to recover without {}; acknowledged writes are lost if its disk was rolled back",
+        context.getNodeId(),
+        getAwaitedNodeIds());
+    forced = true;
+    mostUpToDateReply = ProbeResponse.getDefaultInstance();
+  }
+
+  /** Returns the nodes that have not answered, or else the one whose log this member lacks. */
+  public List<String> getAwaitedNodeIds() {
+    ProbeResponse reply = mostUpToDateReply;
+    return LOG_ORDER.compare(context.store().getLastPosition(), reply.getLast()) < 0
+        ? List.of(reply.getMember().getNodeId())
+        : awaitedNodeIds;
+  }
+
+  /** Returns false for an inbound or outbound request to elect a log that may lack entries. */
+  public boolean permitsMessage(Envelope envelope) {
+    return !envelope.hasElectionRequest()
+        || LOG_ORDER.compare(envelope.getElectionRequest().getLast(), mostUpToDateReply.getLast())
+            >= 0;
+  }
+
+  /** Returns the newest membership that the local log or any reply shows as committed. */
+  public Membership getCommittedMembership() {
+    return Stream.concat(
+            Stream.of(context.store().getCommittedMembership()),
+            repliesByNodeId.values().stream().map(ProbeResponse::getCommittedMembership))
+        .reduce((first, second) -> second.getIndex() > first.getIndex() ? second : first)
+        .orElseThrow();
+  }
+
+  private boolean hasRequiredReplies() {
+    List<String> missingNodeIds =
+        findMissingVoters().map(Member::getNodeId).distinct().sorted().toList();
+    if (!missingNodeIds.isEmpty() && !missingNodeIds.equals(awaitedNodeIds)) {
+      LOG.info("{} waits for {} before it rejoins its group", context.getNodeId(), missingNodeIds);
+    }
+    awaitedNodeIds = missingNodeIds;
+    return missingNodeIds.isEmpty() && isListed();
+  }
+
+  /** Returns the committed membership and every later one that may be in effect. */
+  private Stream<Membership> streamPossibleMemberships() {
+    Membership committed = getCommittedMembership();
+    Stream<Membership> latest =
+        Stream.concat(
+            Stream.of(context.store().getLatestMembership()),
+            repliesByNodeId.values().stream().map(ProbeResponse::getLatestMembership));
+    return Stream.concat(
+        Stream.of(committed),
+        latest.filter(membership -> membership.getIndex() > committed.getIndex()));
+  }
+
+  private boolean isListed() {
+    return findLocalMember().isPresent();
+  }
+
+  private Optional<Member> findLocalMember() {
+    return streamPossibleMemberships()
+        .flatMap(membership -> Memberships.findMember(membership, context.getDiskId()).stream())
+        .findFirst();
+  }
+
+  /**
+   * A node that answers from a new disk counts, since its old disk can report nothing. A learner
+   * does not wait for the member that it replaces.
+   */
+  private Stream<Member> findMissingVoters() {
+    boolean voter =
+        streamPossibleMemberships()
+            .anyMatch(membership -> Memberships.isVoter(membership, context.getDiskId()));
+    String exemptDiskId = voter ? "" : findLocalMember().map(Member::getReplacedDiskId).orElse("");
+    return streamPossibleMemberships()
+        .flatMap(membership -> membership.getVotersList().stream())
+        .filter(
+            member ->
+                !member.getNodeId().equals(context.getNodeId())
+                    && !member.getDiskId().equals(exemptDiskId)
+                    && !repliesByNodeId.containsKey(member.getNodeId()));
+  }
+
+  private void adoptReplies() {
+    Collection<ProbeResponse> replies = repliesByNodeId.values();
+    replies.stream()
+        .max(Comparator.comparing(ProbeResponse::getLast, LOG_ORDER))
+        .ifPresent(reply -> mostUpToDateReply = reply);
+    int highestTerm = replies.stream().mapToInt(ProbeResponse::getTerm).max().orElse(0);
+    context
+        .store()
+        .updateState(
+            state ->
+                state
+                    .setTerm(Math.max(state.getTerm(), highestTerm))
+                    .setVotedDiskId(state.getDiskId()));
+  }
+}

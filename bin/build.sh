@@ -98,6 +98,7 @@ build_project() (
   rm -rf "$build_directory"
   stage_sources target/staging
   compile_jars target/staging "$build_directory"
+  basename "$build_directory" | cut -c 1-8 >"$build_directory/lib/fingerprint"
   sync "$build_directory"/* "$build_directory"/*/*
   touch "$build_directory/complete"
   delete_unused_builds "${build_directory%/*}"

@@ -37,5 +37,18 @@ The small repository has 20 commits. The large one has 20,000 commits, 20,000 ta
 | `cluster up`, 13 nodes | 5,152 | | | |
 | Metrics of a gateway; of the other nodes | | | 41; 35 | 38; 32 |
 
+## Export and rename
+
+Single runs, in seconds, on 32 shared vCPUs at a load average of 12–26, without the start-up cache.
+The small repository has 171 commits; the 3,000 are copies of it. git/git has 4,512 refs and 869,118 objects in 597 MiB.
+
+| Command | Small | 3,000 small | git/git |
+|---|---|---|---|
+| `repo export` | 1.5 | 9.9 | 114 |
+| The same with nothing new | 1.1 | 1.4 | 1.0 |
+| `repo export --format bundle` | 1.1 | 5.2 | 18 |
+| `repo unbundle` | 0.7 | 7.0 | 131 |
+| `repo rename` | 0.6 | | 0.4 |
+
 [scale-runs.md](scale-runs.md) has the times at 2.19 million resources, and [performance.md](../docs/performance.md) the rates of pushes, fetches
 and volume I/O.

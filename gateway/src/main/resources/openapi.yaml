@@ -74,6 +74,25 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/Resource'}}}
         default: {$ref: '#/components/responses/Error'}
+  /repositories/rename:
+    post:
+      operationId: renameRepository
+      summary: Change the name of a repository
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, newName]
+              properties:
+                name: {type: string}
+                newName: {type: string}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Resource'}}}
+        default: {$ref: '#/components/responses/Error'}
   /repositories/delete:
     post:
       operationId: deleteRepository
@@ -1231,7 +1250,7 @@ components:
         detail: {type: string}
     Node:
       type: object
-      required: [id, role, namespace, address, leader, ready, repairBacklog]
+      required: [id, role, namespace, address, leader, ready, repairBacklog, version, featureLevel]
       properties:
         id: {type: string}
         role: {type: string}
@@ -1240,6 +1259,8 @@ components:
         leader: {type: boolean}
         ready: {type: boolean}
         repairBacklog: {type: integer, format: int64}
+        version: {oneOf: [{type: string}, {type: 'null'}]}
+        featureLevel: {oneOf: [{type: integer}, {type: 'null'}]}
     Token:
       type: object
       required: [token, id, scope, resource, expiresAtMillis]

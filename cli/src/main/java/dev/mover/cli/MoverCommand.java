@@ -3,6 +3,7 @@ package dev.mover.cli;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.util.concurrent.Futures;
 import dev.mover.cli.output.ErrorMessages;
+import dev.mover.runtime.BuildVersion;
 import java.io.PrintWriter;
 import java.lang.reflect.Method;
 import java.util.Arrays;
@@ -42,12 +43,7 @@ public final class MoverCommand {
         new FutureTask<>(() -> selectCommands(List.of(arguments)));
     Thread.ofPlatform().name("command-loader").start(commands);
     CommandLine commandLine = new CommandLine(new MoverCommand());
-    commandLine
-        .getCommandSpec()
-        .version(
-            "mover "
-                + Objects.requireNonNullElse(
-                    MoverCommand.class.getPackage().getImplementationVersion(), "(unpackaged)"));
+    commandLine.getCommandSpec().version("mover " + BuildVersion.getRelease());
     Objects.requireNonNull(Futures.getUnchecked(commands))
         .forEach((name, type) -> registerCommand(commandLine, name, type, List.of(arguments)));
     preloader.awaitCompletion();

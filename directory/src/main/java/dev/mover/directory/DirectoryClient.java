@@ -29,6 +29,7 @@ import dev.mover.protocol.directory.DirectoryCommands;
 import dev.mover.rpc.GroupClient;
 import dev.mover.rpc.RpcClient;
 import dev.mover.rpc.RpcException;
+import dev.mover.runtime.BuildVersion;
 import dev.mover.runtime.RandomIds;
 import java.io.IOException;
 import java.time.Duration;
@@ -217,6 +218,7 @@ public final class DirectoryClient {
         heartbeat.toBuilder()
             .setDirectoryId(Objects.requireNonNull(directoryId.get()))
             .setFeatureLevel(FeatureLevel.CURRENT)
+            .setVersion(BuildVersion.CURRENT)
             .build();
     for (String address : getAddresses()) {
       Thread.startVirtualThread(

@@ -269,6 +269,7 @@ final class DirectoryService implements Closeable {
         .setDirectoryConfiguredReplicaCount(log.getStatus().configuredReplicaCount())
         .setDirectoryFeatureLevel(log.getStatus().featureLevel())
         .setDirectoryLeaderId(nodeId)
+        .putAllBuilds(heartbeats.listBuilds())
         .setDirectoryLoss(incarnations.describeLoss().orElse(""))
         .addAllReadyDirectoryMemberIds(
             Stream.concat(

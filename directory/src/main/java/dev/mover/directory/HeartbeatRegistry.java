@@ -3,16 +3,21 @@ package dev.mover.directory;
 import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.IncarnationVerdict;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.NodeBuild;
 import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.protocol.StorageReport;
 import dev.mover.protocol.directory.Namespaces;
+import dev.mover.runtime.BuildVersion;
 import dev.mover.runtime.NodeRole;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** The latest heartbeat of each live node. It is not replicated, and no guard uses it. */
@@ -46,6 +51,23 @@ final class HeartbeatRegistry {
         .filter(heartbeat -> heartbeat.getRole().equals(role.toString()))
         .sorted(Comparator.comparing(heartbeat -> heartbeat.getNode().getNodeId()))
         .toList();
+  }
+
+  /** Returns the build of each live node, by node id. */
+  Map<String, NodeBuild> listBuilds() {
+    Map<String, NodeBuild> builds = new HashMap<>();
+    for (NodeHeartbeat heartbeat : heartbeats.asMap().values()) {
+      builds.put(
+          heartbeat.getNode().getNodeId(),
+          NodeBuild.newBuilder()
+              .setVersion(
+                  heartbeat.getVersion().isEmpty()
+                      ? BuildVersion.BASELINE_RELEASE
+                      : heartbeat.getVersion())
+              .setFeatureLevel(FeatureLevel.fromField(heartbeat.getFeatureLevel()))
+              .build());
+    }
+    return builds;
   }
 
   List<NodeHeartbeat> listAllNodes() {

@@ -61,10 +61,10 @@ final class RouteTable {
       return;
     }
     lastRemovalRevision = Math.max(lastRemovalRevision, route.getRevision());
-    byte[] key = PackedRoutes.encode(new CachedRoute(route, generation));
-    entriesById.remove(key);
-    if (entriesById.strategy().equals(key, entriesByName.get(key))) {
-      entriesByName.remove(key);
+    byte[] entry = entriesById.get(PackedRoutes.encode(new CachedRoute(route, generation)));
+    if (entry != null) {
+      entriesById.remove(entry);
+      releaseName(entry);
     }
   }
 
@@ -90,18 +90,35 @@ final class RouteTable {
   }
 
   private void mergeRoute(ResourceRoute route) {
-    ResourceRoute merged =
-        findById(route.getId())
-            .map(ResourceRoute::getRoute)
-            .filter(known -> known.getEpoch() > route.getRoute().getEpoch())
-            .map(known -> route.toBuilder().setRoute(known).build())
-            .orElse(route);
+    CachedRoute known = findCachedRoute(route.getId()).orElse(null);
+    ResourceRoute merged = route;
+    if (known != null) {
+      boolean isOutdated =
+          known.generation() == generation && known.route().getRevision() > route.getRevision();
+      Route knownRoute = known.route().getRoute();
+      merged =
+          (isOutdated ? known.route() : route)
+              .toBuilder()
+                  .setRoute(
+                      knownRoute.getEpoch() > route.getRoute().getEpoch()
+                          ? knownRoute
+                          : route.getRoute())
+                  .build();
+    }
     putRoute(new CachedRoute(merged, generation));
+  }
+
+  /** Removes the name of {@code entry}, unless another resource owns it. */
+  private void releaseName(byte[] entry) {
+    if (entriesById.strategy().equals(entry, entriesByName.get(entry))) {
+      entriesByName.remove(entry);
+    }
   }
 
   private void putRoute(CachedRoute cached) {
     byte[] entry = PackedRoutes.encode(cached);
     if (!entriesById.add(entry)) {
+      releaseName(entriesById.get(entry));
       replaceEntry(entriesById, entry);
     }
     if (!entriesByName.add(entry)

@@ -59,6 +59,18 @@ class RouteTableTest {
     assertThat(table.findByName("acme/web").orElseThrow().getId()).isEqualTo(SECOND);
   }
 
+  @Test
+  void renameReleasesTheOldNameDespiteADelayedLookup() {
+    table.applyChange(createRoute(FIRST, 1, 1));
+    table.applyChange(createRoute(FIRST, 1, 2).toBuilder().setName("acme/new").build());
+    table.applyLookup(createRoute(FIRST, 1, 1), ChangePosition.newBuilder().setRevision(1).build());
+    assertThat(table.findByName("acme/web")).isEmpty();
+    assertThat(table.findByName("acme/new").orElseThrow().getId()).isEqualTo(FIRST);
+
+    table.applyChange(createRoute(FIRST, 1, 4).toBuilder().setRemoved(true).build());
+    assertThat(table.findByName("acme/new")).isEmpty();
+  }
+
   private static ResourceRoute createRoute(String id, long epoch, long revision) {
     return ResourceRoute.newBuilder()
         .setId(id)

@@ -7,6 +7,7 @@ import dev.mover.directory.Topology;
 import dev.mover.gateway.api.ApiRoutes;
 import dev.mover.gateway.api.ApiService;
 import dev.mover.gateway.api.NbdEndpoint;
+import dev.mover.gateway.api.RepositoryRenamer;
 import dev.mover.gateway.auth.Authenticator;
 import dev.mover.gateway.auth.Authorizer;
 import dev.mover.gateway.auth.Tokens;
@@ -44,6 +45,7 @@ import javax.net.ssl.SSLContext;
 /** A gateway: git, NBD and the JSON API in front of the namespaces. It stores nothing durable. */
 public final class GatewayNode implements Closeable {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration RENAME_INTERVAL = Duration.ofSeconds(5);
 
   private final NodeConfig config;
   private final Settings settings;
@@ -149,6 +151,14 @@ public final class GatewayNode implements Closeable {
                 settings.get(Settings.GATEWAY_SHUTDOWN_TIMEOUT)));
     startWarmup(warmup, httpAddress);
     startHeartbeats(directory, httpAddress);
+    RepositoryRenamer renamer = new RepositoryRenamer(directory, router);
+    PeriodicTask renames =
+        PeriodicTask.start(
+            "pending-renames",
+            RENAME_INTERVAL,
+            () -> renamer.finishPendingRenames(topology.getClusterView()));
+    // A rename survives an interruption, so a shutdown does not wait for one.
+    components.register(() -> Thread.startVirtualThread(renames::close));
   }
 
   private void startWarmup(TlsWarmup warmup, String httpAddress) throws IOException {

@@ -74,7 +74,9 @@ final class NodeCommands extends CommandSupport {
             "namespace",
             "address",
             "leader",
-            "ready");
+            "ready",
+            "version",
+            "featureLevel");
   }
 
   @Command(

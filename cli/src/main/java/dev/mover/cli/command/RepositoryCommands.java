@@ -3,6 +3,7 @@ package dev.mover.cli.command;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.cli.api.RequestFields;
 import java.io.IOException;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -16,7 +17,7 @@ import picocli.CommandLine.Parameters;
       RepositoryExportCommands.ExportCommand.class,
       RepositoryExportCommands.UnbundleCommand.class
     },
-    description = "Create, import, inspect and delete repositories.")
+    description = "Create, import, export, inspect, rename and delete repositories.")
 final class RepositoryCommands extends ResourceCommands {
   RepositoryCommands() {
     super("/repositories", "name", "namespace", "epoch", "closed", "moveId");
@@ -39,6 +40,21 @@ final class RepositoryCommands extends ResourceCommands {
             "Created repository %s in %s: %s/%s.git"
                 .formatted(
                     name, repository.path("namespace").asText(), connect().getGatewayUrl(), name));
+  }
+
+  @Command(
+      name = "rename",
+      description =
+          "Change a repository's name and URL. Its id and tokens stay valid; the old name becomes free.")
+  void renameRepository(
+      @Parameters(paramLabel = "NAME") String name,
+      @Parameters(paramLabel = "NEW_NAME") String newName)
+      throws IOException {
+    getOutput()
+        .printResult(
+            connect().post("/repositories/rename", Map.of("name", name, "newName", newName)),
+            "Renamed repository %s to %s: %s/%s.git"
+                .formatted(name, newName, connect().getGatewayUrl(), newName));
   }
 
   @Command(name = "set-head", description = "Set the default branch.")

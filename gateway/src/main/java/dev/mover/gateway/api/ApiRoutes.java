@@ -32,6 +32,7 @@ public record ApiRoutes(
             new CreateRoutes(new ResourceCreator(directory, topology)).getRoutes(),
             new ListingRoutes(directory, topology).getRoutes(),
             new ResourceWriteRoutes(directory, authorizer, router, tokens, nbdEndpoint).getRoutes(),
+            new RepositoryRenamer(directory, router).getRoutes(),
             new MoveRoutes(directory, topology, coordinators).getRoutes(),
             new DrainRoutes(directory, cache, coordinators, drains).getRoutes(),
             new DivergenceRoutes(directory, topology, router).getRoutes(),

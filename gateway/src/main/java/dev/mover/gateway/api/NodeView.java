@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import dev.mover.protocol.ClusterView;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.NodeAddress;
+import dev.mover.protocol.NodeBuild;
 import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.protocol.StorageReport;
 import dev.mover.runtime.Addresses;
@@ -21,10 +22,38 @@ record NodeView(
     String address,
     boolean leader,
     boolean ready,
-    long repairBacklog) {
+    long repairBacklog,
+    @Nullable String version,
+    @Nullable Integer featureLevel) {
+  private NodeView(
+      String id,
+      String role,
+      @Nullable String namespace,
+      String address,
+      boolean leader,
+      boolean ready,
+      long repairBacklog) {
+    this(id, role, namespace, address, leader, ready, repairBacklog, null, null);
+  }
+
+  private NodeView withBuild(@Nullable NodeBuild build) {
+    return build == null
+        ? this
+        : new NodeView(
+            id,
+            role,
+            namespace,
+            address,
+            leader,
+            ready,
+            repairBacklog,
+            build.getVersion(),
+            build.getFeatureLevel());
+  }
 
   NodeView withStatus(boolean isLeader, boolean isReady) {
-    return new NodeView(id, role, namespace, address, isLeader, isReady, repairBacklog);
+    return new NodeView(
+        id, role, namespace, address, isLeader, isReady, repairBacklog, version, featureLevel);
   }
 
   static List<NodeView> listNodes(ClusterView cluster) {
@@ -44,6 +73,7 @@ record NodeView(
     cluster.getNamespacesList().forEach(namespace -> nodes.addAll(listMembers(namespace)));
     cluster.getCoordinatorsList().forEach(heartbeat -> nodes.add(fromHeartbeat(heartbeat)));
     cluster.getGatewaysList().forEach(heartbeat -> nodes.add(fromHeartbeat(heartbeat)));
+    nodes.replaceAll(node -> node.withBuild(cluster.getBuildsMap().get(node.id())));
     return nodes;
   }
 

@@ -70,6 +70,10 @@ final class ResourceWriteRoutes {
     boolean force = request.parameters().getBooleanOrDefault("force", false);
     ResourceRoute repository = resolveName(request, ResourceKind.REPOSITORY);
     ResourceRecord resource = DirectoryCalls.getResource(directory, repository.getName());
+    if (!resource.getId().equals(repository.getId())) {
+      throw HttpError.refused(
+          "another repository has taken the name " + repository.getName() + "; repeat the request");
+    }
     router.write(
         repository.getId(),
         WriterFence.getDefaultInstance(),
@@ -82,7 +86,7 @@ final class ResourceWriteRoutes {
   private ResourceView setClosed(ApiRequest request, ResourceKind kind, boolean closed)
       throws IOException {
     ResourceRoute resource = resolveName(request, kind);
-    CopyRecord copy = router.setClosed(resource.getId(), closed);
+    CopyRecord copy = router.setClosed(resource, closed);
     DirectoryCalls.recordCompletedAction(
         directory, request, formatCloseAction(kind, closed), resource.getName(), "");
     DirectoryCommand.SetClosed.Builder hint =

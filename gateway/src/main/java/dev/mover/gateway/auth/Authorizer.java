@@ -67,9 +67,14 @@ public final class Authorizer {
 
   private Optional<ResourceRoute> findCovered(Claims claims, String name) throws IOException {
     if (!claims.coversAllResources()) {
+      Optional<ResourceRoute> cached = catalog.findById(claims.resourceId());
+      if (cached.isEmpty() || Ascii.equalsIgnoreCase(cached.get().getName(), name)) {
+        return cached;
+      }
+      // The cache may lack a rename.
       return catalog
-          .findById(claims.resourceId())
-          .filter(resource -> Ascii.equalsIgnoreCase(resource.getName(), name));
+          .refreshByName(name)
+          .filter(resource -> resource.getId().equals(claims.resourceId()));
     }
     return ResourceNames.findViolation(name).isPresent()
         ? Optional.empty()

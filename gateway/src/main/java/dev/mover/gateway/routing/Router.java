@@ -8,6 +8,7 @@ import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.Attributes;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.ReadRequest;
+import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.ResourceRoute;
 import dev.mover.protocol.Route;
 import dev.mover.protocol.WriteRequest;
@@ -19,6 +20,7 @@ import dev.mover.runtime.Failpoints;
 import dev.mover.storage.WriteCredentials;
 import dev.mover.storage.spi.AccessException;
 import dev.mover.storage.spi.ResourceAccess;
+import dev.mover.storage.spi.ResourceAccess.RequestBody;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -97,9 +99,19 @@ public final class Router implements ResourceAccess {
    */
   public ByteString writeWithAllowance(
       String resourceId, RequestBody body, Duration transferAllowance) throws IOException {
+    return writeWithAllowance(
+        ResourceRoute.newBuilder().setId(resourceId).build(), body, transferAllowance);
+  }
+
+  /** Also fails if {@code resource} has been renamed. */
+  public ByteString writeWithAllowance(
+      ResourceRoute resource, RequestBody body, Duration transferAllowance) throws IOException {
     Write write =
         new Write(
-            RequestClass.STREAMED_PUSH, resourceId, WriteRequest.newBuilder(), transferAllowance);
+            RequestClass.STREAMED_PUSH,
+            resource.getId(),
+            createWriteRequest(resource),
+            transferAllowance);
     return write.commit(write.createStreamSender(body)).getOutcome();
   }
 
@@ -122,25 +134,43 @@ public final class Router implements ResourceAccess {
   }
 
   /** Closes or reopens a resource, and returns its copy's record after the write. */
-  public CopyRecord setClosed(String resourceId, boolean closed) throws IOException {
+  public CopyRecord setClosed(ResourceRoute resource, boolean closed) throws IOException {
+    WriteRequest.Builder request =
+        createWriteRequest(resource)
+            .setOperation(closed ? WriteRequest.Operation.CLOSE : WriteRequest.Operation.REOPEN);
+    return commitWrite(resource.getId(), request, output -> {}).getRecord();
+  }
+
+  /** Records the pending name of {@code resource} in its current copy. */
+  public void writePendingName(ResourceRecord resource) throws IOException {
     WriteRequest.Builder request =
         WriteRequest.newBuilder()
-            .setOperation(closed ? WriteRequest.Operation.CLOSE : WriteRequest.Operation.REOPEN);
-    return commitWrite(resourceId, request, output -> {}).getRecord();
+            .setOperation(WriteRequest.Operation.RENAME)
+            .setNewName(resource.getPendingName())
+            .setNameVersion(resource.getNameVersion());
+    var _ = commitWrite(resource.getId(), request, output -> {});
+  }
+
+  private static WriteRequest.Builder createWriteRequest(ResourceRoute resource) {
+    return WriteRequest.newBuilder().setExpectedName(resource.getName());
   }
 
   @Override
   public InputStream read(String resourceId, long attachment, RequestBody body) throws IOException {
-    return openStream(RequestClass.UNLIMITED, resourceId, createReadSender(attachment, body));
+    return openStream(
+        RequestClass.UNLIMITED,
+        resourceId,
+        createReadSender(ReadRequest.newBuilder().setAttachment(attachment), body));
   }
 
   /** Like {@link #read}, with a bound on the concurrent calls. */
-  public InputStream readRepository(String resourceId, RequestBody body) throws IOException {
-    return openStream(RequestClass.STREAMED_READ, resourceId, createReadSender(0, body));
+  public InputStream readRepository(ResourceRoute resource, RequestBody body) throws IOException {
+    ReadRequest.Builder request = ReadRequest.newBuilder().setExpectedName(resource.getName());
+    return openStream(
+        RequestClass.STREAMED_READ, resource.getId(), createReadSender(request, body));
   }
 
-  private static AttemptSender createReadSender(long attachment, RequestBody body) {
-    ReadRequest.Builder request = ReadRequest.newBuilder().setAttachment(attachment);
+  private static AttemptSender createReadSender(ReadRequest.Builder request, RequestBody body) {
     return attempt ->
         attempt.sendStreaming(
             StorageMethods.READ,
@@ -169,7 +199,10 @@ public final class Router implements ResourceAccess {
         attempt ->
             attempt.sendMultiplexed(
                 StorageMethods.READ,
-                ReadRequest.newBuilder().setCopy(attempt.copy()).build(),
+                ReadRequest.newBuilder()
+                    .setCopy(attempt.copy())
+                    .setExpectedName(resource.getName())
+                    .build(),
                 body,
                 timer.getAttemptTimeout());
     RoutedRequest routed = createRead(requestClass, resource.getId(), timer);
@@ -197,7 +230,7 @@ public final class Router implements ResourceAccess {
    */
   public CompletableFuture<ByteString> writeAsync(ResourceRoute resource, ByteString body) {
     Write write =
-        new Write(RequestClass.PUSH, resource.getId(), WriteRequest.newBuilder(), Duration.ZERO);
+        new Write(RequestClass.PUSH, resource.getId(), createWriteRequest(resource), Duration.ZERO);
     return write
         .routed
         .sendAsync(resource.getRoute(), attempt -> write.sendMultiplexed(attempt, body))

@@ -170,7 +170,7 @@ public final class GitService implements HttpService {
     admitRequest(exchange, request, repository);
     try {
       switch (request.path().endpoint()) {
-        case ADVERTISEMENT -> serveAdvertisement(exchange, request.service(), repository.getId());
+        case ADVERTISEMENT -> serveAdvertisement(exchange, request.service(), repository);
         case UPLOAD_PACK -> serveFetch(exchange, repository);
         case RECEIVE_PACK -> pushes.servePush(exchange, repository);
       }
@@ -222,10 +222,10 @@ public final class GitService implements HttpService {
         : GitRequests.encodeUploadPackAdvertisement(getProtocolVersion(exchange));
   }
 
-  private void serveAdvertisement(Exchange exchange, String service, String resourceId)
+  private void serveAdvertisement(Exchange exchange, String service, ResourceRoute repository)
       throws IOException {
     ResourceAccess.RequestBody request = prepareAdvertisement(exchange, service);
-    ResumableRead.Source source = () -> router.readRepository(resourceId, request);
+    ResumableRead.Source source = () -> router.readRepository(repository, request);
     try (InputStream response = source.openResponse()) {
       byte[] head = response.readNBytes(SMALL_ADVERTISEMENT_BYTES);
       if (head.length < SMALL_ADVERTISEMENT_BYTES) {
@@ -248,7 +248,7 @@ public final class GitService implements HttpService {
       }
       ResourceAccess.RequestBody request =
           GitRequests.encodeUploadPack(getProtocolVersion(exchange), spool);
-      ResumableRead.Source source = () -> router.readRepository(repository.getId(), request);
+      ResumableRead.Source source = () -> router.readRepository(repository, request);
       try (InputStream response = source.openResponse()) {
         if (spool.getSizeBytes() > MAX_RESUMABLE_REQUEST_BYTES) {
           spool.discardContent();

@@ -144,8 +144,7 @@ public final class PushHandler implements Closeable {
     PushWriter writer =
         () ->
             CompletableFuture.completedFuture(
-                router.writeWithAllowance(
-                    repository.getId(), GitRequests.encodePush(spool), allowance));
+                router.writeWithAllowance(repository, GitRequests.encodePush(spool), allowance));
     try {
       forwardPush(exchange, repository, PushRequest.parse(spool::openForParsing), writer, report)
           .join();

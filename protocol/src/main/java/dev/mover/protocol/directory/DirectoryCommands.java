@@ -16,6 +16,7 @@ public final class DirectoryCommands {
     return switch (command.getOperationCase()) {
       case BEGIN_MOVE -> command.getBeginMove().getDrainId().isEmpty();
       case START_DRAIN,
+          BEGIN_RENAME,
           UPDATE_DRAIN,
           FAIL_DRAIN_RESOURCE,
           SET_NAMESPACE_STATE,
@@ -30,6 +31,7 @@ public final class DirectoryCommands {
           COMMIT_CREATE,
           ABORT_CREATE,
           SET_CLOSED,
+          COMMIT_RENAME,
           UPDATE_MOVE,
           RELEASE_MOVE,
           CANCEL_MOVE,

@@ -22,10 +22,10 @@ import java.util.Optional;
  * The directory as a deterministic function of its commands. All state is in the {@link
  * KeyValueStore}; an instance is cheap and not thread-safe.
  *
- * <p>The guards are in {@link ResourceTransitions}, {@link MoveTransitions}, {@link
- * DrainTransitions}, {@link NamespaceTransitions}, {@link RemovalTransitions} and {@link
- * IncarnationTransitions}. Each checks all of its guards before its first write, so a rejected
- * command changes no record.
+ * <p>The guards are in {@link ResourceTransitions}, {@link RenameTransitions}, {@link
+ * MoveTransitions}, {@link DrainTransitions}, {@link NamespaceTransitions}, {@link
+ * RemovalTransitions} and {@link IncarnationTransitions}. Each checks all of its guards before its
+ * first write, so a rejected command changes no record.
  */
 public final class DirectoryStateMachine {
   /** Applies separately to ended moves, to events about old copies, and to all other events. */
@@ -40,6 +40,7 @@ public final class DirectoryStateMachine {
   private final IncarnationTransitions incarnations;
   private final MoveTransitions moves;
   private final ResourceTransitions resources;
+  private final RenameTransitions renames;
   private final DrainTransitions drains;
   private final RebuildTransitions rebuilds;
   private final RemovalTransitions removals;
@@ -56,6 +57,7 @@ public final class DirectoryStateMachine {
     incarnations = new IncarnationTransitions(tables, drainProgress);
     moves = new MoveTransitions(tables, namespaces, drainProgress);
     resources = new ResourceTransitions(tables, namespaces, moves, drainProgress);
+    renames = new RenameTransitions(tables, resources);
     drains = new DrainTransitions(tables, namespaces, moves, drainProgress);
     rebuilds = new RebuildTransitions(tables, incarnations, moves, drainProgress);
     removals = new RemovalTransitions(tables, moves, resources);
@@ -150,6 +152,8 @@ public final class DirectoryStateMachine {
       case COMMIT_CREATE -> resources.commitCreate(command.getCommitCreate().getResourceId());
       case ABORT_CREATE -> resources.abortCreate(command.getAbortCreate().getResourceId());
       case SET_CLOSED -> resources.setClosed(command.getSetClosed(), command.getTimeMillis());
+      case BEGIN_RENAME -> renames.beginRename(command);
+      case COMMIT_RENAME -> renames.commitRename(command.getCommitRename());
       case BEGIN_MOVE -> moves.beginMove(command);
       case UPDATE_MOVE -> moves.updateMove(command.getUpdateMove());
       case RELEASE_MOVE -> moves.releaseMove(command);

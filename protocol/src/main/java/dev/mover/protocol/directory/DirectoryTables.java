@@ -100,7 +100,8 @@ final class DirectoryTables {
         resources.find(builder.getId()).orElse(ResourceRecord.getDefaultInstance());
     boolean live = builder.getState() == ResourceRecord.State.LIVE;
     if (live != Resources.isLive(before)
-        || (live && !builder.getRoute().equals(before.getRoute()))) {
+        || (live && !builder.getRoute().equals(before.getRoute()))
+        || (live && !builder.getName().equals(before.getName()))) {
       builder.setRevision(appendChange(builder.getId()));
     }
     ResourceRecord after = builder.build();

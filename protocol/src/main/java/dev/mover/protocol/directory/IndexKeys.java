@@ -19,6 +19,10 @@ final class IndexKeys {
     return joinKey("name", ResourceNames.normalize(name));
   }
 
+  static String getPendingNameKey(String name) {
+    return getSubsetPrefix(Subset.RENAMING) + ResourceNames.normalize(name);
+  }
+
   static String getNamespaceKey(String namespace, String name) {
     return joinKey("namespace", namespace, ResourceNames.normalize(name));
   }
@@ -41,6 +45,9 @@ final class IndexKeys {
       case RESERVED -> keys.add(getSubsetPrefix(Subset.RESERVED) + resource.getId());
       case LIVE -> {
         keys.add(getNamespaceKey(resource.getRoute().getNamespace(), resource.getName()));
+        if (!resource.getPendingName().isEmpty()) {
+          keys.add(getPendingNameKey(resource.getPendingName()));
+        }
         if (resource.getClosed()) {
           keys.add(getSubsetPrefix(Subset.CLOSED) + resource.getId());
         }

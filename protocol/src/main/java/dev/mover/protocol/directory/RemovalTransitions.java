@@ -180,11 +180,19 @@ final class RemovalTransitions {
 
   /**
    * The recovered copy may have a lower version than the closed hint, which must still follow it.
+   * It may also lack a rename, which is therefore repeated.
    */
   private void markSourceLost(MoveRecord.Builder move) {
     ResourceRecord resource = tables.resources.get(move.getResourceId());
     if (!move.getCommitted()) {
-      tables.putResource(resource.toBuilder().clearClosedVersion());
+      boolean wasRenamed = resource.getNameVersion() > 0;
+      String name =
+          resource.getPendingName().isEmpty() ? resource.getName() : resource.getPendingName();
+      ResourceRecord.Builder updated =
+          wasRenamed
+              ? RenameTransitions.setPendingName(resource, name, tables.getEpochFloor())
+              : resource.toBuilder();
+      tables.putResource(updated.clearClosedVersion());
     }
     tables.putMove(move.setSourceLost(true).setResourceClosed(resource.getClosed()));
   }

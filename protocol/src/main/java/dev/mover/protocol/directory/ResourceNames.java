@@ -22,6 +22,10 @@ public final class ResourceNames {
     return new String(characters);
   }
 
+  public static boolean isSameName(String first, String second) {
+    return normalize(first).equals(normalize(second));
+  }
+
   /** Returns the name of a rebuilt resource whose own is unknown, or belongs to another. */
   public static String createSubstitute(String resourceId) {
     return "recovered/" + resourceId;

@@ -29,7 +29,8 @@ import java.util.regex.Pattern;
  *
  * <p>A copy is listed before any namespace can create it, because its epoch is allocated by the
  * same command. It leaves the list only after every member of its namespace has unlinked it. The
- * name is released exactly when the list becomes empty, so no name is reused while a copy exists.
+ * name is released exactly when the list becomes empty, so no name is reused while a copy exists,
+ * other than after a rename ({@link RenameTransitions}).
  */
 final class ResourceTransitions {
   private static final Pattern RESOURCE_ID = Pattern.compile("[0-9a-f]{32}");
@@ -226,15 +227,19 @@ final class ResourceTransitions {
     return Resources.findCopy(resource, id.getEpoch());
   }
 
-  private ResourceRecord requireResource(String id) throws GuardException {
+  ResourceRecord requireResource(String id) throws GuardException {
     return requireFound(tables.resources.find(id), "resource", id);
   }
 
-  private void requireAvailableName(String name) throws GuardException {
+  void requireAvailableName(String name) throws GuardException {
     Optional<String> violation = ResourceNames.findViolation(name);
     require(violation.isEmpty(), "%s", violation.orElse(""));
     Optional<ResourceRecord> owner = tables.findResourceByName(name);
     require(owner.isEmpty(), "%s", owner.map(ResourceTransitions::describeConflict).orElse(""));
+    require(
+        !tables.resourceIndex.contains(IndexKeys.getPendingNameKey(name)),
+        "name %s is reserved by an unfinished rename",
+        name);
   }
 
   private static String describeConflict(ResourceRecord owner) {

@@ -19,6 +19,8 @@ final class ResultBuilder {
       case COMMIT_CREATE -> addResource(command.getCommitCreate().getResourceId());
       case ABORT_CREATE -> addResource(command.getAbortCreate().getResourceId());
       case SET_CLOSED -> addResource(command.getSetClosed().getResourceId());
+      case BEGIN_RENAME -> addResource(command.getBeginRename().getResourceId());
+      case COMMIT_RENAME -> addResource(command.getCommitRename().getResourceId());
       case RECORD_DELETED -> addResource(command.getRecordDeleted().getCopy().getResourceId());
       case RECORD_DIVERGED -> addResource(command.getRecordDiverged().getCopy().getResourceId());
       case BEGIN_MOVE -> {

@@ -4,10 +4,12 @@ import dev.mover.protocol.AccessResponse.Status;
 import dev.mover.protocol.Attributes;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.ReadRequest;
 import dev.mover.protocol.Receipt;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.WriterFence;
+import dev.mover.protocol.directory.ResourceNames;
 import java.util.Optional;
 
 /**
@@ -40,6 +42,13 @@ public final class Admission {
       return Status.MOVED;
     }
     return copy.getPurged() ? Status.CLOSED : Status.NOT_ACTIVE;
+  }
+
+  /** Checks a gateway's read against a record that was read after ReadIndex. */
+  public static Status checkReadRequest(CopyRecord copy, ReadRequest request) {
+    return Copies.isCurrent(copy) && isFormerName(copy.getAttributes(), request.getExpectedName())
+        ? Status.CLOSED
+        : checkRead(copy, request.getAttachment());
   }
 
   /** Checks a read against a record that was read after ReadIndex. */
@@ -85,10 +94,20 @@ public final class Admission {
     return attributes.getFence().getAttachment() != attributes.getReleasedAttachment();
   }
 
+  /** A gateway with a stale cache would otherwise serve the name's next owner from this copy. */
+  private static boolean isFormerName(Attributes attributes, String expectedName) {
+    return attributes.getNameVersion() > 0
+        && !expectedName.isEmpty()
+        && !ResourceNames.isSameName(attributes.getName(), expectedName);
+  }
+
   private static Status checkAttributes(Attributes attributes, WriteRequest request) {
+    if (isFormerName(attributes, request.getExpectedName())) {
+      return Status.CLOSED;
+    }
     WriterFence fence = attributes.getFence();
     return switch (request.getOperation()) {
-      case CLOSE, REOPEN -> Status.OK;
+      case CLOSE, REOPEN, RENAME -> Status.OK;
       case ATTACH ->
           checkWriter(
               attributes,
@@ -122,6 +141,13 @@ public final class Admission {
           current.toBuilder()
               .setFence(fence.toBuilder().setSession(fence.getSession() + 1))
               .build();
+      case RENAME ->
+          request.getNameVersion() > current.getNameVersion()
+              ? current.toBuilder()
+                  .setName(request.getNewName())
+                  .setNameVersion(request.getNameVersion())
+                  .build()
+              : current;
       case REOPEN -> current.toBuilder().clearClosed().clearClosedAtMillis().build();
       case CLOSE -> {
         Attributes detached =

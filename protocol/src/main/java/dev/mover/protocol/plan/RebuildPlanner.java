@@ -141,6 +141,7 @@ public final class RebuildPlanner {
     return ResourceRecord.newBuilder()
         .setId(resourceId)
         .setName(named.getAttributes().getName())
+        .setNameVersion(named.getAttributes().getNameVersion())
         .setSpec(named.getSpec())
         .setState(current.getPurged() ? ResourceRecord.State.PURGED : ResourceRecord.State.LIVE)
         .setRoute(route)

@@ -99,7 +99,7 @@ public final class ReplayProcedure {
       case CLOSED ->
           createFailure(
               FailureReason.NOT_FOUND,
-              "the resource is deleted or closed; see `repo restore` and `volume reopen`");
+              "the resource is deleted or closed, or was renamed; see `repo restore` and `volume reopen`");
       case INVALID -> createFailure(FailureReason.INVALID, response.getMessage());
       case OK, STATUS_UNSPECIFIED, UNRECOGNIZED ->
           new Action.Fail(

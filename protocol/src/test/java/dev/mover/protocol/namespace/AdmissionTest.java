@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.mover.protocol.AccessResponse.Status;
 import dev.mover.protocol.Attributes;
 import dev.mover.protocol.CopyCheckpoint;
+import dev.mover.protocol.ReadRequest;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.WriteRequest.Operation;
 import dev.mover.protocol.WriterFence;
@@ -33,6 +34,28 @@ final class AdmissionTest {
     assertThat(checkWrite(replay)).isEqualTo(new Admission.Refused(Status.RECEIPT_EVICTED));
     assertThat(checkWrite(WriteRequest.newBuilder().setKnownVersion(1)))
         .isInstanceOf(Admission.Accepted.class);
+  }
+
+  @Test
+  void aRenameFencesTheOldNameAndOlderRenames() {
+    copy.expectAccepted(
+        "write { base_version: 1 changes { receipt { request_id: 'rename' version: 2 } attributes { name: 'New' name_version: 2 } } }");
+
+    assertThat(checkWrite(WriteRequest.newBuilder().setExpectedName("old")))
+        .isEqualTo(new Admission.Refused(Status.CLOSED));
+    assertThat(
+            Admission.checkReadRequest(
+                copy.getRecord(), ReadRequest.newBuilder().setExpectedName("old").build()))
+        .isEqualTo(Status.CLOSED);
+    Admission.Verdict unchanged = new Admission.Accepted(copy.getRecord().getAttributes());
+    assertThat(checkWrite(WriteRequest.newBuilder().setExpectedName("nEW"))).isEqualTo(unchanged);
+    assertThat(
+            checkWrite(
+                WriteRequest.newBuilder()
+                    .setOperation(WriteRequest.Operation.RENAME)
+                    .setNewName("old")
+                    .setNameVersion(1)))
+        .isEqualTo(unchanged);
   }
 
   @Test

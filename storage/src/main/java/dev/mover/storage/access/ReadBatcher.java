@@ -135,7 +135,7 @@ public final class ReadBatcher implements Closeable {
 
   private static boolean tryServeFromMemory(QueuedRead read, Replica replica) {
     CopyRecord record = replica.getRecord();
-    if (Admission.checkRead(record, read.request().getAttachment()) != AccessResponse.Status.OK) {
+    if (Admission.checkReadRequest(record, read.request()) != AccessResponse.Status.OK) {
       return false;
     }
     Optional<ByteString> body =

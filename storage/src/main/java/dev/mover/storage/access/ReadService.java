@@ -102,7 +102,7 @@ public final class ReadService {
       throws IOException, InterruptedException {
     CopyRecord record = CopyLookup.awaitActivation(state, replicas, request.getCopy());
     AccessResponse response =
-        AccessResponses.create(Admission.checkRead(record, request.getAttachment()), record, "");
+        AccessResponses.create(Admission.checkReadRequest(record, request), record, "");
     if (response.getStatus() == AccessResponse.Status.OK) {
       try {
         streamCount.incrementAndGet();

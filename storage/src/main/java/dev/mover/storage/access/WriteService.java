@@ -4,6 +4,7 @@ import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.Payload;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.namespace.Admission;
@@ -136,6 +137,11 @@ public final class WriteService {
           createRetry(record, "the write credential expired").toBuilder()
               .setTimeMillis(nowMillis)
               .build());
+    }
+    if (request.getOperation() == WriteRequest.Operation.RENAME
+        && group.getStatus().featureLevel() <= FeatureLevel.BASELINE) {
+      return Optional.of(
+          createRetry(record, "a rename needs every member of the namespace to be upgraded"));
     }
     if (request.getOperation() == WriteRequest.Operation.CONTENT && !diskSpace.acceptsContent()) {
       return Optional.of(createRetry(record, NO_SPACE_MESSAGE));

@@ -1,0 +1,108 @@
+package dev.mover.gateway.api;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.mover.directory.DirectoryClient;
+import dev.mover.gateway.http.HttpError;
+import dev.mover.gateway.routing.Router;
+import dev.mover.protocol.ClusterView;
+import dev.mover.protocol.DirectoryCommand;
+import dev.mover.protocol.DirectoryQuery;
+import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.ResourceKind;
+import dev.mover.protocol.ResourceRecord;
+import dev.mover.protocol.directory.ResourceNames;
+import dev.mover.rpc.RpcException;
+import dev.mover.storage.spi.AccessException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Drives renames through the directory and the namespaces. Any gateway may finish any rename. */
+public record RepositoryRenamer(DirectoryClient directory, Router router) {
+  List<ApiRoute> getRoutes() {
+    return List.of(
+        ApiRoute.forPost("/repositories/rename", this::renameRepository, "name", "newName"));
+  }
+
+  /** Finishes the renames that a crash or an unavailable namespace has interrupted. */
+  public void finishPendingRenames(ClusterView cluster) throws IOException {
+    if (cluster.getDirectoryFeatureLevel() <= FeatureLevel.BASELINE) {
+      return;
+    }
+    List<ResourceRecord> pending = new ArrayList<>();
+    directory.forEachPage(
+        DirectoryQuery.newBuilder().setResourceSubset(DirectoryQuery.Subset.RENAMING).build(),
+        page -> pending.addAll(page.getResourcesList()));
+    Map<String, String> failuresByNamespace = new TreeMap<>();
+    for (ResourceRecord resource : pending) {
+      String namespace = resource.getRoute().getNamespace();
+      try {
+        if (!failuresByNamespace.containsKey(namespace)) {
+          finishRename(resource);
+        }
+      } catch (IOException e) {
+        failuresByNamespace.put(namespace, String.valueOf(e.getMessage()));
+      }
+    }
+    if (!failuresByNamespace.isEmpty()) {
+      throw new IOException("renames wait for " + failuresByNamespace);
+    }
+  }
+
+  private ResourceView renameRepository(ApiRequest request) throws IOException {
+    String name = request.parameters().getString("name");
+    String newName = request.parameters().getString("newName");
+    Optional<String> violation = ResourceNames.findViolation(newName);
+    if (violation.isPresent()) {
+      throw HttpError.invalidArgument(violation.get());
+    }
+    ResourceRecord resource = DirectoryCalls.getResource(directory, name);
+    if (resource.getSpec().getKind() != ResourceKind.REPOSITORY) {
+      throw HttpError.notFound("'" + name + "' is a volume, not a repository");
+    }
+    checkUpgraded(directory.getClusterView());
+    DirectoryCommand.Builder begin = request.createCommand();
+    begin
+        .getBeginRenameBuilder()
+        .setResourceId(resource.getId())
+        .setExpectedName(resource.getName())
+        .setNewName(newName);
+    ResourceRecord begun = DirectoryCalls.executeOrThrow(directory, begin).getResource();
+    try {
+      return ResourceView.from(begun.getPendingName().isEmpty() ? begun : finishRename(begun));
+    } catch (AccessException | RpcException e) {
+      if (!HttpError.from(e).isServerError()) {
+        throw e;
+      }
+      throw HttpError.unavailable(
+          "the rename of %s to %s has begun, and finishes by itself once namespace %s and the directory answer (%s)"
+              .formatted(name, newName, begun.getRoute().getNamespace(), e.getMessage()));
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private ResourceRecord finishRename(ResourceRecord resource) throws IOException {
+    router.writePendingName(resource);
+    DirectoryCommand.Builder commit = DirectoryCommand.newBuilder();
+    commit
+        .getCommitRenameBuilder()
+        .setResourceId(resource.getId())
+        .setNameVersion(resource.getNameVersion());
+    return DirectoryCalls.executeOrThrow(directory, commit).getResource();
+  }
+
+  /** A gateway or a namespace of feature level 1 would keep serving the old name. */
+  private static void checkUpgraded(ClusterView cluster) throws HttpError {
+    for (NodeView node : NodeView.listNodes(cluster)) {
+      if (Objects.equals(node.featureLevel(), FeatureLevel.BASELINE)) {
+        throw HttpError.refused(
+            "a rename needs every node to be upgraded, but %s runs version %s"
+                .formatted(node.id(), node.version()));
+      }
+    }
+  }
+}

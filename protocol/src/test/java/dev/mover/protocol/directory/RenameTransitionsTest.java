@@ -1,0 +1,97 @@
+package dev.mover.protocol.directory;
+
+import static dev.mover.protocol.directory.DirectoryScript.beginMove;
+import static dev.mover.protocol.directory.DirectoryScript.formatId;
+import static dev.mover.protocol.directory.DirectoryScript.recordPurged;
+import static dev.mover.protocol.directory.DirectoryScript.reserveName;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mover.protocol.ChangePosition;
+import dev.mover.protocol.DirectoryCommand;
+import dev.mover.protocol.DirectoryQuery;
+import dev.mover.protocol.ResourceRoute;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RenameTransitionsTest {
+  private static final String FIRST = formatId(1);
+  private static final String SECOND = formatId(2);
+  private static final String THIRD = formatId(3);
+  private final DirectoryScript directory = new DirectoryScript();
+
+  @BeforeEach
+  void createResources() {
+    directory.createResource(FIRST, "old", "ns-1");
+    directory.createResource(SECOND, "other", "ns-1");
+  }
+
+  @Test
+  void bothNamesAreReservedUntilTheCommit() {
+    directory.assertRejected(beginRename(FIRST, "old", "OTHER"), "other already exists");
+    directory.assertAccepted(beginRename(FIRST, "old", "New"));
+    directory.assertAcceptedWithoutEffect(beginRename(FIRST, "old", "New"));
+    directory.assertRejected(beginRename(FIRST, "old", "third"), "is being renamed to New");
+    directory.assertRejected(beginRename(SECOND, "other", "NEW"), "unfinished rename");
+    directory.assertRejected(reserveName(THIRD, "new", "ns-1"), "unfinished rename");
+    directory.assertRejected(reserveName(THIRD, "old", "ns-1"), "old already exists");
+
+    ChangePosition position = directory.state.getPosition();
+    directory.assertAccepted(commitRename(1));
+
+    assertThat(directory.state.listChanges(position, 10).getRoutesList())
+        .extracting(ResourceRoute::getName)
+        .containsExactly("New");
+    directory.assertRejected(reserveName(THIRD, "new", "ns-1"), "New already exists");
+    directory.assertAccepted(reserveName(THIRD, "old", "ns-1"));
+  }
+
+  @Test
+  void delayedCommandsDoNotAffectALaterRename() {
+    directory.assertAccepted(beginRename(FIRST, "old", "OLD"));
+    directory.assertAccepted(commitRename(1));
+    directory.assertRejected(beginRename(FIRST, "old", "third"), "old was renamed to OLD");
+    directory.assertAccepted(beginRename(FIRST, "OLD", "new"));
+    directory.assertAcceptedWithoutEffect(commitRename(1));
+  }
+
+  @Test
+  void anOpenMoveFollowsTheRename() {
+    directory.assertAccepted(beginMove("move", FIRST, "ns-2"));
+    directory.assertAccepted(beginRename(FIRST, "old", "new"));
+    directory.assertAccepted(commitRename(1));
+    directory.switchMove("move");
+
+    assertThat(directory.getMove("move").getResourceName()).isEqualTo("new");
+    assertThat(
+            directory.listNames(
+                query ->
+                    query.setResources(
+                        DirectoryQuery.ListResources.newBuilder().setNamespace("ns-2"))))
+        .containsExactly("new");
+  }
+
+  @Test
+  void aPurgeFreesThePendingName() {
+    directory.assertAccepted(beginRename(FIRST, "old", "new"));
+    directory.assertAccepted(recordPurged(FIRST, 1));
+    directory.createResource(THIRD, "new", "ns-1");
+    directory.assertRejected(commitRename(1), "old was purged");
+  }
+
+  private static DirectoryCommand.Builder beginRename(String id, String name, String newName) {
+    return DirectoryCommand.newBuilder()
+        .setBeginRename(
+            DirectoryCommand.BeginRename.newBuilder()
+                .setResourceId(id)
+                .setExpectedName(name)
+                .setNewName(newName));
+  }
+
+  private static DirectoryCommand.Builder commitRename(long nameVersion) {
+    return DirectoryCommand.newBuilder()
+        .setCommitRename(
+            DirectoryCommand.CommitRename.newBuilder()
+                .setResourceId(FIRST)
+                .setNameVersion(nameVersion));
+  }
+}

@@ -40,6 +40,13 @@ record TestGroup(FaultCluster cluster, String name) {
     forEachMember(id -> waitUntil(id + " is a ready voter", () -> isReadyVoter(id)));
   }
 
+  /** Restarts every member with an empty data directory. */
+  void eraseMembers() throws IOException {
+    forEachMember(cluster::killNode);
+    forEachMember(nodeId -> cluster.getDisk(nodeId).wipeData());
+    startMembers();
+  }
+
   void restartWithSetting(String key, String value) throws IOException {
     forEachMember(
         id -> {

@@ -243,6 +243,20 @@ reached 150. These are single runs with different options.
 At the peak rate, 6.8% of the pushes failed, against 2.7% and none at `41f4429`. This run had 24 cores instead of 32 and other faults, so it neither
 shows nor excludes a regression.
 
+## More operations and faults
+
+| Addition | Problem for the checker | Choice |
+|---|---|---|
+| Ref deletion | "Absent" is not a unique value | A ref is either created and deleted once, or changes only in atomic pushes with a ref whose values are unique |
+| Overlapping writes | The client does not know their order | They share a rank, and the orders that reads show must have no cycle |
+| Corruption | A copy that is sealed before its repair is rightly DIVERGED | The operator discards it only if every difference is in a corrupted replica |
+
+Seed 901 had 41 false reports: the client fetched the zero id of a deleted ref. It now fetches the ref's last commit.
+
+Seed 902 replaced a directory member and then erased the directory, which never started again: `peers` still named the original
+members. The runbook lacked the step that updates `peers`, and the fault now performs it. The servers are unchanged, and their
+message, "waits for its peers []", does not name the cause.
+
 ## Defects
 
 **A repair moved replicas backwards.** The sequence is inferred from the logs and the disks. A destination was verified

@@ -147,6 +147,13 @@ public final class SmartHttpClient implements Closeable {
    */
   public Map<String, String> push(String repository, List<RefCommand> commands, PackSource pack)
       throws IOException {
+    return push(repository, commands, pack, /* atomic= */ false);
+  }
+
+  /** If {@code atomic}, the server applies all commands or none. */
+  public Map<String, String> push(
+      String repository, List<RefCommand> commands, PackSource pack, boolean atomic)
+      throws IOException {
     ClassicHttpRequest request =
         createPost(
             repository,
@@ -155,7 +162,7 @@ public final class SmartHttpClient implements Closeable {
             body -> {
               PacketLineOut lines = new PacketLineOut(body);
               lines.setFlushOnEnd(false);
-              String capabilities = "\0report-status";
+              String capabilities = atomic ? "\0report-status atomic" : "\0report-status";
               for (RefCommand command : commands) {
                 lines.writeString(
                     command.oldId().name()

@@ -20,17 +20,18 @@ import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 
 /**
- * Checks the blocks of one volume. Sequence numbers order its writes, including those with an
- * unknown outcome, which must never overwrite a later write.
+ * Checks the blocks of one volume. Ranks order its writes, including those with an unknown outcome,
+ * which must never overwrite a later write.
  */
 final class BlockChecker {
-  private static final int MAX_ATOMIC_BLOCK_COUNT = 1024;
+  static final int MAX_ATOMIC_BLOCK_COUNT = 1024;
 
   private final Consumer<Violation> violations;
   private final Map<Long, Call> writesBySequence = new HashMap<>();
   private final Map<Long, Call> firstReadsBySequence = new HashMap<>();
   private final Map<Integer, NavigableSet<Long>> trimSequences = new HashMap<>();
   private final Map<Integer, List<Observation>> observations = new TreeMap<>();
+  private final BlockAtomicityChecker atomicity = new BlockAtomicityChecker(writesBySequence);
 
   BlockChecker(Consumer<Violation> violations) {
     this.violations = violations;
@@ -58,6 +59,7 @@ final class BlockChecker {
         addRead(call, read);
       }
     }
+    atomicity.checkOverlapOrders().forEach(violations);
     firstReadsBySequence.forEach(this::addAtomicEffect);
     observations.forEach(
         (block, items) ->
@@ -66,7 +68,8 @@ final class BlockChecker {
 
   private void addWrite(Call call, BlockWrite write) {
     writesBySequence.put(write.sequence(), call);
-    Observation observation = new Observation(call, true, ImmutableSortedSet.of(write.sequence()));
+    atomicity.addWrite(write);
+    Observation observation = new Observation(call, true, ImmutableSortedSet.of(write.rank()));
     for (int block = write.firstBlock(); block < write.firstBlock() + write.blockCount(); block++) {
       if (write.trim()) {
         getTrimSequences(block).add(write.sequence());
@@ -83,7 +86,10 @@ final class BlockChecker {
       if (sequence == BlockRead.ZEROS) {
         addObservation(block, new Observation(call, false, getTrimSequences(block)));
       } else if (isWritten(block, sequence, call)) {
-        addObservation(block, new Observation(call, false, ImmutableSortedSet.of(sequence)));
+        addObservation(
+            block,
+            new Observation(
+                call, false, ImmutableSortedSet.of(atomicity.getWrite(sequence).rank())));
         firstReadsBySequence.merge(
             sequence, call, BinaryOperator.minBy(Comparator.comparingLong(Call::endMicros)));
       } else {
@@ -96,6 +102,7 @@ final class BlockChecker {
       }
       block++;
     }
+    atomicity.checkRead(call, read).ifPresent(violations);
   }
 
   /** An atomic write has reached all of its blocks once a read of any of them has returned it. */
@@ -114,7 +121,7 @@ final class BlockChecker {
             write,
             call.outcome(),
             "endMicros is that of the first read that returned one of its blocks");
-    Observation observation = new Observation(effect, false, ImmutableSortedSet.of(sequence));
+    Observation observation = new Observation(effect, false, ImmutableSortedSet.of(write.rank()));
     for (int block = write.firstBlock(); block < write.firstBlock() + write.blockCount(); block++) {
       addObservation(block, observation);
     }
@@ -126,8 +133,7 @@ final class BlockChecker {
         && !call.outcome().isRefusal()
         && call.startMicros() <= read.endMicros()
         && call.operation() instanceof BlockWrite write
-        && block >= write.firstBlock()
-        && block < write.firstBlock() + write.blockCount();
+        && write.containsBlock(block);
   }
 
   private NavigableSet<Long> getTrimSequences(int block) {

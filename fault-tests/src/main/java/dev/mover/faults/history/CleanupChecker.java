@@ -25,6 +25,7 @@ final class CleanupChecker {
     calls.stream()
         .filter(call -> call.outcome() == Outcome.NOT_FOUND)
         .filter(call -> !(call.operation() instanceof Operation.StartMove move && move.deletable()))
+        .filter(call -> !isRecordLostInRebuild(call, calls))
         .filter(call -> deletes.stream().noneMatch(delete -> canAffect(delete, call, restores)))
         .findFirst()
         .map(
@@ -32,6 +33,18 @@ final class CleanupChecker {
                 new Violation(
                     Promise.SAFE_CLEANUP, "a resource that is not deleted was not found: " + call))
         .ifPresent(violations);
+  }
+
+  /** A rebuilt directory has every name, but may lack a move or a drain. */
+  private static boolean isRecordLostInRebuild(Call call, List<Call> calls) {
+    return call.operation() instanceof Operation.ApiRequest request
+        && (request.path().startsWith("/moves/") || request.path().startsWith("/drains/"))
+        && calls.stream()
+            .anyMatch(
+                other ->
+                    other.operation() instanceof Operation.Fault fault
+                        && fault.kind().equals("REBUILD_DIRECTORY")
+                        && other.startMicros() <= call.endMicros());
   }
 
   private static boolean canAffect(Call delete, Call call, List<Call> restores) {

@@ -18,6 +18,7 @@ public final class HistoryChecker {
     }
     PauseChecker.checkCalls(calls, violations::add);
     CutoverChecker.checkCalls(calls, violations::add);
+    RepairChecker.checkCalls(calls, violations::add);
     return violations;
   }
 }

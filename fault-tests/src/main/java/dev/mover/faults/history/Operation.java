@@ -19,14 +19,24 @@ import java.util.Map;
   @JsonSubTypes.Type(Operation.ApiRequest.class),
   @JsonSubTypes.Type(Operation.Pause.class),
   @JsonSubTypes.Type(Operation.RollForward.class),
+  @JsonSubTypes.Type(Operation.Corruption.class),
   @JsonSubTypes.Type(Operation.Fault.class)
 })
 public sealed interface Operation {
   /** The value of a ref that does not exist. */
   String ABSENT_REF = "0".repeat(40);
 
-  /** A push: a compare-and-set of one ref to a new child of {@code oldId}. */
-  record RefWrite(String ref, String oldId, String newId) implements Operation {}
+  /**
+   * A compare-and-set of one ref to a new commit, or its deletion. A deleted {@code ref} is never
+   * created again. A push that is not atomic is recorded as one call for each ref.
+   *
+   * @param force whether {@code newId} is a commit that does not descend from {@code oldId}
+   * @param linkedRefs the new values of the other refs of an atomic push. They change only together
+   *     with {@code ref}, and may be deleted and created again
+   */
+  record RefWrite(
+      String ref, String oldId, String newId, boolean force, Map<String, String> linkedRefs)
+      implements Operation {}
 
   /** A ref advertisement, which lists every ref. */
   record RefRead(Map<String, String> refs) implements Operation {}
@@ -34,14 +44,32 @@ public sealed interface Operation {
   /** A fetch of a commit that was advertised before. */
   record Fetch(String commitId) implements Operation {}
 
-  /** A write or trim. The writes of a volume are sequential and numbered from 1. */
-  record BlockWrite(long attachment, long sequence, int firstBlock, int blockCount, boolean trim)
-      implements Operation {}
+  /**
+   * A write or trim. The writes of a volume are numbered from 1.
+   *
+   * @param rank orders the writes of each block. It equals {@code sequence}, except that concurrent
+   *     overlapping writes share their lowest sequence. Those are never trims
+   */
+  record BlockWrite(
+      long attachment, long sequence, int firstBlock, int blockCount, boolean trim, long rank)
+      implements Operation {
+    public BlockWrite(
+        long attachment, long sequence, int firstBlock, int blockCount, boolean trim) {
+      this(attachment, sequence, firstBlock, blockCount, trim, sequence);
+    }
+
+    boolean containsBlock(int block) {
+      return block >= firstBlock && block < firstBlock + blockCount;
+    }
+  }
 
   /** For each block, the sequence of the write whose data it holds, or one of the constants. */
   record BlockRead(int firstBlock, List<Long> sequences) implements Operation {
     public static final long ZEROS = 0;
     public static final long INVALID_DATA = -1;
+
+    /** The number of blocks in a chunk group of 512 KiB. */
+    public static final int CHUNK_GROUP_BLOCKS = 128;
   }
 
   record Attach(long attachment) implements Operation {}
@@ -67,6 +95,9 @@ public sealed interface Operation {
 
   /** The activation of the copy at {@code epoch} while every coordinator was blocked. */
   record RollForward(long epoch) implements Operation {}
+
+  /** An interval in which a replica of the current copy held injected damage. */
+  record Corruption(String nodeId, String file, long offset) implements Operation {}
 
   /** A fault, from its injection to the recovery of the affected nodes. */
   record Fault(String kind, List<String> nodeIds) implements Operation {}

@@ -21,6 +21,8 @@ final class PauseChecker {
     List<Call> faults = calls.stream().filter(call -> call.operation() instanceof Fault).toList();
     calls.stream()
         .filter(call -> call.operation() instanceof Operation.RefWrite)
+        // An import has no gateway, because it consists of several requests.
+        .filter(push -> !push.gateway().isEmpty())
         .filter(push -> push.endMicros() - push.startMicros() > limitMicros)
         .filter(push -> faults.stream().noneMatch(fault -> affectsGateway(fault, push)))
         .map(

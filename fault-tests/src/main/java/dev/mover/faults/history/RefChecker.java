@@ -1,6 +1,10 @@
 package dev.mover.faults.history;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Table;
 import dev.mover.faults.history.Operation.RefRead;
 import dev.mover.faults.history.Operation.RefWrite;
 import dev.mover.faults.history.RegisterOrderChecker.Observation;
@@ -9,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -21,8 +26,12 @@ import java.util.function.Consumer;
  * orders them.
  */
 final class RefChecker {
+  private static final long DELETED_INDEX = Long.MAX_VALUE;
+
   private final Consumer<Violation> violations;
-  private final Map<String, Call> writesByNewId = new HashMap<>();
+  private final Table<String, String, Call> writesByRefAndNewId = HashBasedTable.create();
+  private final Map<String, Long> deletionStartMicros = new HashMap<>();
+  private final SetMultimap<String, String> linkedRefs = HashMultimap.create();
 
   RefChecker(Consumer<Violation> violations) {
     this.violations = violations;
@@ -32,7 +41,7 @@ final class RefChecker {
     Set<String> refs = new TreeSet<>();
     for (Call call : calls) {
       if (call.operation() instanceof RefWrite write) {
-        writesByNewId.put(write.newId(), call);
+        addWrite(call, write);
         refs.add(write.ref());
       } else if (call.operation() instanceof RefRead read) {
         refs.addAll(read.refs().keySet());
@@ -41,7 +50,17 @@ final class RefChecker {
             new Violation(Promise.DURABLE_WRITES, "an advertised commit is missing: " + call));
       }
     }
+    refs.removeAll(Set.copyOf(linkedRefs.values()));
     refs.forEach(ref -> checkRef(ref, calls));
+  }
+
+  private void addWrite(Call call, RefWrite write) {
+    linkedRefs.putAll(write.ref(), write.linkedRefs().keySet());
+    if (!write.newId().equals(Operation.ABSENT_REF)) {
+      writesByRefAndNewId.put(write.ref(), write.newId(), call);
+    } else if (!call.outcome().isRefusal()) {
+      deletionStartMicros.merge(write.ref(), call.startMicros(), Math::min);
+    }
   }
 
   private void checkRef(String ref, List<Call> calls) {
@@ -58,10 +77,25 @@ final class RefChecker {
             new Observation(
                 call,
                 call.operation() instanceof RefWrite,
-                ImmutableSortedSet.of(index.getAsLong())));
+                listCandidateIndexes(ref, call, index.getAsLong())));
       }
     }
     RegisterOrderChecker.findViolation(ref, observations).ifPresent(violations);
+    observations.stream()
+        .flatMap(observation -> chain.checkLinkedRefs(observation.call()).stream())
+        .findFirst()
+        .ifPresent(violations);
+  }
+
+  /** An absent ref is either not yet created or already deleted. */
+  private NavigableSet<Long> listCandidateIndexes(String ref, Call call, long chainIndex) {
+    if (chainIndex == 0 && call.operation() instanceof RefWrite) {
+      return ImmutableSortedSet.of(DELETED_INDEX);
+    }
+    return chainIndex == 0
+            && deletionStartMicros.getOrDefault(ref, Long.MAX_VALUE) <= call.endMicros()
+        ? ImmutableSortedSet.of(chainIndex, DELETED_INDEX)
+        : ImmutableSortedSet.of(chainIndex);
   }
 
   private static Optional<String> findObservedValue(String ref, Call call) {
@@ -69,20 +103,43 @@ final class RefChecker {
       return Optional.empty();
     }
     if (call.operation() instanceof RefRead read) {
-      return Optional.of(read.refs().getOrDefault(ref, Operation.ABSENT_REF));
+      return Optional.of(getValue(read.refs(), ref));
     }
     return call.operation() instanceof RefWrite write && write.ref().equals(ref)
         ? Optional.of(write.newId())
         : Optional.empty();
   }
 
+  private static String getValue(Map<String, String> refs, String ref) {
+    return refs.getOrDefault(ref, Operation.ABSENT_REF);
+  }
+
   private final class Chain {
     private final String ref;
     private final Map<String, Long> indexes = new HashMap<>(Map.of(Operation.ABSENT_REF, 0L));
     private final Map<String, Call> successors = new HashMap<>();
+    private final Map<String, Map<String, String>> linkedValuesById = new HashMap<>();
 
     Chain(String ref) {
       this.ref = ref;
+    }
+
+    /** Checks that a read shows the linked refs as of the push that wrote its value of the ref. */
+    Optional<Violation> checkLinkedRefs(Call call) {
+      if (!(call.operation() instanceof RefRead read)) {
+        return Optional.empty();
+      }
+      Map<String, String> expected =
+          linkedValuesById.getOrDefault(getValue(read.refs(), ref), Map.of());
+      return linkedRefs.get(ref).stream()
+          .filter(name -> !getValue(read.refs(), name).equals(getValue(expected, name)))
+          .findFirst()
+          .map(
+              name ->
+                  new Violation(
+                      Promise.ATOMIC_WRITES,
+                      "the atomic pushes of %s left %s at %s, but it was read by %s"
+                          .formatted(ref, name, getValue(expected, name), call)));
     }
 
     /**
@@ -93,11 +150,11 @@ final class RefChecker {
       if (knownIndex != null) {
         return OptionalLong.of(knownIndex);
       }
-      Call call = writesByNewId.get(value);
+      Call call = writesByRefAndNewId.get(ref, value);
       if (call == null
           || call.outcome().isRefusal()
           || call.startMicros() > observer.endMicros()
-          || !(call.operation() instanceof RefWrite write && write.ref().equals(ref))) {
+          || !(call.operation() instanceof RefWrite write)) {
         violations.accept(
             new Violation(
                 Promise.NO_PHANTOM_WRITES,
@@ -117,6 +174,10 @@ final class RefChecker {
       if (parentIndex.isEmpty()) {
         return parentIndex;
       }
+      Map<String, String> linkedValues =
+          new HashMap<>(linkedValuesById.getOrDefault(write.oldId(), Map.of()));
+      linkedValues.putAll(write.linkedRefs());
+      linkedValuesById.put(value, linkedValues);
       indexes.put(value, parentIndex.getAsLong() + 1);
       return OptionalLong.of(parentIndex.getAsLong() + 1);
     }

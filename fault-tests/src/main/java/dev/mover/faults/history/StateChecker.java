@@ -3,12 +3,13 @@ package dev.mover.faults.history;
 import com.google.common.base.Splitter;
 import dev.mover.faults.history.Violation.Promise;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Judges observations of a healed cluster whose files no fault has modified. */
+/** Judges observations of a healed cluster. */
 public final class StateChecker {
   public static final int REPLICA_COUNT = 3;
 
@@ -48,8 +49,17 @@ public final class StateChecker {
                     .formatted(name, servedContent, replicaContents)));
   }
 
-  /** Returns the halts that no failpoint caused, and the reports of a damaged replica. */
+  /** Checks the log of a node whose files no fault has modified. */
   public static List<Violation> checkLog(String nodeId, String log) {
+    return checkLog(nodeId, log, List.of());
+  }
+
+  /**
+   * Returns the halts that no failpoint caused, and the reports of damage outside {@code
+   * corruptedCopyIds}.
+   */
+  public static List<Violation> checkLog(
+      String nodeId, String log, Collection<String> corruptedCopyIds) {
     List<Violation> violations = new ArrayList<>();
     // A message extends to the next line that begins with a timestamp.
     for (String message : Splitter.onPattern("\n(?=\\d)").split(log)) {
@@ -60,7 +70,8 @@ public final class StateChecker {
           || message.contains("OutOfMemoryError")
           || message.contains("A fatal error")) {
         violations.add(new Violation(Promise.NO_UNEXPECTED_EXIT, nodeId + ": " + message));
-      } else if (message.contains(" is DAMAGED: ") || message.contains(" is UNREADABLE: ")) {
+      } else if ((message.contains(" is DAMAGED: ") || message.contains(" is UNREADABLE: "))
+          && corruptedCopyIds.stream().noneMatch(id -> message.contains(id + " is "))) {
         violations.add(new Violation(Promise.EQUAL_REPLICAS, nodeId + ": " + message));
       }
     }

@@ -11,6 +11,7 @@ public record Violation(Promise promise, String evidence) {
     BOUNDED_PAUSE,
     SAFE_CLEANUP,
     NO_PHANTOM_WRITES,
+    ATOMIC_WRITES,
     MOVES_END,
     EQUAL_REPLICAS,
     RECOVERY,

@@ -3,6 +3,7 @@ package dev.mover.faults.injection;
 import com.google.common.collect.ImmutableList;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.Empty;
+import dev.mover.cli.api.ApiException;
 import dev.mover.cli.cluster.ClusterSpec;
 import dev.mover.cli.cluster.LaunchOptions;
 import dev.mover.cli.cluster.LocalCluster;
@@ -16,6 +17,7 @@ import dev.mover.runtime.NodeRole;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 
 /**
@@ -50,11 +53,12 @@ public final class FaultCluster implements Closeable {
   private final RpcClient rpcClient;
   private final ProxyNetwork network = new ProxyNetwork();
   private final Map<String, NodeClock> clocks = new ConcurrentHashMap<>();
+  private final List<LocalNode> replacedNodes = new CopyOnWriteArrayList<>();
   private final Thread shutdownHook = new Thread(this::killAllNodes);
 
   private FaultCluster(LocalCluster cluster) throws IOException {
     this.cluster = cluster;
-    this.rpcClient = new RpcClient(cluster.loadSecret());
+    this.rpcClient = RpcClient.createWithCredentials(cluster.getNodes().getFirst().getConfig());
   }
 
   /** Creates a cluster without starting it, so that clocks and failpoints can be set first. */
@@ -127,6 +131,42 @@ public final class FaultCluster implements Closeable {
   /** Sends SIGKILL and waits for the exit. */
   public void killNode(String nodeId) throws IOException {
     cluster.killNode(nodeId);
+  }
+
+  /**
+   * Replaces a member with a new node, and deletes its data. A running node connects to the new one
+   * without a proxy until its next start.
+   */
+  public void replaceNode(String nodeId) throws IOException {
+    LocalNode oldNode = cluster.getNode(nodeId);
+    NodeConfig newNode = cluster.createReplacement(nodeId).getConfig();
+    network.connectNodes(cluster.getNodes());
+    startNode(newNode.id());
+    Polling.waitUntil(
+        newNode.id() + " has replaced " + nodeId,
+        WAIT_TIMEOUT.multipliedBy(2),
+        () -> {
+          try {
+            cluster
+                .connect()
+                .post(
+                    "/nodes/" + nodeId + "/replace",
+                    Map.of("newNodeId", newNode.id(), "newAddress", newNode.advertisedAddress()));
+          } catch (ApiException e) {
+            // An earlier attempt may have succeeded without a response.
+            if (e.getStatus() != HttpURLConnection.HTTP_NOT_FOUND) {
+              throw e;
+            }
+          }
+          return true;
+        });
+    cluster.removeNodes(List.of(oldNode));
+    replacedNodes.add(oldNode);
+    new NodeDisk(oldNode.getConfig().dataDirectory()).wipeData();
+  }
+
+  public List<LocalNode> getReplacedNodes() {
+    return List.copyOf(replacedNodes);
   }
 
   /** Sends SIGSTOP and waits until every thread has stopped. */

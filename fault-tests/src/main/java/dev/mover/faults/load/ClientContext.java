@@ -7,6 +7,7 @@ import dev.mover.cli.api.ApiException;
 import dev.mover.faults.history.History;
 import dev.mover.faults.history.Operation;
 import dev.mover.faults.history.Outcome;
+import dev.mover.runtime.tls.TlsTrust;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
@@ -29,6 +30,10 @@ record ClientContext(List<Gateway> gateways, History history, Random random) {
 
   Gateway selectGateway() {
     return selectItem(gateways);
+  }
+
+  TlsTrust getTrust() {
+    return gateways.getFirst().api().getTrust();
   }
 
   void sleepUpTo(Duration limit) {

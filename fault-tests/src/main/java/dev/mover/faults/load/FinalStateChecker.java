@@ -56,6 +56,16 @@ record FinalStateChecker(
                 FinalStateChecker::getState, TreeMap::new, Collectors.counting()));
   }
 
+  void checkImportEnds(ImportClient importer) {
+    awaitPromise(
+        Promise.RECOVERY,
+        "an interrupted import has resumed",
+        () -> {
+          importer.importPendingChange();
+          return true;
+        });
+  }
+
   void checkResource(ResourceClient client) {
     Resource resource = client.getResource();
     awaitPromise(

@@ -3,6 +3,8 @@ package dev.mover.faults.load;
 import dev.mover.bench.client.GitCommand;
 import dev.mover.bench.client.SmartHttpClient;
 import dev.mover.cli.api.ApiClient;
+import dev.mover.runtime.tls.TlsTrust;
+import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -12,11 +14,11 @@ record Gateway(String id, ApiClient api, SmartHttpClient git, GitCommand stockGi
   /** Longer than any fault, so that no request stays in a gateway after its client has given up. */
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
-  static Gateway connect(String id, URI url, String token) {
+  static Gateway connect(String id, URI url, String token, TlsTrust trust) throws IOException {
     return new Gateway(
         id,
-        new ApiClient(List.of(url), token),
-        new SmartHttpClient(url, token, TIMEOUT),
-        new GitCommand(url, token));
+        new ApiClient(List.of(url), token, trust),
+        new SmartHttpClient(url, token, TIMEOUT, trust.getContext()),
+        new GitCommand(url, token, trust));
   }
 }

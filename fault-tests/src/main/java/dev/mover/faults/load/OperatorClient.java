@@ -13,7 +13,8 @@ record OperatorClient(
     ClientContext context,
     List<String> names,
     Set<String> deletableNames,
-    List<String> namespaces) {
+    List<String> namespaces,
+    CorruptedReplicas corruptedReplicas) {
   private static final int WAIT_MILLIS = 3000;
 
   void runMove() throws IOException {
@@ -71,6 +72,21 @@ record OperatorClient(
     }
     for (JsonNode move : context.selectGateway().api().list("/moves", Map.of("state", "HELD"))) {
       context.postRequest("/moves/" + move.path("id").asText() + "/release", Map.of());
+    }
+    discardCorruptedCopies();
+  }
+
+  /** Any other DIVERGED move remains, so the final check reports it. */
+  private void discardCorruptedCopies() throws IOException {
+    for (JsonNode move :
+        context.selectGateway().api().list("/moves", Map.of("state", "DIVERGED"))) {
+      String path = "/moves/" + move.path("id").asText();
+      JsonNode diff = context.selectGateway().api().get(path + "/diff");
+      if (corruptedReplicas.explainsDiff(diff)) {
+        context.postRequest(
+            path + "/resolve",
+            Map.of("action", "discard", "fingerprint", diff.path("fingerprint").asText()));
+      }
     }
   }
 

@@ -1,22 +1,29 @@
 package dev.mover.faults.load;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
+import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
 import dev.mover.bench.client.CommitPack;
 import dev.mover.bench.client.GitCommand;
 import dev.mover.bench.client.SmartHttpClient;
 import dev.mover.bench.client.SmartHttpClient.RefCommand;
 import dev.mover.bench.client.SmartHttpClient.Service;
 import dev.mover.faults.history.Operation;
+import dev.mover.faults.history.Operation.RefWrite;
 import dev.mover.faults.history.Outcome;
 import dev.mover.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.ObjectId;
@@ -25,6 +32,9 @@ import org.eclipse.jgit.lib.ObjectId;
 final class RepositoryClient implements ResourceClient {
   private static final List<String> REFS =
       List.of("refs/heads/main", "refs/heads/topic/a", "refs/heads/topic/b");
+  private static final List<String> LINKED_REFS =
+      List.of("refs/heads/linked/a", "refs/heads/linked/b", "refs/tags/linked");
+  private static final String TEMPORARY_REF_PREFIX = "refs/heads/temporary/";
   private static final int SMALL_PUSH_BYTES = 2048;
   private static final int LARGE_PUSH_BYTES = 9 << 19;
   private static final int LARGE_PUSH_INTERVAL = 40;
@@ -86,6 +96,15 @@ final class RepositoryClient implements ResourceClient {
     if (!large && remainingPayloadPushCount > 0 && pushCount % PAYLOAD_PUSH_INTERVAL == 0) {
       remainingPayloadPushCount--;
       pushCommit(context.selectItem(pushedRefs), PAYLOAD_PUSH_BYTES);
+      return;
+    }
+    if (!large && context.random().nextInt(4) == 0) {
+      switch (context.random().nextInt(6)) {
+        case 0 -> createOrDeleteTemporaryRef();
+        case 1 -> forcePush(1);
+        case 2 -> forcePush(2);
+        default -> pushAtomically();
+      }
       return;
     }
     pushCommit(
@@ -180,14 +199,18 @@ final class RepositoryClient implements ResourceClient {
   }
 
   private void fetchCommit(String ref) throws IOException {
-    ObjectId haveId = context.random().nextInt(10) == 0 ? ObjectId.zeroId() : getKnownId(ref);
+    ObjectId previousId = getKnownId(ref);
     context.sleepUpTo(Duration.ofMillis(500));
     readRefs();
     Gateway gateway = context.selectGateway();
-    Operation fetch = new Operation.Fetch(getKnownId(ref).name());
+    // The commit of a ref that was deleted meanwhile must remain available.
+    boolean deleted = !knownRefs.containsKey(ref);
+    ObjectId wantId = deleted ? previousId : getKnownId(ref);
+    ObjectId haveId = deleted || context.random().nextInt(10) == 0 ? ObjectId.zeroId() : previousId;
+    Operation fetch = new Operation.Fetch(wantId.name());
     long startMicros = context.history().getTimeMicros();
     try {
-      gateway.git().fetch(resource.name(), getKnownId(ref), haveId);
+      gateway.git().fetch(resource.name(), wantId, haveId);
     } catch (IOException e) {
       recordCall(
           startMicros,
@@ -201,35 +224,96 @@ final class RepositoryClient implements ResourceClient {
   }
 
   private void pushCommit(String ref, int sizeBytes) throws IOException {
+    CommitPack commit = createCommit(getKnownId(ref), sizeBytes);
+    sendPush(List.of(createWrite(ref, commit.commitId(), false, Map.of())), commit.pack());
+  }
+
+  /**
+   * Resets {@code refCount} refs to a child of the first ref, in one push that is not atomic. The
+   * first ref is never reset, so the final fsck covers its whole history.
+   */
+  private void forcePush(int refCount) throws IOException {
+    CommitPack commit = createCommit(getKnownId(pushedRefs.getFirst()), SMALL_PUSH_BYTES);
+    int firstIndex = context.random().nextInt(1, pushedRefs.size() - refCount + 1);
+    sendPush(
+        pushedRefs.subList(firstIndex, firstIndex + refCount).stream()
+            .map(ref -> createWrite(ref, commit.commitId(), knownRefs.containsKey(ref), Map.of()))
+            .toList(),
+        commit.pack());
+  }
+
+  /** Advances the first ref, and creates, updates or deletes each linked ref. */
+  private void pushAtomically() throws IOException {
+    String ref = pushedRefs.getFirst();
+    CommitPack commit = createCommit(getKnownId(ref), SMALL_PUSH_BYTES);
+    Map<String, String> linkedRefs =
+        Maps.toMap(
+            LINKED_REFS,
+            name ->
+                knownRefs.containsKey(name) && context.random().nextBoolean()
+                    ? Operation.ABSENT_REF
+                    : commit.commitId().name());
+    sendPush(List.of(createWrite(ref, commit.commitId(), false, linkedRefs)), commit.pack());
+  }
+
+  private void createOrDeleteTemporaryRef() throws IOException {
+    Optional<String> ref =
+        knownRefs.keySet().stream()
+            .filter(name -> name.startsWith(TEMPORARY_REF_PREFIX))
+            .findFirst();
+    if (ref.isPresent()) {
+      sendPush(
+          List.of(createWrite(ref.get(), ObjectId.zeroId(), false, Map.of())), ByteString.EMPTY);
+    } else {
+      pushCommit(TEMPORARY_REF_PREFIX + UUID.randomUUID(), SMALL_PUSH_BYTES);
+    }
+  }
+
+  private CommitPack createCommit(ObjectId parentId, int sizeBytes) throws IOException {
     byte[] content = new byte[sizeBytes];
     context.random().nextBytes(content);
-    ObjectId oldId = getKnownId(ref);
-    CommitPack commit =
-        CommitPack.create(oldId, ObjectId.zeroId(), content, UUID.randomUUID().toString());
-    Operation write = new Operation.RefWrite(ref, oldId.name(), commit.commitId().name());
+    return CommitPack.create(parentId, ObjectId.zeroId(), content, UUID.randomUUID().toString());
+  }
+
+  private RefWrite createWrite(
+      String ref, ObjectId newId, boolean force, Map<String, String> linkedRefs) {
+    return new RefWrite(ref, getKnownId(ref).name(), newId.name(), force, linkedRefs);
+  }
+
+  private void sendPush(List<RefWrite> writes, ByteString pack) throws IOException {
+    Map<String, String> newIds = new TreeMap<>();
+    for (RefWrite write : writes) {
+      newIds.put(write.ref(), write.newId());
+      newIds.putAll(write.linkedRefs());
+    }
+    List<RefCommand> commands = new ArrayList<>();
+    newIds.forEach(
+        (ref, id) -> commands.add(new RefCommand(ref, getKnownId(ref), ObjectId.fromString(id))));
+    boolean atomic = commands.size() > writes.size();
     Gateway gateway = context.selectGateway();
     long startMicros = context.history().getTimeMicros();
     stale = true;
-    String rejection;
+    Map<String, String> rejections;
     try {
-      rejection =
+      rejections =
           gateway
               .git()
-              .push(
-                  resource.name(),
-                  List.of(new RefCommand(ref, oldId, commit.commitId())),
-                  new SmartHttpClient.BufferedPack(commit.pack()))
-              .get(ref);
+              .push(resource.name(), commands, new SmartHttpClient.BufferedPack(pack), atomic);
     } catch (IOException e) {
-      recordCall(startMicros, gateway, write, classifyFailure(e), e.toString());
+      writes.forEach(
+          write -> recordCall(startMicros, gateway, write, classifyFailure(e), e.toString()));
       throw e;
     }
-    if (rejection != null) {
-      recordCall(startMicros, gateway, write, classifyRejection(rejection), rejection);
-      throw new IOException("the push of " + ref + " was rejected: " + rejection);
+    for (RefWrite write : writes) {
+      String rejection = rejections.get(write.ref());
+      Outcome outcome = rejection == null ? Outcome.OK : classifyRejection(rejection);
+      recordCall(startMicros, gateway, write, outcome, Strings.nullToEmpty(rejection));
     }
-    recordCall(startMicros, gateway, write, Outcome.OK, "");
-    knownRefs.put(ref, commit.commitId().name());
+    if (!rejections.isEmpty()) {
+      throw new IOException("the push was rejected: " + rejections);
+    }
+    knownRefs.putAll(newIds);
+    knownRefs.values().removeIf(Operation.ABSENT_REF::equals);
     stale = false;
   }
 

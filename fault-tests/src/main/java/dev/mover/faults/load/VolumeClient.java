@@ -35,6 +35,10 @@ final class VolumeClient implements ResourceClient {
   /** The gateway sends a write of this size while earlier batches are in flight. */
   private static final int BULK_WRITE_BLOCKS = 256;
 
+  /** A second hot range spans the boundary between the first two chunk groups. */
+  private static final int BOUNDARY_FIRST_BLOCK =
+      Operation.BlockRead.CHUNK_GROUP_BLOCKS - HOT_BLOCK_COUNT / 2;
+
   private final ClientContext context;
   private final Resource resource;
   private final BlockCodec codec;
@@ -59,6 +63,11 @@ final class VolumeClient implements ResourceClient {
 
   @Override
   public void readData() throws IOException {
+    if (context.random().nextInt(5) == 0) {
+      int startBlock = context.random().nextInt(4) == 0 ? 0 : BOUNDARY_FIRST_BLOCK;
+      readBlocks(startBlock, BOUNDARY_FIRST_BLOCK + HOT_BLOCK_COUNT - startBlock);
+      return;
+    }
     int firstBlock =
         context.random().nextInt(4) == 0
             ? context.random().nextInt(BLOCK_COUNT)
@@ -76,6 +85,10 @@ final class VolumeClient implements ResourceClient {
     }
     if (random.nextInt(10) == 0) {
       writeBlocks(connection, drawConcurrentWrites(), Outcome.UNKNOWN);
+      return;
+    }
+    if (random.nextInt(10) == 0) {
+      writeBlocks(connection, drawOverlappingWrites(), Outcome.UNKNOWN);
       return;
     }
     int blockCount =
@@ -153,6 +166,20 @@ final class VolumeClient implements ResourceClient {
     return writes;
   }
 
+  /** Every range contains the two blocks at the boundary between the first two chunk groups. */
+  private List<BlockWrite> drawOverlappingWrites() {
+    Random random = context.random();
+    long rank = sequence + 1;
+    List<BlockWrite> writes = new ArrayList<>();
+    for (int count = random.nextInt(2, 5); count > 0; count--) {
+      int blocksBefore = random.nextInt(1, HOT_BLOCK_COUNT / 2);
+      int blockCount = blocksBefore + random.nextInt(1, HOT_BLOCK_COUNT / 2);
+      int firstBlock = Operation.BlockRead.CHUNK_GROUP_BLOCKS - blocksBefore;
+      writes.add(new BlockWrite(attachment, ++sequence, firstBlock, blockCount, false, rank));
+    }
+    return writes;
+  }
+
   /** Sends {@code writes} concurrently, and disconnects once all have ended if any has failed. */
   private void writeBlocks(NbdClient connection, List<BlockWrite> writes, Outcome failureOutcome)
       throws IOException {
@@ -187,7 +214,7 @@ final class VolumeClient implements ResourceClient {
   @CanIgnoreReturnValue
   private byte[] readBlocks(int firstBlock, int blockCount) throws IOException {
     if (reader == null) {
-      reader = NbdClient.connect(requestReadOnlyUri());
+      reader = NbdClient.connect(requestReadOnlyUri(), context.getTrust());
     }
     long startMicros = context.history().getTimeMicros();
     try {
@@ -212,7 +239,8 @@ final class VolumeClient implements ResourceClient {
       }
       // A lost write must be read before a new write hides the loss.
       readBlocks(lastAcknowledgedBlock, 1);
-      writer = NbdClient.connect(requestReadOnlyUri().resolve("/" + exportName));
+      writer =
+          NbdClient.connect(requestReadOnlyUri().resolve("/" + exportName), context.getTrust());
     }
     return writer;
   }

@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.faults.history.History;
 import dev.mover.faults.history.Violation;
 import dev.mover.runtime.ParallelTasks;
+import dev.mover.runtime.tls.TlsTrust;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
@@ -55,21 +56,24 @@ public final class Workload implements Closeable {
   private final List<String> names = new ArrayList<>();
   private final Set<String> deletableNames = new HashSet<>();
   private final List<String> namespaces = new ArrayList<>();
+  private final List<ImportClient> importers = new ArrayList<>();
+  private final CorruptedReplicas corruptedReplicas = new CorruptedReplicas();
   private volatile boolean stopped;
 
   /** {@code gatewayUrls} maps the id under which a gateway appears in the history to its URL. */
   public Workload(
       Map<String, URI> gatewayUrls,
       String token,
+      TlsTrust trust,
       History history,
       long seed,
       LoadSpec load,
-      Consumer<Violation> violations) {
-    List<Gateway> gateways =
-        new TreeMap<>(gatewayUrls)
-            .entrySet().stream()
-                .map(entry -> Gateway.connect(entry.getKey(), entry.getValue(), token))
-                .toList();
+      Consumer<Violation> violations)
+      throws IOException {
+    List<Gateway> gateways = new ArrayList<>();
+    for (Map.Entry<String, URI> entry : new TreeMap<>(gatewayUrls).entrySet()) {
+      gateways.add(Gateway.connect(entry.getKey(), entry.getValue(), token, trust));
+    }
     this.context = new ClientContext(gateways, history, new Random(seed));
     this.load = load;
     this.violations = violations;
@@ -131,6 +135,29 @@ public final class Workload implements Closeable {
     return resources;
   }
 
+  /** Adds repositories that are imported repeatedly from changing sources in {@code directory}. */
+  public void startImportClients(String prefix, Path directory) throws IOException {
+    for (int index = 0; index < load.importCount(); index++) {
+      Resource resource =
+          context.createResource(Resource.Kind.REPOSITORY, prefix + "/import-" + index);
+      importers.add(
+          new ImportClient(context.forkContext(), resource, directory.resolve("import-" + index)));
+      writers.add(ResourceClient.create(context.forkContext(), resource));
+      startLoop(OPERATOR_THINK_TIME, importers.getLast()::runStep);
+      startReader(resource);
+      startLoop(OPERATOR_THINK_TIME, createOperator(List.of(resource.name()))::runMove);
+    }
+  }
+
+  /** Returns the resources that no client deletes. */
+  public List<Resource> listPermanentResources() {
+    return writers.stream().map(ResourceClient::getResource).toList();
+  }
+
+  public CorruptedReplicas getCorruptedReplicas() {
+    return corruptedReplicas;
+  }
+
   /** Waits for the calls in progress. The faults must be healed first. */
   public void stopClients() throws IOException {
     stopped = true;
@@ -156,6 +183,7 @@ public final class Workload implements Closeable {
     FinalStateChecker checker =
         new FinalStateChecker(context, scratchDirectory, dataDirectories, violations);
     Map<String, Long> moveCounts = checker.checkMovesEnd(createOperator(names));
+    importers.forEach(checker::checkImportEnds);
     ParallelTasks.runAll(writers, FINAL_CHECK_CONCURRENCY, checker::checkResource);
     checker.checkNoLeftovers();
     return moveCounts;
@@ -230,7 +258,8 @@ public final class Workload implements Closeable {
         context.forkContext(),
         List.copyOf(movedNames),
         Set.copyOf(deletableNames),
-        List.copyOf(namespaces));
+        List.copyOf(namespaces),
+        corruptedReplicas);
   }
 
   private void startLoop(Duration thinkTime, Step step) {

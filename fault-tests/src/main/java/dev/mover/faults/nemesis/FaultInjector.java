@@ -1,6 +1,9 @@
 package dev.mover.faults.nemesis;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.mover.cli.api.ApiClient;
+import dev.mover.cli.api.ApiException;
+import dev.mover.cli.cluster.LocalNode;
 import dev.mover.faults.history.History;
 import dev.mover.faults.history.Operation;
 import dev.mover.faults.history.Outcome;
@@ -8,7 +11,9 @@ import dev.mover.faults.injection.FaultCluster;
 import dev.mover.faults.injection.LinkCondition;
 import dev.mover.faults.injection.NodeFailpoints;
 import dev.mover.faults.injection.NodeFailpoints.Action;
+import dev.mover.faults.injection.Polling;
 import dev.mover.faults.injection.ProxyNetwork;
+import dev.mover.runtime.NodeConfig;
 import dev.mover.runtime.ParallelTasks;
 import java.io.IOException;
 import java.time.Duration;
@@ -26,6 +31,7 @@ import java.util.stream.Collectors;
 final class FaultInjector {
   private static final Duration FAILPOINT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration PREFERRED_FAILPOINT_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration REBUILD_TIMEOUT = Duration.ofMinutes(4);
   private static final int ARMED_FAILPOINT_COUNT = 8;
 
   /** Longer than a pause and than a gateway's hold. */
@@ -36,6 +42,7 @@ final class FaultInjector {
   private final Random random;
   private final History history;
   private final Set<String> haltedFailpoints;
+  private final ReplicaCorruptor corruptor;
 
   /**
    * {@code haltedFailpoints} is shared by all groups, which prefer the failpoints not yet in it.
@@ -45,12 +52,14 @@ final class FaultInjector {
       NodeGroup group,
       Random random,
       History history,
-      Set<String> haltedFailpoints) {
+      Set<String> haltedFailpoints,
+      ReplicaCorruptor corruptor) {
     this.cluster = cluster;
     this.group = group;
     this.random = random;
     this.history = history;
     this.haltedFailpoints = haltedFailpoints;
+    this.corruptor = corruptor;
   }
 
   /** Injects and records one fault. Nodes that it has stopped remain stopped. */
@@ -74,9 +83,14 @@ final class FaultInjector {
           kind != FaultKind.KILL_GROUP && preferLeader
               ? List.of(findLeader().orElse(randomId))
               : group.nodeIds();
+      case REBUILD_DIRECTORY -> group.nodeIds();
+      // The first member is kept, because only its clock can be stepped.
+      case REPLACE_NODE -> List.of(group.nodeIds().get(random.nextInt(1, group.nodeIds().size())));
       case CLOCK_STEP -> List.of(group.getClockStepNodeId());
       case CLOCK_RATE -> List.of(group.nodeIds().getLast());
       case KILL,
+          CORRUPT_REPLICA,
+          RELAY_FAILURE,
           TERMINATE,
           TORN_LOG_TAIL,
           WIPE_DISK,
@@ -98,7 +112,7 @@ final class FaultInjector {
     return group.hasReplicatedLog() ? cluster.findLeader(group.name()) : Optional.empty();
   }
 
-  /** Returns the name of the failpoint or an empty text; nothing if no failpoint was reached. */
+  /** Returns the fault's detail, such as the name of its failpoint; empty if it had no effect. */
   private Optional<String> applyFault(FaultKind kind, List<String> nodeIds, Duration duration)
       throws IOException {
     String nodeId = nodeIds.getFirst();
@@ -114,6 +128,14 @@ final class FaultInjector {
       case FAILPOINT_BLOCK -> {
         return triggerFailpoint(nodeIds, Action.BLOCK, duration);
       }
+      case RELAY_FAILURE -> {
+        return failRelay(nodeId, duration);
+      }
+      case CORRUPT_REPLICA -> {
+        return corruptor.corruptReplica(group.name(), nodeId, random);
+      }
+      case REPLACE_NODE -> cluster.replaceNode(nodeId);
+      case REBUILD_DIRECTORY -> rebuildDirectory();
       case KILL, KILL_GROUP -> {
         ParallelTasks.runAll(nodeIds, nodeIds.size(), cluster::killNode);
         Uninterruptibles.sleepUninterruptibly(duration);
@@ -204,6 +226,50 @@ final class FaultInjector {
     Uninterruptibles.sleepUninterruptibly(age);
     cluster.killNode(nodeId);
     cluster.getDisk(nodeId).restoreSnapshot();
+  }
+
+  /** Crashes, fails or stalls a destination member while it relays a piece to a peer. */
+  private Optional<String> failRelay(String nodeId, Duration duration) throws IOException {
+    List<String> names = List.of("storage.relayPiece");
+    List<NodeFailpoints> nodes = List.of(cluster.getFailpoints(nodeId));
+    Action action = List.of(Action.HALT, Action.THROW, Action.BLOCK).get(random.nextInt(3));
+    setActions(nodes, names, action);
+    Optional<String> reached =
+        NodeFailpoints.awaitAny(nodes, names, FAILPOINT_TIMEOUT.multipliedBy(2));
+    if (reached.isPresent()) {
+      Uninterruptibles.sleepUninterruptibly(duration);
+    }
+    disarmFailpoints(nodeId, names, action);
+    return reached.map(_ -> action.name());
+  }
+
+  private void rebuildDirectory() throws IOException {
+    ParallelTasks.runAll(group.nodeIds(), group.nodeIds().size(), this::wipeDisk);
+    // As the runbook requires, because the configured peers may include a replaced member.
+    List<LocalNode> members = cluster.getCluster().getNodes(group.role());
+    List<NodeConfig.Peer> peers =
+        members.stream()
+            .map(node -> new NodeConfig.Peer(node.getId(), node.getConfig().advertisedAddress()))
+            .toList();
+    for (LocalNode member : members) {
+      member.updateConfig(config -> config.setPeers(peers));
+    }
+    ParallelTasks.runAll(group.nodeIds(), group.nodeIds().size(), cluster::startNode);
+    ApiClient api = cluster.getCluster().connect();
+    Polling.waitUntil(
+        "the directory is rebuilt",
+        REBUILD_TIMEOUT,
+        () -> {
+          try {
+            api.post("/directory/rebuild");
+          } catch (ApiException e) {
+            // An earlier attempt may have succeeded without a response.
+            if (!e.toString().contains("nothing to rebuild")) {
+              throw e;
+            }
+          }
+          return true;
+        });
   }
 
   private void stepClock(String nodeId, Duration duration) throws IOException {

@@ -1,5 +1,6 @@
 package dev.mover.faults.nemesis;
 
+import dev.mover.runtime.NodeRole;
 import java.util.EnumSet;
 
 /** The faults that a {@link Nemesis} draws, with their relative frequencies. */
@@ -23,7 +24,11 @@ enum FaultKind {
   HOLD_OUTBOUND(1, Target.NETWORK),
   HOLD_INBOUND(1, Target.NETWORK),
   SLOW_LINKS(1, Target.NETWORK),
-  RESET_CONNECTIONS(1, Target.NETWORK);
+  RESET_CONNECTIONS(1, Target.NETWORK),
+  CORRUPT_REPLICA(3, Target.NODE),
+  RELAY_FAILURE(3, Target.NODE),
+  REPLACE_NODE(1, Target.NODE),
+  REBUILD_DIRECTORY(1, Target.NODE);
 
   /** What a fault acts on. */
   private enum Target {
@@ -43,13 +48,24 @@ enum FaultKind {
     return target == Target.NETWORK;
   }
 
+  boolean isApplicable(NodeGroup group) {
+    if (this == CORRUPT_REPLICA || this == RELAY_FAILURE) {
+      return group.role() == NodeRole.STORAGE;
+    }
+    if (this == REBUILD_DIRECTORY) {
+      return group.role() == NodeRole.DIRECTORY;
+    }
+    return group.hasReplicatedLog() || !requiresReplicatedLog();
+  }
+
   boolean requiresReplicatedLog() {
     return EnumSet.of(
             TORN_LOG_TAIL,
             WIPE_DISK,
             ROLL_BACK_DISK,
             LOSE_DISK_WHILE_PEER_LAGS,
-            PARTITION_FROM_GROUP)
+            PARTITION_FROM_GROUP,
+            REPLACE_NODE)
         .contains(this);
   }
 }

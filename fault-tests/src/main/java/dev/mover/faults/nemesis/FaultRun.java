@@ -1,5 +1,6 @@
 package dev.mover.faults.nemesis;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.cli.cluster.ClusterSpec;
@@ -19,6 +20,7 @@ import dev.mover.runtime.JsonFiles;
 import dev.mover.runtime.NodeRole;
 import dev.mover.runtime.ParallelTasks;
 import dev.mover.runtime.Settings;
+import dev.mover.runtime.tls.TlsTrust;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -64,11 +66,12 @@ final class FaultRun {
         FaultCluster cluster =
             FaultCluster.create(
                 getClusterDirectory(),
-                new ClusterSpec(3, 2, 2, 3, createSettings(faults.settings())));
+                new ClusterSpec(3, 2, 2, 3, createSettings(faults.settings()), faults.tls()));
         Workload workload =
             new Workload(
                 listGatewayUrls(cluster.getCluster()),
                 cluster.getCluster().getAdminToken(),
+                cluster.getCluster().getTrust(),
                 history,
                 seed,
                 load,
@@ -81,35 +84,43 @@ final class FaultRun {
       workload.startClients(getNamePrefix(), new NamespaceInventory(cluster));
       List<Resource> cutoverResources =
           workload.startCutoverClients(getNamePrefix(), faults.cutoverResourceCount());
-      injectFaults(cluster, groups, cutoverResources, faults, history);
+      workload.startImportClients(getNamePrefix(), outputDirectory);
+      ReplicaCorruptor corruptor =
+          new ReplicaCorruptor(
+              cluster, history, workload.listPermanentResources(), workload.getCorruptedReplicas());
+      injectFaults(cluster, groups, cutoverResources, faults, history, corruptor);
       Map<String, Long> moveCounts =
           finishWorkload(
               workload,
               cluster.getCluster().getNodes(NodeRole.STORAGE).stream()
                   .map(node -> node.getConfig().dataDirectory())
                   .toList());
-      for (LocalNode node : cluster.getCluster().getNodes()) {
+      for (LocalNode node :
+          Iterables.concat(cluster.getCluster().getNodes(), cluster.getReplacedNodes())) {
         violations.addAll(
             StateChecker.checkLog(
                 node.getId(),
-                new String(Files.readAllBytes(node.getLogFile()), StandardCharsets.UTF_8)));
+                new String(Files.readAllBytes(node.getLogFile()), StandardCharsets.UTF_8),
+                workload.getCorruptedReplicas().getCopyIds(node.getId())));
       }
       return createReport(history, moveCounts);
     }
   }
 
   /** Loads and checks a running cluster, into which the caller injects faults by other means. */
-  RunReport runRemotely(List<URI> gatewayUrls, String token) throws IOException {
+  RunReport runRemotely(List<URI> gatewayUrls, String token, TlsTrust trust) throws IOException {
     try (History history = createHistory();
         Workload workload =
             new Workload(
                 Maps.uniqueIndex(gatewayUrls, URI::toString),
                 token,
+                trust,
                 history,
                 seed,
                 load,
                 violations::add)) {
       workload.startClients(getNamePrefix(), _ -> List.of());
+      workload.startImportClients(getNamePrefix(), outputDirectory);
       Uninterruptibles.sleepUninterruptibly(duration);
       return createReport(history, finishWorkload(workload, List.of()));
     }
@@ -156,14 +167,20 @@ final class FaultRun {
       List<NodeGroup> groups,
       List<Resource> cutoverResources,
       FaultSpec faults,
-      History history)
+      History history,
+      ReplicaCorruptor corruptor)
       throws IOException {
     SplittableRandom seeds = new SplittableRandom(seed);
     List<FaultLoop> loops = new ArrayList<>();
     for (NodeGroup group : groups) {
       Nemesis nemesis =
           new Nemesis(
-              cluster, group, new Random(seeds.nextLong()), history, faults.haltedFailpoints());
+              cluster,
+              group,
+              new Random(seeds.nextLong()),
+              history,
+              faults.haltedFailpoints(),
+              corruptor);
       loops.add(() -> nemesis.injectFaults(faults.kinds(), duration));
     }
     Duration maxPause = createSettings(faults.settings()).get(Settings.MOVE_MAX_PAUSE);
@@ -219,6 +236,10 @@ final class FaultRun {
     return cluster.getNodes(NodeRole.GATEWAY).stream()
         .collect(
             Collectors.toMap(
-                LocalNode::getId, node -> URI.create("http://" + node.getConfig().httpAddress())));
+                LocalNode::getId,
+                node ->
+                    URI.create(
+                        (cluster.usesTls() ? "https://" : "http://")
+                            + node.getConfig().httpAddress())));
   }
 }

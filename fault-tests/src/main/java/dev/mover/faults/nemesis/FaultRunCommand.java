@@ -7,6 +7,7 @@ import dev.mover.cli.cluster.LocalCluster;
 import dev.mover.cli.cluster.LocalNode;
 import dev.mover.faults.load.LoadSpec;
 import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.tls.TlsTrust;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,6 +69,12 @@ public final class FaultRunCommand implements Callable<Integer> {
   int coldResourceCount;
 
   @Option(
+      names = "--imports",
+      description =
+          "Number of additional repositories that are imported repeatedly from a changing source.")
+  int importCount = 1;
+
+  @Option(
       names = "--output-directory",
       description = "Receives a subdirectory with each run's history, report and node logs.")
   Path outputDirectory = Path.of("target", "fault-runs");
@@ -83,6 +90,9 @@ public final class FaultRunCommand implements Callable<Integer> {
 
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every node.")
   Map<String, String> settings = new HashMap<>();
+
+  @Option(names = "--tls", description = "Require TLS on every listener of the local cluster.")
+  boolean tls;
 
   private final Set<String> haltedFailpoints = ConcurrentHashMap.newKeySet();
 
@@ -103,6 +113,9 @@ public final class FaultRunCommand implements Callable<Integer> {
         required = true,
         description = "File with an admin token of that cluster.")
     Path tokenFile = Path.of("");
+
+    @Option(names = "--ca-file", description = "CA certificate of that cluster, if it uses TLS.")
+    @Nullable Path caFile;
   }
 
   public static void main(String[] arguments) {
@@ -123,14 +136,16 @@ public final class FaultRunCommand implements Callable<Integer> {
         Files.createTempDirectory(Files.createDirectories(outputDirectory), "seed-" + seed + "-");
     System.out.println("seed " + seed + ": writing to " + directory);
     FaultRun run =
-        new FaultRun(directory, seed, duration, new LoadSpec(thinkTime, coldResourceCount));
+        new FaultRun(
+            directory, seed, duration, new LoadSpec(thinkTime, coldResourceCount, importCount));
     RunReport report =
         remote == null
             ? run.runLocally(
-                new FaultSpec(faultKinds, cutoverResourceCount, settings, haltedFailpoints))
+                new FaultSpec(faultKinds, cutoverResourceCount, settings, haltedFailpoints, tls))
             : run.runRemotely(
                 remote.urls.stream().map(ApiClient::parseGatewayUrl).toList(),
-                Files.readString(remote.tokenFile).strip());
+                Files.readString(remote.tokenFile).strip(),
+                remote.caFile == null ? TlsTrust.SYSTEM : TlsTrust.fromCaFile(remote.caFile));
     System.out.printf(
         "faults: %d %s%nfailpoints halted at: %d%ncalls: %s%ncutovers: %s%nmoves: %s%nviolations: %d%n",
         report.faultCount(),

@@ -10,9 +10,11 @@ import java.util.Set;
  * @param cutoverResourceCount the number of additional resources with a {@link CutoverNemesis}
  * @param settings cluster settings that override those of the seed
  * @param haltedFailpoints a thread-safe set to which the run adds; halts prefer other failpoints
+ * @param tls whether every listener requires TLS
  */
 record FaultSpec(
     Set<FaultKind> kinds,
     int cutoverResourceCount,
     Map<String, String> settings,
-    Set<String> haltedFailpoints) {}
+    Set<String> haltedFailpoints,
+    boolean tls) {}

@@ -30,22 +30,25 @@ final class Nemesis {
   private static final int MAX_GAP_MILLIS = 8000;
 
   private final FaultCluster cluster;
-  private final NodeGroup group;
+  private volatile NodeGroup group;
   private final Random random;
   private final History history;
   private final Set<String> haltedFailpoints;
+  private final ReplicaCorruptor corruptor;
 
   Nemesis(
       FaultCluster cluster,
       NodeGroup group,
       Random random,
       History history,
-      Set<String> haltedFailpoints) {
+      Set<String> haltedFailpoints,
+      ReplicaCorruptor corruptor) {
     this.cluster = cluster;
     this.group = group;
     this.random = random;
     this.history = history;
     this.haltedFailpoints = haltedFailpoints;
+    this.corruptor = corruptor;
   }
 
   /**
@@ -89,6 +92,9 @@ final class Nemesis {
 
   private void injectAndRestart(FaultInjector injector, FaultKind kind) throws IOException {
     injector.injectFault(kind);
+    if (kind == FaultKind.REPLACE_NODE) {
+      group = new NodeGroup(group.name(), group.role(), cluster.getMemberIds(group.name()));
+    }
     if (kind == FaultKind.WIPE_DISK && group.role() == NodeRole.STORAGE && random.nextInt(3) == 0) {
       for (String nodeId : group.nodeIds()) {
         if (!cluster.isRunning(nodeId)) {
@@ -130,11 +136,11 @@ final class Nemesis {
 
   private FaultInjector createInjector() {
     return new FaultInjector(
-        cluster, group, new Random(random.nextLong()), history, haltedFailpoints);
+        cluster, group, new Random(random.nextLong()), history, haltedFailpoints, corruptor);
   }
 
   private boolean isApplicable(FaultKind kind) {
-    return group.hasReplicatedLog() || !kind.requiresReplicatedLog();
+    return kind.isApplicable(group);
   }
 
   private FaultKind drawFault(Predicate<FaultKind> filter) {

@@ -40,9 +40,9 @@ public record RunReport(
           haltedFailpoints.add(call.detail());
         }
       } else if (!(call.operation() instanceof Operation.Pause
+          || call.operation() instanceof Operation.Corruption
           || call.operation() instanceof Operation.RollForward)) {
-        callCounts.merge(
-            call.operation().getClass().getSimpleName() + " " + call.outcome(), 1L, Long::sum);
+        callCounts.merge(describeCall(call) + " " + call.outcome(), 1L, Long::sum);
       }
     }
     long faultCount = faultCounts.values().stream().mapToLong(Long::longValue).sum();
@@ -55,5 +55,21 @@ public record RunReport(
         CutoverChecker.countEvents(calls),
         moveCounts,
         violations);
+  }
+
+  private static String describeCall(Call call) {
+    int groupBlocks = Operation.BlockRead.CHUNK_GROUP_BLOCKS;
+    return switch (call.operation()) {
+      case Operation.RefWrite _ when call.gateway().isEmpty() -> "Import";
+      case Operation.RefWrite write when write.force() -> "ForcePush";
+      case Operation.RefWrite write when !write.linkedRefs().isEmpty() -> "AtomicPush";
+      case Operation.RefWrite write when write.newId().equals(Operation.ABSENT_REF) ->
+          "RefDeletion";
+      case Operation.BlockWrite write when write.rank() != write.sequence() -> "OverlappingWrite";
+      case Operation.BlockRead read
+          when read.firstBlock() % groupBlocks + read.sequences().size() > groupBlocks ->
+          "CrossGroupRead";
+      default -> call.operation().getClass().getSimpleName();
+    };
   }
 }

@@ -68,6 +68,82 @@ final class HistoryCheckerTest {
   }
 
   @Test
+  void detectsLostRefOfForcePushToTwoRefs() {
+    appendCall(createPush(ABSENT_REF, "a"), OK);
+    addCall(2, 3, new Operation.RefWrite("main", "a", "b", true, Map.of()), OK);
+    addCall(2, 3, new Operation.RefWrite("topic", ABSENT_REF, "b", false, Map.of()), OK);
+    appendCall(new Operation.RefRead(Map.of("main", "b", "topic", "b")), OK);
+    assertViolation(
+        new Operation.RefRead(Map.of("main", "a", "topic", "b")), OK, Promise.DURABLE_WRITES);
+  }
+
+  @Test
+  void detectsDeletedRefThatReappears() {
+    appendCall(createPush(ABSENT_REF, "a"), OK);
+    appendCall(createPush("a", ABSENT_REF), OK);
+    appendCall(new Operation.RefRead(Map.of()), OK);
+    assertViolation(createRefRead("a"), OK, Promise.DURABLE_WRITES);
+  }
+
+  @Test
+  void acceptsLateUnknownDeletionAndDetectsOlderReadAfterIt() {
+    appendCall(createPush(ABSENT_REF, "a"), OK);
+    appendCall(createPush("a", ABSENT_REF), UNKNOWN);
+    appendCall(createRefRead("a"), OK);
+    appendCall(new Operation.RefRead(Map.of()), OK);
+    assertViolation(createRefRead("a"), OK, Promise.MONOTONIC_READS);
+  }
+
+  @Test
+  void detectsRefusedDeletionThatIsApplied() {
+    appendCall(createPush(ABSENT_REF, "a"), OK);
+    appendCall(createPush("a", ABSENT_REF), REFUSED);
+    assertViolation(new Operation.RefRead(Map.of()), OK, Promise.DURABLE_WRITES);
+  }
+
+  @Test
+  void detectsAtomicPushWithoutItsDeletion() {
+    appendCall(createAtomicPush(ABSENT_REF, "a", "a"), OK);
+    appendCall(createPush("a", "b"), OK);
+    appendCall(createAtomicPush("b", "c", ABSENT_REF), UNKNOWN);
+    appendCall(new Operation.RefRead(Map.of("main", "b", "linked", "a")), OK);
+    appendCall(createRefRead("c"), OK);
+    assertViolation(
+        new Operation.RefRead(Map.of("main", "c", "linked", "a")), OK, Promise.ATOMIC_WRITES);
+  }
+
+  @Test
+  void detectsLinkedRefOfRefusedAtomicPush() {
+    appendCall(createAtomicPush(ABSENT_REF, "a", "a"), REFUSED);
+    assertViolation(new Operation.RefRead(Map.of("linked", "a")), OK, Promise.ATOMIC_WRITES);
+  }
+
+  @Test
+  void acceptsOnlyOneOrderOfOverlappingWrites() {
+    addCall(0, 1, new Operation.BlockWrite(1, 1, 4, 2, false, 1), OK);
+    addCall(0, 1, new Operation.BlockWrite(1, 2, 4, 3, false, 1), OK);
+    appendCall(new Operation.BlockRead(4, List.of(1L, 1L, 2L)), OK);
+    assertViolation(createBlockRead(2), OK, Promise.ATOMIC_WRITES);
+  }
+
+  @Test
+  void detectsReadWithPartOfConcurrentWrite() {
+    addCall(0, 100, new Operation.BlockWrite(1, 1, 127, 2, false), OK);
+    appendCall(new Operation.BlockRead(127, List.of(0L, 0L)), OK);
+    assertViolation(new Operation.BlockRead(127, List.of(0L, 1L)), OK, Promise.ATOMIC_WRITES);
+  }
+
+  @Test
+  void detectsReadThatCombinesTwoInstants() {
+    addCall(1, 2, new Operation.BlockWrite(1, 1, 127, 1, false), OK);
+    addCall(3, 4, new Operation.BlockWrite(1, 2, 128, 1, false), OK);
+    addCall(0, 5, new Operation.BlockRead(127, List.of(1L, 0L)), OK);
+    assertThat(findBrokenPromises()).isEmpty();
+    addCall(0, 5, new Operation.BlockRead(127, List.of(0L, 2L)), OK);
+    assertThat(findBrokenPromises()).containsExactly(Promise.ATOMIC_WRITES);
+  }
+
+  @Test
   void detectsDelayedBlockWriteThatOverwritesLaterWrite() {
     appendCall(createBlockWrite(1), UNKNOWN);
     appendCall(createBlockWrite(2), OK);
@@ -165,6 +241,34 @@ final class HistoryCheckerTest {
     assertThat(findBrokenPromises()).isEmpty();
   }
 
+  @Test
+  void detectsDamageThatIsNotRepaired() {
+    addCall(0, 40, new Operation.Corruption("storage", "data", 0), OK);
+    assertThat(findBrokenPromises()).isEmpty();
+    addCall(0, 121, new Operation.Corruption("storage", "data", 4096), OK);
+    assertThat(findBrokenPromises()).containsExactly(Promise.EQUAL_REPLICAS);
+  }
+
+  @Test
+  void acceptsLostMoveButNoLostNameAfterRebuild() {
+    addCall(2, 3, new Operation.ApiRequest("/moves/1/revert", ""), NOT_FOUND);
+    assertThat(findBrokenPromises()).containsExactly(Promise.SAFE_CLEANUP);
+    addCall(0, 1, new Operation.Fault("REBUILD_DIRECTORY", List.of("directory")), OK);
+    assertViolation(
+        new Operation.StartMove("a", "ns-1", false, false), NOT_FOUND, Promise.SAFE_CLEANUP);
+  }
+
+  @Test
+  void acceptsSlowRepeatedImportAndDetectsItsLoss() {
+    Operation write = createAtomicPush(ABSENT_REF, "a", ABSENT_REF);
+    calls.add(new Call(0, 40 * SECOND_MICROS, "resource", "", write, UNKNOWN, ""));
+    calls.add(new Call(0, 50 * SECOND_MICROS, "resource", "", write, OK, ""));
+    addCall(41, 42, createRefRead("a"), OK);
+    assertThat(findBrokenPromises()).isEmpty();
+    addCall(51, 52, new Operation.RefRead(Map.of()), OK);
+    assertThat(findBrokenPromises()).containsExactly(Promise.DURABLE_WRITES);
+  }
+
   private void assertViolation(Operation operation, Outcome outcome, Promise expected) {
     assertThat(findBrokenPromises()).isEmpty();
     appendCall(operation, outcome);
@@ -192,7 +296,11 @@ final class HistoryCheckerTest {
   }
 
   private static Operation createPush(String oldId, String newId) {
-    return new Operation.RefWrite("main", oldId, newId);
+    return new Operation.RefWrite("main", oldId, newId, false, Map.of());
+  }
+
+  private static Operation createAtomicPush(String oldId, String newId, String linkedId) {
+    return new Operation.RefWrite("main", oldId, newId, false, Map.of("linked", linkedId));
   }
 
   private static Operation createRefRead(String id) {

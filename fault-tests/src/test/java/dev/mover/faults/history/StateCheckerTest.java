@@ -44,8 +44,11 @@ final class StateCheckerTest {
         java.io.IOException: Bad file descriptor
         2027-01-01 WARN Replica - Replica 00-1 is DAMAGED: checksum mismatch
         """;
-    assertThat(StateChecker.checkLog("node", log))
+    assertThat(StateChecker.checkLog("node", log, List.of("00-2")))
         .map(Violation::promise)
         .containsExactly(Promise.NO_UNEXPECTED_EXIT, Promise.EQUAL_REPLICAS);
+    assertThat(StateChecker.checkLog("node", log, List.of("00-1")))
+        .map(Violation::promise)
+        .containsExactly(Promise.NO_UNEXPECTED_EXIT);
   }
 }

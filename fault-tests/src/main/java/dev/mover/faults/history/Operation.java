@@ -17,6 +17,7 @@ import java.util.Map;
   @JsonSubTypes.Type(Operation.SetDeleted.class),
   @JsonSubTypes.Type(Operation.StartMove.class),
   @JsonSubTypes.Type(Operation.ApiRequest.class),
+  @JsonSubTypes.Type(Operation.FinalizeImport.class),
   @JsonSubTypes.Type(Operation.Pause.class),
   @JsonSubTypes.Type(Operation.RollForward.class),
   @JsonSubTypes.Type(Operation.Corruption.class),
@@ -82,6 +83,9 @@ public sealed interface Operation {
       implements Operation {}
 
   record ApiRequest(String path, String body) implements Operation {}
+
+  /** A run of {@code repo import --finalize}. */
+  record FinalizeImport() implements Operation {}
 
   /**
    * An interval in which linearizable reads showed a copy PAUSED under one pause number.

@@ -21,7 +21,7 @@ final class PauseChecker {
     List<Call> faults = calls.stream().filter(call -> call.operation() instanceof Fault).toList();
     calls.stream()
         .filter(call -> call.operation() instanceof Operation.RefWrite)
-        // An import has no gateway, because it consists of several requests.
+        // A push to the source of an import has no gateway.
         .filter(push -> !push.gateway().isEmpty())
         .filter(push -> push.endMicros() - push.startMicros() > limitMicros)
         .filter(push -> faults.stream().noneMatch(fault -> affectsGateway(fault, push)))

@@ -59,9 +59,9 @@ record FinalStateChecker(
   void checkImportEnds(ImportClient importer) {
     awaitPromise(
         Promise.RECOVERY,
-        "an interrupted import has resumed",
+        "the last import is finalized",
         () -> {
-          importer.importPendingChange();
+          importer.finalizeImport();
           return true;
         });
   }

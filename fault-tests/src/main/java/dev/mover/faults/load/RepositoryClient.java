@@ -160,6 +160,10 @@ final class RepositoryClient implements ResourceClient {
   @Override
   public void close() {}
 
+  boolean hasSeenRef(String ref) {
+    return knownRefs.containsKey(ref);
+  }
+
   /** Requires a successful fsck. One that overlapped the deletion of a merged pack is repeated. */
   private static void verifyObjects(GitCommand git, Path replicaPath, Path scratchDirectory)
       throws IOException {

@@ -5,6 +5,7 @@ import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.faults.history.History;
 import dev.mover.faults.history.Violation;
+import dev.mover.faults.injection.Polling;
 import dev.mover.runtime.ParallelTasks;
 import dev.mover.runtime.tls.TlsTrust;
 import java.io.Closeable;
@@ -39,7 +40,9 @@ public final class Workload implements Closeable {
   private static final int FINAL_CHECK_CONCURRENCY = 32;
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration LIFECYCLE_THINK_TIME = Duration.ofMillis(200);
+  private static final Duration SOURCE_THINK_TIME = Duration.ofMillis(400);
   private static final Duration OPERATOR_THINK_TIME = Duration.ofSeconds(1);
+  private static final Duration SETUP_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration STOP_TIMEOUT = Duration.ofMinutes(4);
   private static final Logger LOG = LoggerFactory.getLogger(Workload.class);
 
@@ -81,11 +84,17 @@ public final class Workload implements Closeable {
 
   /** Creates the resources, whose names begin with {@code prefix}, and starts every client. */
   public void startClients(String prefix, CopyInventory inventory) throws IOException {
-    context
-        .selectGateway()
-        .api()
-        .list("/namespaces", Map.of())
-        .forEach(item -> namespaces.add(item.path("name").asText()));
+    Polling.waitUntil(
+        "the namespaces are listed",
+        SETUP_TIMEOUT,
+        () -> {
+          context
+              .selectGateway()
+              .api()
+              .list("/namespaces", Map.of())
+              .forEach(item -> namespaces.add(item.path("name").asText()));
+          return true;
+        });
     startColdClients(prefix);
     for (int index = 0; index < REPOSITORY_COUNT; index++) {
       startResourceClients(
@@ -124,7 +133,7 @@ public final class Workload implements Closeable {
     List<Resource> resources = new ArrayList<>();
     for (int index = 0; index < resourceCount; index++) {
       Resource.Kind kind = index % 2 == 0 ? Resource.Kind.REPOSITORY : Resource.Kind.VOLUME;
-      Resource resource = context.createResource(kind, prefix + "/cutover-" + index);
+      Resource resource = createResource(kind, prefix + "/cutover-" + index);
       resources.add(resource);
       writers.add(
           startWriter(
@@ -135,17 +144,18 @@ public final class Workload implements Closeable {
     return resources;
   }
 
-  /** Adds repositories that are imported repeatedly from changing sources in {@code directory}. */
-  public void startImportClients(String prefix, Path directory) throws IOException {
+  /** Adds clients that import one changing source after another, below {@code directory}. */
+  public void startImportClients(String prefix, Path directory) {
     for (int index = 0; index < load.importCount(); index++) {
-      Resource resource =
-          context.createResource(Resource.Kind.REPOSITORY, prefix + "/import-" + index);
-      importers.add(
-          new ImportClient(context.forkContext(), resource, directory.resolve("import-" + index)));
-      writers.add(ResourceClient.create(context.forkContext(), resource));
-      startLoop(OPERATOR_THINK_TIME, importers.getLast()::runStep);
-      startReader(resource);
-      startLoop(OPERATOR_THINK_TIME, createOperator(List.of(resource.name()))::runMove);
+      String name = "import-" + index;
+      ImportClient importer =
+          new ImportClient(context.forkContext(), prefix + "/" + name, directory.resolve(name));
+      importers.add(importer);
+      startLoop(OPERATOR_THINK_TIME, importer::runStep);
+      startLoop(SOURCE_THINK_TIME, importer::pushToSource);
+      startLoop(load.thinkTime().multipliedBy(2), importer::useDestination);
+      startLoop(
+          OPERATOR_THINK_TIME, () -> createOperator(List.of(importer.getCurrentName())).runMove());
     }
   }
 
@@ -183,7 +193,12 @@ public final class Workload implements Closeable {
     FinalStateChecker checker =
         new FinalStateChecker(context, scratchDirectory, dataDirectories, violations);
     Map<String, Long> moveCounts = checker.checkMovesEnd(createOperator(names));
-    importers.forEach(checker::checkImportEnds);
+    for (ImportClient importer : importers) {
+      checker.checkImportEnds(importer);
+      importer
+          .listDestinations()
+          .forEach(resource -> writers.add(ResourceClient.create(context.forkContext(), resource)));
+    }
     ParallelTasks.runAll(writers, FINAL_CHECK_CONCURRENCY, checker::checkResource);
     checker.checkNoLeftovers();
     return moveCounts;
@@ -195,6 +210,7 @@ public final class Workload implements Closeable {
     try (Closer closer = Closer.create()) {
       writers.forEach(closer::register);
       otherClients.forEach(closer::register);
+      importers.forEach(closer::register);
       context.gateways().forEach(gateway -> closer.register(gateway.git()));
     }
   }
@@ -205,7 +221,7 @@ public final class Workload implements Closeable {
     for (int index = 0; index < load.coldResourceCount(); index++) {
       Resource.Kind kind =
           index % COLD_RESOURCES_PER_VOLUME == 0 ? Resource.Kind.VOLUME : Resource.Kind.REPOSITORY;
-      Resource resource = context.createResource(kind, prefix + "/cold-" + index);
+      Resource resource = createResource(kind, prefix + "/cold-" + index);
       clients.add(ResourceClient.create(context.forkContext(), resource));
       clients.getLast().disableLargeWrites();
     }
@@ -223,13 +239,21 @@ public final class Workload implements Closeable {
 
   private void startResourceClients(Resource.Kind kind, String name, boolean contended)
       throws IOException {
-    Resource resource = context.createResource(kind, name);
+    Resource resource = createResource(kind, name);
     names.add(name);
     writers.add(startWriter(resource, ResourceClient::create));
     if (contended) {
       otherClients.add(startWriter(resource, ResourceClient::create));
     }
     startReader(resource);
+  }
+
+  /** Retries, because faults from outside may begin before the resources exist. */
+  private Resource createResource(Resource.Kind kind, String name) throws IOException {
+    List<Resource> created = new ArrayList<>();
+    Polling.waitUntil(
+        name + " is created", SETUP_TIMEOUT, () -> created.add(context.createResource(kind, name)));
+    return created.getFirst();
   }
 
   private void startReader(Resource resource) {

@@ -68,10 +68,7 @@ public final class FaultRunCommand implements Callable<Integer> {
       description = "Number of additional small resources, with one client for every 50.")
   int coldResourceCount;
 
-  @Option(
-      names = "--imports",
-      description =
-          "Number of additional repositories that are imported repeatedly from a changing source.")
+  @Option(names = "--imports", description = "Number of live imports at a time.")
   int importCount = 1;
 
   @Option(

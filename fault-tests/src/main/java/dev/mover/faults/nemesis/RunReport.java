@@ -60,7 +60,7 @@ public record RunReport(
   private static String describeCall(Call call) {
     int groupBlocks = Operation.BlockRead.CHUNK_GROUP_BLOCKS;
     return switch (call.operation()) {
-      case Operation.RefWrite _ when call.gateway().isEmpty() -> "Import";
+      case Operation.RefWrite _ when call.gateway().isEmpty() -> "SourcePush";
       case Operation.RefWrite write when write.force() -> "ForcePush";
       case Operation.RefWrite write when !write.linkedRefs().isEmpty() -> "AtomicPush";
       case Operation.RefWrite write when write.newId().equals(Operation.ABSENT_REF) ->

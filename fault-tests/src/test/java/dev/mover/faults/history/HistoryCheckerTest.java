@@ -259,14 +259,43 @@ final class HistoryCheckerTest {
   }
 
   @Test
-  void acceptsSlowRepeatedImportAndDetectsItsLoss() {
-    Operation write = createAtomicPush(ABSENT_REF, "a", ABSENT_REF);
-    calls.add(new Call(0, 40 * SECOND_MICROS, "resource", "", write, UNKNOWN, ""));
-    calls.add(new Call(0, 50 * SECOND_MICROS, "resource", "", write, OK, ""));
-    addCall(41, 42, createRefRead("a"), OK);
+  void acceptsSkippedSourcePushAndDetectsTheLossOfTheLastOne() {
+    addSourcePush(0, 1, createPush(ABSENT_REF, "a"), UNKNOWN);
+    addSourcePush(2, 3, createPush("a", "b"), UNKNOWN);
+    addSourcePush(4, 5, createPush("b", "c"), UNKNOWN);
+    addCall(41, 42, createRefRead("b"), OK);
+    addSourcePush(4, 50, createPush("b", "c"), OK);
     assertThat(findBrokenPromises()).isEmpty();
-    addCall(51, 52, new Operation.RefRead(Map.of()), OK);
+    addCall(51, 52, createRefRead("b"), OK);
     assertThat(findBrokenPromises()).containsExactly(Promise.DURABLE_WRITES);
+  }
+
+  @Test
+  void detectsImportOfAPushThatTheSourceRefused() {
+    addSourcePush(0, 1, createPush(ABSENT_REF, "a"), REFUSED);
+    addCall(2, 3, createRefRead("a"), OK);
+    assertThat(findBrokenPromises()).containsExactly(Promise.NO_PHANTOM_WRITES);
+  }
+
+  @Test
+  void detectsFollowerThatRewindsARef() {
+    addSourcePush(0, 1, createPush(ABSENT_REF, "a"), UNKNOWN);
+    addSourcePush(2, 3, createPush("a", "b"), UNKNOWN);
+    addCall(4, 5, createRefRead("b"), OK);
+    addCall(6, 7, createRefRead("a"), OK);
+    assertThat(findBrokenPromises()).containsExactly(Promise.MONOTONIC_READS);
+  }
+
+  private void addSourcePush(long startSeconds, long endSeconds, Operation push, Outcome outcome) {
+    calls.add(
+        new Call(
+            startSeconds * SECOND_MICROS,
+            endSeconds * SECOND_MICROS,
+            "resource",
+            "",
+            push,
+            outcome,
+            ""));
   }
 
   private void assertViolation(Operation operation, Outcome outcome, Promise expected) {

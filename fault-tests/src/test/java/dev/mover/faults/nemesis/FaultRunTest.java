@@ -27,13 +27,14 @@ final class FaultRunTest {
       throws IOException {
     RunReport report =
         new FaultRun(
-                directory, 1, Duration.ofSeconds(50), new LoadSpec(Duration.ofMillis(100), 0, 0))
+                directory, 1, Duration.ofSeconds(50), new LoadSpec(Duration.ofMillis(100), 0, 1))
             .runLocally(
                 new FaultSpec(SHORT_FAULTS, 2, Map.of(), ConcurrentHashMap.newKeySet(), false));
     assertThat(report.violations()).as("violations of the run in %s", directory).isEmpty();
     assertThat(report.faultCount()).isPositive();
     assertThat(report.callCounts())
-        .containsKeys("RefWrite OK", "RefRead OK", "BlockWrite OK", "BlockRead OK");
+        .containsKeys(
+            "RefWrite OK", "RefRead OK", "BlockWrite OK", "BlockRead OK", "FinalizeImport OK");
     assertThat(report.moveCounts()).containsKey("COMPLETED");
   }
 }

@@ -16,7 +16,7 @@ import dev.mover.protocol.plan.DrainScheduler.Candidate;
 import dev.mover.protocol.plan.NamespaceContents;
 import dev.mover.protocol.plan.Reply;
 import dev.mover.protocol.plan.Step;
-import dev.mover.rpc.StorageMethods;
+import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.RandomIds;
 import java.io.IOException;
 import java.time.Duration;

@@ -12,7 +12,7 @@ import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.plan.Reply;
 import dev.mover.protocol.plan.Step;
-import dev.mover.rpc.StorageMethods;
+import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.Failpoints;
 import dev.mover.runtime.RequestBatcher;
 import java.io.IOException;

@@ -19,7 +19,7 @@ import dev.mover.protocol.plan.Reply;
 import dev.mover.protocol.plan.Step;
 import dev.mover.protocol.plan.SweepPolicy;
 import dev.mover.protocol.plan.SweepProcedure;
-import dev.mover.rpc.StorageMethods;
+import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.Failpoints;
 import dev.mover.runtime.ParallelTasks;
 import java.io.IOException;

@@ -11,7 +11,7 @@ import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.directory.DirectoryStateMachine;
 import dev.mover.protocol.directory.Namespaces;
 import dev.mover.replication.ReplicatedLog;
-import dev.mover.rpc.RpcClient;
+import dev.mover.rpc.client.RpcClient;
 import java.io.IOException;
 import java.util.List;
 

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.rpc.ClusterSecret;
-import dev.mover.rpc.RpcClient;
-import dev.mover.rpc.RpcServer;
+import dev.mover.rpc.client.RpcClient;
+import dev.mover.rpc.server.RpcServer;
 import dev.mover.runtime.NodeConfig;
 import dev.mover.runtime.NodeRole;
 import dev.mover.runtime.Settings;

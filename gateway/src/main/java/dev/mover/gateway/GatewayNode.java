@@ -24,7 +24,7 @@ import dev.mover.gateway.smarthttp.SpoolFactory;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.rpc.ClusterSecret;
-import dev.mover.rpc.RpcClient;
+import dev.mover.rpc.client.RpcClient;
 import dev.mover.runtime.Addresses;
 import dev.mover.runtime.NodeConfig;
 import dev.mover.runtime.PeriodicTask;

@@ -13,7 +13,7 @@ import dev.mover.gateway.auth.Scope;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.ResourceKind;
-import dev.mover.rpc.RpcClient;
+import dev.mover.rpc.client.RpcClient;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpRequest;

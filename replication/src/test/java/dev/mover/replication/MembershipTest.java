@@ -7,7 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.RemoveMemberRequest;
 import dev.mover.protocol.ReplaceMemberRequest;
-import dev.mover.rpc.GroupMethods;
+import dev.mover.rpc.service.GroupMethods;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

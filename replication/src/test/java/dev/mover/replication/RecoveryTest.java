@@ -12,7 +12,7 @@ import dev.mover.replication.proto.MemberState;
 import dev.mover.replication.recovery.Prober;
 import dev.mover.replication.recovery.RecoveryBarrier;
 import dev.mover.replication.store.LogStore;
-import dev.mover.rpc.GroupMethods;
+import dev.mover.rpc.service.GroupMethods;
 import dev.mover.runtime.DurableFiles;
 import dev.mover.runtime.Settings;
 import java.io.IOException;

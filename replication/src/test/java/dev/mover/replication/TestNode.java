@@ -1,8 +1,8 @@
 package dev.mover.replication;
 
 import dev.mover.replication.group.RaftLog;
-import dev.mover.rpc.RpcClient;
-import dev.mover.rpc.RpcServer;
+import dev.mover.rpc.client.RpcClient;
+import dev.mover.rpc.server.RpcServer;
 import dev.mover.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -14,7 +14,7 @@ public final class RpcException extends IOException {
   private static final int MAX_MESSAGE_CHARACTERS = 4096;
 
   /** Part of the wire format: version 0.1.0 has no status for an unregistered method. */
-  static final String UNREGISTERED_SUFFIX = " is not registered";
+  public static final String UNREGISTERED_SUFFIX = " is not registered";
 
   /** The constant names are part of the wire format. */
   public enum Status {
@@ -70,7 +70,7 @@ public final class RpcException extends IOException {
         Status.NOT_LEADER, "the node is not the leader", null, leaderAddress, false);
   }
 
-  static RpcException createClientError(
+  public static RpcException createClientError(
       Status status, String message, @Nullable Throwable cause, @Nullable String leaderAddress) {
     return new RpcException(status, message, cause, leaderAddress, true);
   }
@@ -98,7 +98,7 @@ public final class RpcException extends IOException {
   }
 
   /** Returns the strings that {@link #decodeFields} reads. */
-  String[] toWireFields() {
+  public String[] toWireFields() {
     return new String[] {
       status.name(),
       Ascii.truncate(String.valueOf(getMessage()), MAX_MESSAGE_CHARACTERS, "..."),
@@ -106,13 +106,13 @@ public final class RpcException extends IOException {
     };
   }
 
-  static RpcException decodeFields(CodedInputStream fields) throws IOException {
+  public static RpcException decodeFields(CodedInputStream fields) throws IOException {
     Status status = Enums.getIfPresent(Status.class, fields.readString()).or(Status.INTERNAL);
     return createClientError(status, fields.readString(), null, fields.readString());
   }
 
   /** Describes a call that was not sent. */
-  static RpcException createUnreachable(String address, IOException cause) {
+  public static RpcException createUnreachable(String address, IOException cause) {
     return createClientError(
         Status.UNREACHABLE,
         "cannot connect to " + address + ": " + cause.getMessage(),
@@ -121,7 +121,7 @@ public final class RpcException extends IOException {
   }
 
   /** Describes a call that may have been sent. */
-  static RpcException createTransportError(String methodName, String address, IOException cause) {
+  public static RpcException createTransportError(String methodName, String address, IOException cause) {
     return createClientError(
         cause instanceof SocketTimeoutException ? Status.TIMEOUT : Status.DISCONNECTED,
         methodName + " at " + address + ": " + cause.getMessage(),
@@ -129,7 +129,7 @@ public final class RpcException extends IOException {
         null);
   }
 
-  boolean isThrownByClient() {
+  public boolean isThrownByClient() {
     return thrownByClient;
   }
 }

@@ -1,5 +1,6 @@
 package dev.mover.rpc;
 
+import dev.mover.rpc.connection.Connection;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOException;

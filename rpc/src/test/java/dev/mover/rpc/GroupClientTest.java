@@ -1,5 +1,7 @@
 package dev.mover.rpc;
 
+import dev.mover.rpc.client.GroupClient;
+import dev.mover.rpc.server.RpcServer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.rpc.RpcException.Status;

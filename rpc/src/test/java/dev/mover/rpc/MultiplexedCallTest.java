@@ -1,5 +1,8 @@
 package dev.mover.rpc;
 
+import dev.mover.rpc.connection.ConnectionPool;
+import dev.mover.rpc.server.HandlerPool;
+import dev.mover.rpc.client.RpcClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -1,5 +1,9 @@
 package dev.mover.rpc;
 
+import dev.mover.rpc.connection.ConnectionPool;
+import dev.mover.rpc.client.RpcCall;
+import dev.mover.rpc.client.RpcClient;
+import dev.mover.rpc.server.RpcServer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

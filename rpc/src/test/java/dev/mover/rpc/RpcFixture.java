@@ -1,5 +1,8 @@
 package dev.mover.rpc;
 
+import dev.mover.rpc.client.RpcCall;
+import dev.mover.rpc.client.RpcClient;
+import dev.mover.rpc.server.RpcServer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -1,5 +1,6 @@
 package dev.mover.rpc;
 
+import dev.mover.rpc.server.RpcServer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;

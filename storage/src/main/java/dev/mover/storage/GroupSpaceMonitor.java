@@ -5,7 +5,7 @@ import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.StorageReport;
 import dev.mover.replication.LogStatus;
 import dev.mover.rpc.RpcException;
-import dev.mover.rpc.StorageMethods;
+import dev.mover.rpc.service.StorageMethods;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.DiskSpace;
 import java.io.IOException;

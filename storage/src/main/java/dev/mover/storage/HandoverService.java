@@ -7,7 +7,7 @@ import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.StorageReport;
 import dev.mover.protocol.leader.LeaderTracker;
 import dev.mover.rpc.RpcException;
-import dev.mover.rpc.StorageMethods;
+import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.Conditions;
 import dev.mover.runtime.Deadline;
 import dev.mover.storage.peer.NamespaceGroup;

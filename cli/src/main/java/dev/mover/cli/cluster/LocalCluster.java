@@ -4,7 +4,7 @@ import dev.mover.cli.api.ApiClient;
 import dev.mover.gateway.auth.Tokens;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.rpc.ClusterSecret;
-import dev.mover.rpc.RpcClient;
+import dev.mover.rpc.client.RpcClient;
 import dev.mover.runtime.DurableFiles;
 import dev.mover.runtime.JsonFiles;
 import dev.mover.runtime.NodeConfig;

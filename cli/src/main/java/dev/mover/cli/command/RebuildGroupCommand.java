@@ -6,7 +6,7 @@ import dev.mover.cli.cluster.LocalCluster;
 import dev.mover.directory.DirectoryNode;
 import dev.mover.replication.RaftOptions;
 import dev.mover.replication.recovery.GroupRebuilder;
-import dev.mover.rpc.RpcClient;
+import dev.mover.rpc.client.RpcClient;
 import dev.mover.runtime.DataDirectory;
 import dev.mover.runtime.NodeConfig;
 import dev.mover.runtime.NodeRole;

@@ -10,7 +10,7 @@ import dev.mover.protocol.CopyState;
 import dev.mover.protocol.ListCopiesRequest;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.RpcMethod;
-import dev.mover.rpc.StorageMethods;
+import dev.mover.rpc.service.StorageMethods;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;

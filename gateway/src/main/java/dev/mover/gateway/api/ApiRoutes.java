@@ -7,7 +7,7 @@ import dev.mover.gateway.auth.Authorizer;
 import dev.mover.gateway.auth.Tokens;
 import dev.mover.gateway.metrics.GatewayMetrics;
 import dev.mover.gateway.routing.Router;
-import dev.mover.rpc.RpcClient;
+import dev.mover.rpc.client.RpcClient;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.stream.Stream;

@@ -10,7 +10,7 @@ import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.namespace.ReclaimRules;
-import dev.mover.rpc.NamespaceLocator;
+import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.RpcException;
 import java.io.IOException;
 import java.util.ArrayList;

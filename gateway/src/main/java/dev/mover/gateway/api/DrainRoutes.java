@@ -12,7 +12,7 @@ import dev.mover.protocol.LiveMove;
 import dev.mover.protocol.LiveMovesRequest;
 import dev.mover.protocol.PlanDrainRequest;
 import dev.mover.protocol.PlanDrainResponse;
-import dev.mover.rpc.CoordinatorMethods;
+import dev.mover.rpc.service.CoordinatorMethods;
 import dev.mover.runtime.RandomIds;
 import java.io.IOException;
 import java.time.Duration;

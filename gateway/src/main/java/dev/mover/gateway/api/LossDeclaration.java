@@ -19,7 +19,7 @@ import dev.mover.protocol.directory.Moves;
 import dev.mover.protocol.directory.Namespaces;
 import dev.mover.protocol.directory.Resources;
 import dev.mover.rpc.RpcException;
-import dev.mover.rpc.StorageMethods;
+import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.ParallelTasks;
 import java.io.IOException;
 import java.time.Duration;

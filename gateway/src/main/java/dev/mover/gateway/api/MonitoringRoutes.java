@@ -9,7 +9,7 @@ import dev.mover.gateway.auth.Scope;
 import dev.mover.gateway.metrics.ClusterMetrics;
 import dev.mover.gateway.metrics.GatewayMetrics;
 import dev.mover.gateway.metrics.RelayedMetrics;
-import dev.mover.rpc.RpcClient;
+import dev.mover.rpc.client.RpcClient;
 import java.io.IOException;
 import java.util.List;
 

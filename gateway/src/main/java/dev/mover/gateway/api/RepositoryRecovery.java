@@ -15,7 +15,7 @@ import dev.mover.git.wire.PacketLines;
 import dev.mover.git.wire.PushRequest;
 import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.routing.FailureReason;
-import dev.mover.rpc.RpcCall;
+import dev.mover.rpc.client.RpcCall;
 import dev.mover.storage.spi.AccessException;
 import dev.mover.storage.spi.ResourceAccess;
 import java.io.BufferedInputStream;

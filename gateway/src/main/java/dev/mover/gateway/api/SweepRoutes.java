@@ -7,7 +7,7 @@ import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.RunSweepRequest;
 import dev.mover.protocol.RunSweepResponse;
 import dev.mover.protocol.SweepRecord;
-import dev.mover.rpc.CoordinatorMethods;
+import dev.mover.rpc.service.CoordinatorMethods;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

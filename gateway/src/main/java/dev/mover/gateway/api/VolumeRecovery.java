@@ -11,7 +11,7 @@ import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.WriterFence;
 import dev.mover.protocol.directory.ResourceNames;
-import dev.mover.rpc.RpcCall;
+import dev.mover.rpc.client.RpcCall;
 import dev.mover.runtime.RandomIds;
 import dev.mover.volume.BlockWrite;
 import dev.mover.volume.VolumeGeometry;

@@ -2,7 +2,7 @@ package dev.mover.gateway.routing;
 
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.mover.rpc.FairQueue;
+import dev.mover.rpc.server.FairQueue;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcException.Status;
 import dev.mover.runtime.ThreadFailures;

@@ -13,7 +13,7 @@ import dev.mover.git.wire.PushReport;
 import dev.mover.git.wire.PushRequest;
 import dev.mover.protocol.ResourceRoute;
 import dev.mover.protocol.routing.FailureReason;
-import dev.mover.rpc.RpcClient;
+import dev.mover.rpc.client.RpcClient;
 import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.storage.spi.AccessException;
 import java.io.Closeable;

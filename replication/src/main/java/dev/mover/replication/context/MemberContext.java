@@ -4,7 +4,7 @@ import dev.mover.protocol.FeatureLevel;
 import dev.mover.replication.RaftOptions;
 import dev.mover.replication.proto.Member;
 import dev.mover.replication.store.LogStore;
-import dev.mover.rpc.RpcClient;
+import dev.mover.rpc.client.RpcClient;
 import dev.mover.runtime.Setting;
 
 /** What all parts of one member share. */

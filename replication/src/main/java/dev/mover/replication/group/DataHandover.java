@@ -6,7 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.Int64Value;
 import dev.mover.replication.context.MemberContext;
 import dev.mover.replication.proto.Member;
-import dev.mover.rpc.GroupMethods;
+import dev.mover.rpc.service.GroupMethods;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcException.Status;
 import java.io.IOException;

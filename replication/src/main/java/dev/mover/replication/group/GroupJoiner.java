@@ -6,7 +6,7 @@ import dev.mover.protocol.NodeAddress;
 import dev.mover.replication.context.MemberContext;
 import dev.mover.replication.member.StatusTracker;
 import dev.mover.replication.proto.JoinRequest;
-import dev.mover.rpc.GroupClient;
+import dev.mover.rpc.client.GroupClient;
 import dev.mover.rpc.RpcMethod;
 import java.io.IOException;
 import java.time.Duration;

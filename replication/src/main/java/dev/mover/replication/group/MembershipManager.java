@@ -21,7 +21,7 @@ import dev.mover.replication.proto.Member;
 import dev.mover.replication.proto.Membership;
 import dev.mover.replication.store.LogStore;
 import dev.mover.replication.transport.PeerTransport;
-import dev.mover.rpc.GroupMethods;
+import dev.mover.rpc.service.GroupMethods;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcException.Status;
 import io.microraft.MembershipChangeMode;

@@ -8,7 +8,7 @@ import dev.mover.replication.proto.Member;
 import dev.mover.replication.proto.StreamHeader;
 import dev.mover.replication.proto.WireEntry;
 import dev.mover.replication.store.StoredEntry;
-import dev.mover.rpc.RpcCall;
+import dev.mover.rpc.client.RpcCall;
 import dev.mover.rpc.RpcException;
 import java.io.Closeable;
 import java.io.IOException;

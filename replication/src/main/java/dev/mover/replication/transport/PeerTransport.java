@@ -15,7 +15,7 @@ import dev.mover.replication.proto.TermRequest;
 import dev.mover.replication.proto.TermResponse;
 import dev.mover.replication.store.StoredEntry;
 import dev.mover.rpc.RpcException;
-import dev.mover.rpc.RpcExchange;
+import dev.mover.rpc.server.RpcExchange;
 import dev.mover.rpc.RpcMethod;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;

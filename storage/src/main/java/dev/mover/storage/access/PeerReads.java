@@ -5,7 +5,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.NodeAddress;
-import dev.mover.rpc.RpcCall;
+import dev.mover.rpc.client.RpcCall;
 import dev.mover.rpc.RpcException;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;

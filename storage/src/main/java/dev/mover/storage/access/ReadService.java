@@ -9,7 +9,7 @@ import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.ReadRequest;
 import dev.mover.protocol.namespace.Admission;
 import dev.mover.rpc.RpcException;
-import dev.mover.rpc.RpcExchange;
+import dev.mover.rpc.server.RpcExchange;
 import dev.mover.runtime.Conditions;
 import dev.mover.runtime.Failpoints;
 import dev.mover.storage.peer.NamespaceGroup;

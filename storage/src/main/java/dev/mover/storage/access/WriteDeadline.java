@@ -2,7 +2,7 @@ package dev.mover.storage.access;
 
 import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.WriteRequest;
-import dev.mover.rpc.RpcExchange;
+import dev.mover.rpc.server.RpcExchange;
 import dev.mover.storage.spi.ProgressListener;
 import dev.mover.storage.spi.RetryableException;
 import java.io.FilterInputStream;

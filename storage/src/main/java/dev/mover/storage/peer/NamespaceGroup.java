@@ -8,7 +8,7 @@ import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.ReplicaReport;
 import dev.mover.replication.LogStatus;
 import dev.mover.replication.ReplicatedLog;
-import dev.mover.rpc.RpcClient;
+import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.Failpoints;
 import dev.mover.runtime.WorkerThreads;

@@ -1,6 +1,6 @@
 package dev.mover.storage.replica;
 
-import dev.mover.rpc.NodeMetrics;
+import dev.mover.rpc.service.NodeMetrics;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.background.PacedQueue;
 import dev.mover.storage.payload.PayloadStore;

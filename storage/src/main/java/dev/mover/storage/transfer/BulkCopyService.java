@@ -8,7 +8,7 @@ import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.transfer.BulkCopyOutcome;
 import dev.mover.protocol.transfer.BulkCopyProcedure;
 import dev.mover.protocol.transfer.TransferFailure;
-import dev.mover.rpc.NamespaceLocator;
+import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.RpcException;
 import dev.mover.storage.peer.BandwidthLimit;
 import dev.mover.storage.peer.NamespaceGroup;

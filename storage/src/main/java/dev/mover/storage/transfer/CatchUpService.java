@@ -8,7 +8,7 @@ import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.namespace.Copies;
-import dev.mover.rpc.NamespaceLocator;
+import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.replica.Replica;

@@ -9,7 +9,7 @@ import dev.mover.protocol.ReceiptHistory;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.transfer.ChangeRanges;
 import dev.mover.rpc.RpcException;
-import dev.mover.rpc.RpcServer;
+import dev.mover.rpc.server.RpcServer;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.background.BandwidthCeiling;
 import dev.mover.storage.access.WriterThrottle;

@@ -7,7 +7,7 @@ import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.GetChangesResponse;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.transfer.Convergence;
-import dev.mover.rpc.GroupClient;
+import dev.mover.rpc.client.GroupClient;
 import dev.mover.rpc.RpcException;
 import dev.mover.storage.peer.BandwidthLimit;
 import dev.mover.storage.peer.GetChangesRequest;

@@ -2,8 +2,8 @@ package dev.mover.storage.transfer;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.mover.rpc.RpcCall;
-import dev.mover.rpc.RpcExchange;
+import dev.mover.rpc.client.RpcCall;
+import dev.mover.rpc.server.RpcExchange;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.storage.peer.PieceHeader;
 import java.io.IOException;

@@ -6,7 +6,7 @@ import dev.mover.protocol.CopyId;
 import dev.mover.protocol.transfer.PieceRouter;
 import dev.mover.protocol.transfer.PieceRouter.Origin;
 import dev.mover.protocol.transfer.RelayRouter;
-import dev.mover.rpc.RpcClient;
+import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.RpcException;
 import dev.mover.storage.peer.AwaitCheckRequest;
 import dev.mover.storage.peer.NamespaceGroup;

@@ -10,7 +10,7 @@ import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.replica.ReplicaState;
 import dev.mover.protocol.replica.ReplicaState.RepairSource;
-import dev.mover.rpc.NamespaceLocator;
+import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.runtime.ParallelTasks;
 import dev.mover.runtime.WorkerThreads;
 import dev.mover.storage.peer.NamespaceGroup;

@@ -6,7 +6,7 @@ import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.RpcException;
-import dev.mover.rpc.StorageMethods;
+import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.Replica;

@@ -1,7 +1,7 @@
 package dev.mover.storage.transfer;
 
 import dev.mover.protocol.FeatureLevel;
-import dev.mover.rpc.RpcClient;
+import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.PeriodicTask;
 import dev.mover.runtime.RandomIds;

@@ -4,7 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.BoolValue;
 import dev.mover.protocol.CopyId;
-import dev.mover.rpc.GroupClient;
+import dev.mover.rpc.client.GroupClient;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.background.BandwidthCeiling;

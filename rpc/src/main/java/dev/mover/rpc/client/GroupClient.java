@@ -1,0 +1,159 @@
+package dev.mover.rpc.client;
+
+import dev.mover.rpc.connection.Connection;
+import dev.mover.rpc.RpcException;
+import dev.mover.rpc.RpcMethod;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.MessageLite;
+import dev.mover.rpc.RpcException.Status;
+import dev.mover.runtime.Backoff;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends calls to the leader of a replicated group, and remembers which member that is. Thread-safe.
+ */
+public final class GroupClient {
+  /** Covers the rest of the election that a silent leader causes. */
+  private static final Duration EXCLUSION_DURATION = Duration.ofSeconds(1);
+
+  /** A member that timed out. Until {@code endNanos} it is selected only by a hint. */
+  private record Exclusion(String address, long endNanos) {}
+
+  private final RpcClient client;
+  private final Supplier<List<String>> addresses;
+  private final AtomicReference<@Nullable String> leaderAddress = new AtomicReference<>();
+
+  /**
+   * The next hint to this member is ignored, so that a stale hint cannot hide the other members.
+   */
+  private volatile @Nullable String unresponsiveAddress;
+
+  private volatile @Nullable Exclusion exclusion;
+
+  public GroupClient(RpcClient client, Supplier<List<String>> addresses) {
+    this.client = client;
+    this.addresses = addresses;
+  }
+
+  public RpcClient getRpcClient() {
+    return client;
+  }
+
+  /**
+   * Sends an idempotent request, and retries every failure except INVALID, CORRUPT and LOST until
+   * {@code timeout} elapses. The exception then has an unknown outcome if any attempt had one.
+   */
+  @CanIgnoreReturnValue
+  public <Q extends MessageLite, R extends MessageLite> R call(
+      RpcMethod<Q, R> method, Q request, Duration timeout) throws RpcException {
+    long deadlineNanos = System.nanoTime() + Connection.toBoundedNanos(timeout);
+    RpcException failure = null;
+    Backoff backoff = new Backoff();
+    while (true) {
+      try {
+        return callOnce(method, request, Duration.ofNanos(deadlineNanos - System.nanoTime()));
+      } catch (RpcException e) {
+        if (e.getStatus() == Status.INVALID
+            || e.getStatus() == Status.CORRUPT
+            || e.getStatus() == Status.LOST) {
+          throw e;
+        }
+        if (failure == null || !failure.isOutcomeUnknown()) {
+          failure = e;
+        }
+        if (client.isClosed() || !waitBeforeRetry(backoff, deadlineNanos)) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  /** Returns whether a leader is presumed, so that {@link #getLeaderAddress} needs no lookup. */
+  public boolean hasPresumedLeader() {
+    return leaderAddress.get() != null;
+  }
+
+  /**
+   * Returns the presumed leader.
+   *
+   * @throws RpcException UNREACHABLE if the group has no known member
+   */
+  public String getLeaderAddress() throws RpcException {
+    String address = leaderAddress.get();
+    if (address != null) {
+      return address;
+    }
+    List<String> members = addresses.get();
+    if (members.isEmpty()) {
+      throw RpcException.createClientError(
+          Status.UNREACHABLE, "the group has no known member", null, null);
+    }
+    leaderAddress.compareAndSet(null, members.getFirst());
+    return members.getFirst();
+  }
+
+  /**
+   * Selects the hinted leader or the next member, if {@code address} is still the presumed leader.
+   */
+  public void reportFailure(String address, RpcException exception) {
+    boolean memberFailed =
+        switch (exception.getStatus()) {
+          case NOT_LEADER, UNAVAILABLE, UNREACHABLE, TIMEOUT, DISCONNECTED, INTERNAL, LOST -> true;
+          case OVERLOADED, INVALID, CORRUPT -> false;
+        };
+    String current = leaderAddress.get();
+    if (!memberFailed || !address.equals(current)) {
+      return;
+    }
+    if (exception.getStatus() == Status.TIMEOUT
+        || exception.getCause() instanceof SocketTimeoutException) {
+      exclusion = new Exclusion(address, System.nanoTime() + EXCLUSION_DURATION.toNanos());
+    }
+    String next = findNextMember(address);
+    Exclusion excluded = exclusion;
+    if (excluded != null
+        && excluded.address().equals(next)
+        && System.nanoTime() - excluded.endNanos() < 0) {
+      next = findNextMember(excluded.address());
+    }
+    leaderAddress.compareAndSet(
+        current,
+        exception
+            .getLeaderAddress()
+            .filter(hint -> !hint.equals(address) && !hint.equals(unresponsiveAddress))
+            .orElse(next));
+    unresponsiveAddress = exception.getStatus() == Status.NOT_LEADER ? null : address;
+  }
+
+  private @Nullable String findNextMember(String address) {
+    List<String> members = addresses.get();
+    return members.isEmpty() ? null : members.get((members.indexOf(address) + 1) % members.size());
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> R callOnce(
+      RpcMethod<Q, R> method, Q request, Duration timeout) throws RpcException {
+    String address = getLeaderAddress();
+    try {
+      return client.call(address, method, request, timeout);
+    } catch (RpcException e) {
+      reportFailure(address, e);
+      throw e;
+    }
+  }
+
+  /** Returns false if the deadline passes or the thread is interrupted. */
+  private static boolean waitBeforeRetry(Backoff backoff, long deadlineNanos) {
+    try {
+      Thread.sleep(backoff.computeNextDelay(deadlineNanos));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+    return deadlineNanos - System.nanoTime() > 0;
+  }
+}

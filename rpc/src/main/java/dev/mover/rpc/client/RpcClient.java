@@ -1,0 +1,136 @@
+package dev.mover.rpc.client;
+
+import dev.mover.rpc.ClusterSecret;
+import dev.mover.rpc.connection.Connection;
+import dev.mover.rpc.connection.ConnectionPool;
+import dev.mover.rpc.connection.FrameType;
+import dev.mover.rpc.MultiplexedResponse;
+import dev.mover.rpc.RpcException;
+import dev.mover.rpc.RpcMethod;
+import com.google.common.base.Preconditions;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import dev.mover.rpc.RpcException.Status;
+import dev.mover.runtime.NodeConfig;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** Makes calls to {@code host:port} addresses. Never resends a request. Thread-safe. */
+public final class RpcClient implements Closeable {
+  /** The limit for each body of a multiplexed call. */
+  public static final int MAX_MULTIPLEXED_BODY_BYTES = 128 << 10;
+
+  private final ConnectionPool pool;
+  private final Map<String, MultiplexedChannel> channelsByAddress = new ConcurrentHashMap<>();
+
+  public RpcClient(ClusterSecret secret) {
+    this(secret, Map.of());
+  }
+
+  /** {@code addressOverrides} maps an advertised address to the address to connect to. */
+  public RpcClient(ClusterSecret secret, Map<String, String> addressOverrides) {
+    this(secret, null, addressOverrides);
+  }
+
+  /** Uses mutual TLS unless {@code tlsContext} is null. */
+  public RpcClient(
+      ClusterSecret secret, @Nullable SSLContext tlsContext, Map<String, String> addressOverrides) {
+    pool = new ConnectionPool(secret, tlsContext, addressOverrides);
+  }
+
+  /** Creates a client with the credentials of a node, for a tool that dials addresses directly. */
+  public static RpcClient createWithCredentials(NodeConfig config) throws IOException {
+    return new RpcClient(
+        ClusterSecret.load(config.clusterSecretFile()), config.loadTlsContext(), Map.of());
+  }
+
+  /** Makes a call without bodies. {@code timeout} covers connecting, sending and receiving. */
+  @CanIgnoreReturnValue
+  public <Q extends MessageLite, R extends MessageLite> R call(
+      String address, RpcMethod<Q, R> method, Q request, Duration timeout) throws RpcException {
+    long deadlineNanos = System.nanoTime() + Connection.toBoundedNanos(timeout);
+    try (RpcCall<R> call = startCall(address, method, request, () -> deadlineNanos)) {
+      return call.awaitResponse();
+    }
+  }
+
+  /**
+   * Starts a streaming call. The request is buffered until the request body is flushed or fills the
+   * buffer, or the response is awaited.
+   *
+   * @param inactivityTimeout limits each blocking operation; keepalives do not extend it
+   */
+  public <Q extends MessageLite, R extends MessageLite> RpcCall<R> open(
+      String address, RpcMethod<Q, R> method, Q request, Duration inactivityTimeout)
+      throws RpcException {
+    long timeoutNanos = Connection.toBoundedNanos(inactivityTimeout);
+    return startCall(address, method, request, () -> System.nanoTime() + timeoutNanos);
+  }
+
+  /**
+   * Starts a call on the connection that all multiplexed calls to {@code address} share. Never
+   * blocks. The future fails with an {@link RpcException}. It completes on the connection's reader
+   * thread, so its dependent actions must not block.
+   */
+  public <Q extends MessageLite, R extends MessageLite>
+      CompletableFuture<MultiplexedResponse<R>> callMultiplexed(
+          String address, RpcMethod<Q, R> method, Q request, ByteString body, Duration timeout) {
+    Preconditions.checkArgument(
+        body.size() <= MAX_MULTIPLEXED_BODY_BYTES,
+        "body has %s bytes; the limit is %s",
+        body.size(),
+        MAX_MULTIPLEXED_BODY_BYTES);
+    MultiplexedCall<R> call =
+        new MultiplexedCall<>(
+            method,
+            request,
+            body,
+            System.nanoTime() + Connection.toBoundedNanos(timeout),
+            new CompletableFuture<>());
+    while (true) {
+      MultiplexedChannel channel =
+          channelsByAddress.computeIfAbsent(address, _ -> new MultiplexedChannel(pool, address));
+      if (channel.tryStartCall(call)) {
+        return call.result();
+      }
+      channelsByAddress.remove(address, channel);
+    }
+  }
+
+  /** Closes all connections; calls in progress fail. */
+  @Override
+  public void close() {
+    pool.close();
+  }
+
+  boolean isClosed() {
+    return pool.isClosed();
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> RpcCall<R> startCall(
+      String address, RpcMethod<Q, R> method, Q request, LongSupplier deadlineNanos)
+      throws RpcException {
+    Connection connection;
+    try {
+      connection = pool.acquire(address, deadlineNanos.getAsLong());
+    } catch (IOException e) {
+      throw RpcException.createUnreachable(address, e);
+    }
+    try {
+      connection.writer.appendMessage(FrameType.REQUEST, request, method.name());
+    } catch (IOException e) {
+      connection.close();
+      throw RpcException.createClientError(
+          Status.INVALID, method.name() + ": " + e.getMessage(), e, null);
+    }
+    return new RpcCall<>(pool, address, connection, method, deadlineNanos);
+  }
+}

@@ -1,0 +1,36 @@
+package dev.mover.rpc.connection;
+
+import java.io.Flushable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Objects;
+
+/**
+ * The sending side of a body. {@code close} does nothing, so that a try-with-resources block that
+ * exits with an exception cannot mark a truncated body as complete.
+ */
+public final class BodyOutputStream extends OutputStream {
+  private final FrameWriter.Sink sink;
+  private final Flushable flusher;
+
+  public BodyOutputStream(FrameWriter.Sink sink, Flushable flusher) {
+    this.sink = sink;
+    this.flusher = flusher;
+  }
+
+  @Override
+  public void write(int value) throws IOException {
+    write(new byte[] {(byte) value}, 0, 1);
+  }
+
+  @Override
+  public void write(byte[] source, int offset, int length) throws IOException {
+    Objects.checkFromIndexSize(offset, length, source.length);
+    sink.write(source, offset, length);
+  }
+
+  @Override
+  public void flush() throws IOException {
+    flusher.flush();
+  }
+}

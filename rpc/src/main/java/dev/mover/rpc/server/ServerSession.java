@@ -1,0 +1,105 @@
+package dev.mover.rpc.server;
+
+import dev.mover.rpc.ClusterSecret;
+import dev.mover.rpc.connection.Connection;
+import dev.mover.rpc.connection.FrameType;
+import dev.mover.rpc.connection.Handshake;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.net.Socket;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.concurrent.Executor;
+import javax.net.ssl.SSLException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads one accepted connection on one thread, which also runs its dedicated calls. */
+final class ServerSession implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerSession.class);
+  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A call that has sent less cannot have filled the socket's send buffer. */
+  private static final int NONBLOCKING_SEND_BYTES = 4096;
+
+  private static final long NO_CALL = -1;
+
+  private final Socket socket;
+  private final Connection connection;
+  private final MultiplexedSession multiplexed;
+  private final long acceptedNanos = System.nanoTime();
+  private volatile boolean authenticated;
+  private volatile long sentBytesAtCallStart = NO_CALL;
+
+  /** {@code socket} is {@code tcpSocket} or its TLS layer. */
+  ServerSession(Socket tcpSocket, Socket socket) throws IOException {
+    this.socket = socket;
+    // Clients send no keepalives, so only deadlines apply.
+    connection = new Connection(tcpSocket, socket, ChronoUnit.FOREVER.getDuration());
+    multiplexed = new MultiplexedSession(connection);
+  }
+
+  void serveCalls(ClusterSecret secret, MethodRegistry methods) {
+    try {
+      Handshake.runAsServer(socket, secret);
+      authenticated = true;
+      while (!connection.isClosed()) {
+        serveNextCall(methods);
+      }
+    } catch (ProtocolException | SSLException e) {
+      LOG.warn(
+          "closing the connection from {}: {}", socket.getRemoteSocketAddress(), e.getMessage());
+    } catch (IOException e) {
+      LOG.debug("the connection from {} ended", socket.getRemoteSocketAddress(), e);
+    }
+  }
+
+  /** Enforces timeouts and sends a keepalive, on {@code blockingExecutor} if it could block. */
+  void handleTimer(Executor blockingExecutor) {
+    if (!authenticated && System.nanoTime() - acceptedNanos > HANDSHAKE_TIMEOUT.toNanos()) {
+      close();
+    }
+    connection.checkBlockedWrite();
+    if (multiplexed.isServingCalls()) {
+      blockingExecutor.execute(connection::sendKeepalive);
+    }
+    long startBytes = sentBytesAtCallStart;
+    if (startBytes == NO_CALL || connection.isClosed()) {
+      return;
+    }
+    if (connection.getSentBytes() - startBytes < NONBLOCKING_SEND_BYTES) {
+      connection.sendKeepalive();
+    } else {
+      blockingExecutor.execute(connection::sendKeepalive);
+    }
+  }
+
+  boolean isServingCall() {
+    return sentBytesAtCallStart != NO_CALL || multiplexed.isServingCalls();
+  }
+
+  @Override
+  public void close() {
+    connection.close();
+  }
+
+  private void serveNextCall(MethodRegistry methods) throws IOException {
+    connection.setDeadlineNanos(
+        System.nanoTime() + StreamExchange.DEFAULT_INACTIVITY_TIMEOUT.toNanos());
+    FrameType type = connection.reader.readFrame();
+    if (type == FrameType.PING) {
+      connection.writer.appendFrame(FrameType.PONG);
+      connection.writer.flush();
+    } else if (type == FrameType.CALL) {
+      multiplexed.receiveCall(methods);
+    } else if (type == FrameType.REQUEST) {
+      sentBytesAtCallStart = connection.getSentBytes();
+      methods.serveCall(connection);
+      sentBytesAtCallStart = NO_CALL;
+      connection.shrinkBuffers();
+    } else {
+      throw new ProtocolException("expected a REQUEST frame, received " + type);
+    }
+  }
+}

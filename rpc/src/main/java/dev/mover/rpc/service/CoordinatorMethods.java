@@ -1,0 +1,28 @@
+package dev.mover.rpc.service;
+
+import dev.mover.rpc.RpcMethod;
+import dev.mover.protocol.LiveMovesRequest;
+import dev.mover.protocol.LiveMovesResponse;
+import dev.mover.protocol.PlanDrainRequest;
+import dev.mover.protocol.PlanDrainResponse;
+import dev.mover.protocol.RunSweepRequest;
+import dev.mover.protocol.RunSweepResponse;
+
+/** The remote procedures of a coordinator. Each is safe to repeat. */
+public final class CoordinatorMethods {
+  /** Served by any coordinator. Returns when every eligible copy is unlinked. */
+  public static final RpcMethod<RunSweepRequest, RunSweepResponse> RUN_SWEEP =
+      new RpcMethod<>("coordinator.RunSweep", RunSweepRequest.parser(), RunSweepResponse.parser());
+
+  /** Served by any coordinator. Fails with INVALID if a namespace is unknown. */
+  public static final RpcMethod<PlanDrainRequest, PlanDrainResponse> PLAN_DRAIN =
+      new RpcMethod<>(
+          "coordinator.PlanDrain", PlanDrainRequest.parser(), PlanDrainResponse.parser());
+
+  /** Each coordinator reports only the moves that it drives, so callers ask all of them. */
+  public static final RpcMethod<LiveMovesRequest, LiveMovesResponse> GET_LIVE_MOVES =
+      new RpcMethod<>(
+          "coordinator.GetLiveMoves", LiveMovesRequest.parser(), LiveMovesResponse.parser());
+
+  private CoordinatorMethods() {}
+}

@@ -1,0 +1,14 @@
+package dev.mover.rpc.service;
+
+import dev.mover.rpc.client.GroupClient;
+import dev.mover.protocol.NodeAddress;
+import java.util.List;
+
+/** Resolves a namespace name to its storage nodes. */
+public interface NamespaceLocator {
+  /** Returns the members of {@code namespace}, or an empty list if it is unknown. */
+  List<NodeAddress> getMembers(String namespace);
+
+  /** Returns the shared client that tracks the leader of {@code namespace}. */
+  GroupClient getClient(String namespace);
+}

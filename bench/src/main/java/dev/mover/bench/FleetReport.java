@@ -2,7 +2,7 @@ package dev.mover.bench;
 
 import dev.mover.bench.fleet.FleetResult;
 import dev.mover.bench.load.OperationKind;
-import dev.mover.runtime.Sizes;
+import dev.mover.runtime.text.Sizes;
 import java.util.Locale;
 
 /** Formats a fleet run. The last line has every headline value as {@code key=value}. */

@@ -11,7 +11,7 @@ import dev.mover.bench.load.OperationKind;
 import dev.mover.bench.load.WindowResult;
 import dev.mover.bench.monorepo.MonorepoBenchmark;
 import dev.mover.bench.resource.Correctness;
-import dev.mover.runtime.Sizes;
+import dev.mover.runtime.text.Sizes;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;

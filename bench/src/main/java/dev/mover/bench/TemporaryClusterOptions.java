@@ -4,7 +4,7 @@ import dev.mover.bench.harness.BenchCluster;
 import dev.mover.bench.harness.Console;
 import dev.mover.cli.UsageException;
 import dev.mover.cli.cluster.ClusterSpec;
-import dev.mover.runtime.Settings;
+import dev.mover.runtime.config.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;

@@ -9,7 +9,7 @@ import dev.mover.bench.load.WindowResult;
 import dev.mover.bench.monorepo.MonorepoBenchmark;
 import dev.mover.bench.push.PushBenchmark;
 import dev.mover.bench.resource.Correctness;
-import dev.mover.runtime.Sizes;
+import dev.mover.runtime.text.Sizes;
 
 /**
  * Formats results for a terminal: error samples, tables, then every headline value in the last

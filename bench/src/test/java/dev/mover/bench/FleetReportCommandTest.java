@@ -12,7 +12,7 @@ import dev.mover.bench.load.Timeline;
 import dev.mover.bench.load.WindowResult;
 import dev.mover.bench.resource.Correctness;
 import dev.mover.bench.resource.ReadBack;
-import dev.mover.runtime.JsonFiles;
+import dev.mover.runtime.file.JsonFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package dev.mover.cli;
 
-import dev.mover.runtime.Durations;
-import dev.mover.runtime.SettingParsers;
-import dev.mover.runtime.Sizes;
+import dev.mover.runtime.text.Durations;
+import dev.mover.runtime.config.SettingParsers;
+import dev.mover.runtime.text.Sizes;
 import java.time.Duration;
 import java.util.function.Function;
 import picocli.CommandLine.ITypeConverter;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.cluster.LocalCluster;
-import dev.mover.runtime.Settings;
+import dev.mover.runtime.config.Settings;
 import dev.mover.runtime.tls.TlsTrust;
 import java.io.IOException;
 import java.nio.file.Files;

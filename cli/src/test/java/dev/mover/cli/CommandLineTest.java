@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.cli.cluster.ClusterSpec;
 import dev.mover.cli.cluster.LocalCluster;
-import dev.mover.runtime.Settings;
+import dev.mover.runtime.config.Settings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

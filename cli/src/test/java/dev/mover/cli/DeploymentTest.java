@@ -2,8 +2,8 @@ package dev.mover.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mover.runtime.NodeConfig;
-import dev.mover.runtime.SecurityChecks;
+import dev.mover.runtime.config.NodeConfig;
+import dev.mover.runtime.config.SecurityChecks;
 import dev.mover.runtime.tls.PemFiles;
 import java.io.IOException;
 import java.nio.file.Files;

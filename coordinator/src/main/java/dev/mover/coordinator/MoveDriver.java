@@ -13,7 +13,7 @@ import dev.mover.protocol.plan.MoveProcedure;
 import dev.mover.protocol.plan.Plan;
 import dev.mover.protocol.plan.Reply;
 import dev.mover.protocol.plan.Step;
-import dev.mover.runtime.Sizes;
+import dev.mover.runtime.text.Sizes;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;

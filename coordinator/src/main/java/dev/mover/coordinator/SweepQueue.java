@@ -2,7 +2,7 @@ package dev.mover.coordinator;
 
 import dev.mover.protocol.RunSweepResponse;
 import dev.mover.protocol.plan.SweepProcedure;
-import dev.mover.runtime.WorkerThreads;
+import dev.mover.runtime.concurrent.WorkerThreads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;

@@ -4,7 +4,7 @@ import dev.mover.protocol.CatchUpRequest;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.MoveRecord;
-import dev.mover.runtime.ThreadFailures;
+import dev.mover.runtime.failure.ThreadFailures;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;

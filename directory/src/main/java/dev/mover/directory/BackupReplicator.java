@@ -12,7 +12,7 @@ import dev.mover.protocol.TokenRevocation;
 import dev.mover.protocol.directory.DirectoryStateMachine;
 import dev.mover.protocol.namespace.BackupState;
 import dev.mover.rpc.RpcException;
-import dev.mover.runtime.ParallelTasks;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

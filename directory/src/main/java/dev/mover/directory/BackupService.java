@@ -9,7 +9,7 @@ import dev.mover.protocol.DirectoryResults;
 import dev.mover.protocol.RebuildReport;
 import dev.mover.protocol.RebuildRequest;
 import dev.mover.protocol.directory.DirectoryCommands;
-import dev.mover.runtime.PeriodicTask;
+import dev.mover.runtime.concurrent.PeriodicTask;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;

@@ -7,7 +7,7 @@ import dev.mover.protocol.NodeAddress;
 import dev.mover.rpc.client.RpcCall;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.server.RpcExchange;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;

@@ -10,7 +10,7 @@ import dev.mover.protocol.Route;
 import dev.mover.protocol.RouteChanges;
 import dev.mover.protocol.directory.Resources;
 import dev.mover.rpc.RpcException;
-import dev.mover.runtime.PeriodicTask;
+import dev.mover.runtime.concurrent.PeriodicTask;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;

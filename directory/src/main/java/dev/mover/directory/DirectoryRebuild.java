@@ -23,7 +23,7 @@ import dev.mover.protocol.directory.ResourceNames;
 import dev.mover.protocol.directory.Resources;
 import dev.mover.protocol.plan.RebuildPlanner;
 import dev.mover.protocol.plan.Step;
-import dev.mover.runtime.ParallelTasks;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;

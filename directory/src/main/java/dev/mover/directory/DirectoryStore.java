@@ -14,7 +14,7 @@ import dev.mover.replication.ReplicatedStateMachine;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.server.RpcExchange;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -12,7 +12,7 @@ import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.service.NamespaceProber;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.RpcException;
-import dev.mover.runtime.PeriodicTask;
+import dev.mover.runtime.concurrent.PeriodicTask;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;

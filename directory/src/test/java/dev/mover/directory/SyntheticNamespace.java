@@ -16,7 +16,7 @@ import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.namespace.NamespaceStateMachine;
 import dev.mover.rpc.server.RpcServer;
 import dev.mover.rpc.service.StorageMethods;
-import dev.mover.runtime.PeriodicTask;
+import dev.mover.runtime.concurrent.PeriodicTask;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;

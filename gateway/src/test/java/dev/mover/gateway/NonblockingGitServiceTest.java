@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.AccessResponse;
 import dev.mover.rpc.client.RpcClient;
-import dev.mover.runtime.Conditions;
+import dev.mover.runtime.time.Conditions;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;

@@ -20,7 +20,7 @@ import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.WriterFence;
 import dev.mover.protocol.routing.FailureReason;
 import dev.mover.rpc.RpcException;
-import dev.mover.runtime.Conditions;
+import dev.mover.runtime.time.Conditions;
 import dev.mover.storage.WriteCredentials;
 import dev.mover.storage.spi.AccessException;
 import java.io.IOException;

@@ -5,8 +5,8 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
-import dev.mover.runtime.Deadline;
-import dev.mover.runtime.ParallelTasks;
+import dev.mover.runtime.time.Deadline;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;

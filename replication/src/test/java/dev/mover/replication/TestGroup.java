@@ -12,7 +12,7 @@ import dev.mover.rpc.ClusterSecret;
 import dev.mover.rpc.client.GroupClient;
 import dev.mover.rpc.service.GroupMethods;
 import dev.mover.rpc.client.RpcClient;
-import dev.mover.runtime.Settings;
+import dev.mover.runtime.config.Settings;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package dev.mover.replication;
 import dev.mover.replication.group.RaftLog;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.server.RpcServer;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

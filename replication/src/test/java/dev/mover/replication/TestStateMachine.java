@@ -2,7 +2,7 @@ package dev.mover.replication;
 
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.NodeAddress;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

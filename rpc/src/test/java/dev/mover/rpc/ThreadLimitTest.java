@@ -4,7 +4,7 @@ import dev.mover.rpc.server.RpcServer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.mover.runtime.WorkerThreads;
+import dev.mover.runtime.concurrent.WorkerThreads;
 import java.io.IOException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;

@@ -1,5 +1,7 @@
 package dev.mover.runtime;
 
+import dev.mover.runtime.concurrent.PeriodicTask;
+import dev.mover.runtime.file.SystemCalls;
 import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;

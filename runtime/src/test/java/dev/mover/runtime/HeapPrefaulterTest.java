@@ -1,5 +1,6 @@
 package dev.mover.runtime;
 
+import dev.mover.runtime.file.SystemCalls;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 

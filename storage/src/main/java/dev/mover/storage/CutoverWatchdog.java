@@ -9,7 +9,7 @@ import dev.mover.protocol.namespace.Copies;
 import dev.mover.replication.LogStatus;
 import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.service.StorageMethods;
-import dev.mover.runtime.Failpoints;
+import dev.mover.runtime.failure.Failpoints;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;

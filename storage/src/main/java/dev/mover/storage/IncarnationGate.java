@@ -7,7 +7,7 @@ import dev.mover.protocol.directory.Namespaces;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcMethod;
 import dev.mover.rpc.service.StorageMethods;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import dev.mover.storage.peer.PeerMethods;
 import java.io.IOException;
 import java.nio.file.Files;

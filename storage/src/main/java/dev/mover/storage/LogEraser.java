@@ -2,7 +2,7 @@ package dev.mover.storage;
 
 import com.google.common.io.MoreFiles;
 import dev.mover.rpc.RpcException;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -10,7 +10,7 @@ import dev.mover.protocol.ListCopiesResponse;
 import dev.mover.protocol.ReadBackupRequest;
 import dev.mover.protocol.ReadBackupResponse;
 import dev.mover.protocol.namespace.Copies;
-import dev.mover.runtime.ParallelTasks;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.state.NamespaceState;

@@ -1,6 +1,6 @@
 package dev.mover.volume;
 
-import dev.mover.runtime.ParallelTasks;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;
 import java.util.Iterator;
 

@@ -3,7 +3,7 @@ package dev.mover.bench.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import dev.mover.runtime.PeriodicTask;
+import dev.mover.runtime.concurrent.PeriodicTask;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;

@@ -17,7 +17,7 @@ import dev.mover.bench.resource.TrackedResource;
 import dev.mover.bench.workload.Traffic;
 import dev.mover.bench.workload.Workload;
 import dev.mover.bench.workload.Workload.Placement;
-import dev.mover.runtime.ParallelTasks;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

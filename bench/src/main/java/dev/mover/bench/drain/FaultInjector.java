@@ -7,7 +7,7 @@ import dev.mover.bench.harness.BenchCluster;
 import dev.mover.bench.harness.NodeController;
 import dev.mover.bench.load.Timeline;
 import dev.mover.bench.resource.Population;
-import dev.mover.runtime.PeriodicTask;
+import dev.mover.runtime.concurrent.PeriodicTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

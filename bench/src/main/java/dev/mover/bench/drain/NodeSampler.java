@@ -1,7 +1,7 @@
 package dev.mover.bench.drain;
 
 import dev.mover.cli.api.ApiClient;
-import dev.mover.runtime.NodeRole;
+import dev.mover.runtime.config.NodeRole;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;

@@ -15,7 +15,7 @@ import dev.mover.bench.resource.TrackedResource;
 import dev.mover.bench.workload.Traffic;
 import dev.mover.bench.workload.Workload.Placement;
 import dev.mover.cli.api.ApiClient;
-import dev.mover.runtime.PeriodicTask;
+import dev.mover.runtime.concurrent.PeriodicTask;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

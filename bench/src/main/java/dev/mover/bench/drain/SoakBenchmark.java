@@ -11,7 +11,7 @@ import dev.mover.bench.plot.LatencySeries;
 import dev.mover.bench.resource.Correctness;
 import dev.mover.bench.resource.Population;
 import dev.mover.bench.workload.Workload;
-import dev.mover.runtime.PeriodicTask;
+import dev.mover.runtime.concurrent.PeriodicTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

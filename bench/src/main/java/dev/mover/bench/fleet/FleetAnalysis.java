@@ -10,7 +10,7 @@ import dev.mover.bench.load.OperationKind;
 import dev.mover.bench.load.WindowResult;
 import dev.mover.bench.resource.Correctness;
 import dev.mover.bench.resource.ReadBack;
-import dev.mover.runtime.JsonFiles;
+import dev.mover.runtime.file.JsonFiles;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;

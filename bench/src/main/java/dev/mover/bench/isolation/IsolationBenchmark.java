@@ -7,7 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.bench.harness.BenchCluster;
 import dev.mover.bench.harness.Console;
 import dev.mover.cli.api.ApiClient;
-import dev.mover.runtime.ParallelTasks;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.volume.nbd.NbdClient;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

@@ -1,7 +1,7 @@
 package dev.mover.bench.load;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.mover.runtime.WorkerThreads;
+import dev.mover.runtime.concurrent.WorkerThreads;
 import java.time.Duration;
 import java.util.Set;
 import java.util.SplittableRandom;

@@ -9,7 +9,7 @@ import dev.mover.bench.resource.Population;
 import dev.mover.bench.resource.TrackedResource;
 import dev.mover.bench.resource.TrackedVolume;
 import dev.mover.bench.workload.Workload;
-import dev.mover.runtime.ParallelTasks;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

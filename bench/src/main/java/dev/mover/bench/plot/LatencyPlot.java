@@ -4,7 +4,7 @@ import com.google.common.xml.XmlEscapers;
 import com.google.errorprone.annotations.FormatMethod;
 import dev.mover.bench.plot.LatencySeries.Event;
 import dev.mover.bench.plot.LatencySeries.Point;
-import dev.mover.runtime.Durations;
+import dev.mover.runtime.text.Durations;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;

@@ -6,7 +6,7 @@ import com.google.common.base.Suppliers;
 import dev.mover.bench.client.CommitPack;
 import dev.mover.bench.client.SmartHttpClient;
 import dev.mover.bench.client.SmartHttpClient.RefCommand;
-import dev.mover.runtime.JsonFiles;
+import dev.mover.runtime.file.JsonFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

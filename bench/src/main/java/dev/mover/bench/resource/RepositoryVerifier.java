@@ -2,7 +2,7 @@ package dev.mover.bench.resource;
 
 import dev.mover.bench.client.GitCommand;
 import dev.mover.bench.client.SmartHttpClient.RefCommand;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -10,7 +10,7 @@ import dev.mover.bench.resource.Population;
 import dev.mover.bench.resource.TrackedResource;
 import dev.mover.bench.workload.Workload.Placement;
 import dev.mover.cli.api.ApiClient;
-import dev.mover.runtime.ParallelTasks;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

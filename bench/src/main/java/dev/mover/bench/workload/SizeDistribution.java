@@ -3,7 +3,7 @@ package dev.mover.bench.workload;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
-import dev.mover.runtime.Sizes;
+import dev.mover.runtime.text.Sizes;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;

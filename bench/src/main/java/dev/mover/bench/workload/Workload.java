@@ -3,8 +3,8 @@ package dev.mover.bench.workload;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.mover.runtime.JsonFiles;
-import dev.mover.runtime.Sizes;
+import dev.mover.runtime.file.JsonFiles;
+import dev.mover.runtime.text.Sizes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -2,7 +2,7 @@ package dev.mover.bench.drain;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

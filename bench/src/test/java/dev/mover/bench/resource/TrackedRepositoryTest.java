@@ -12,7 +12,7 @@ import dev.mover.bench.peers.StockGitServer;
 import dev.mover.bench.workload.SizeDistribution;
 import dev.mover.bench.workload.Workload;
 import dev.mover.bench.workload.Workload.Placement;
-import dev.mover.runtime.ParallelTasks;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;

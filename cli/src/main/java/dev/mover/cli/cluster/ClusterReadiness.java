@@ -3,7 +3,7 @@ package dev.mover.cli.cluster;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.api.ApiException;
 import dev.mover.protocol.directory.Namespaces;
-import dev.mover.runtime.NodeRole;
+import dev.mover.runtime.config.NodeRole;
 import dev.mover.runtime.tls.TlsTrust;
 import java.io.IOException;
 import java.net.HttpURLConnection;

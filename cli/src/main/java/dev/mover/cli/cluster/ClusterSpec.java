@@ -2,7 +2,7 @@ package dev.mover.cli.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.mover.runtime.Settings;
+import dev.mover.runtime.config.Settings;
 
 /**
  * The initial topology and settings of a local cluster.

@@ -1,7 +1,7 @@
 package dev.mover.cli.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.mover.runtime.NodeRole;
+import dev.mover.runtime.config.NodeRole;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 

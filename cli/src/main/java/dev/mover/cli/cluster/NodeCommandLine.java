@@ -2,7 +2,7 @@ package dev.mover.cli.cluster;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
-import dev.mover.runtime.NodeRole;
+import dev.mover.runtime.config.NodeRole;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -1,7 +1,7 @@
 package dev.mover.cli.cluster;
 
 import com.google.common.base.Splitter;
-import dev.mover.runtime.Addresses;
+import dev.mover.runtime.text.Addresses;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.ServerSocket;

@@ -6,7 +6,7 @@ import dev.mover.cli.UsageException;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.api.RequestFields;
 import dev.mover.cli.output.ProgressBar;
-import dev.mover.runtime.Sizes;
+import dev.mover.runtime.text.Sizes;
 import java.io.IOException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,7 @@ package dev.mover.cli.command;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.cli.BaseCommand;
 import dev.mover.cli.Converters;
-import dev.mover.runtime.Sizes;
+import dev.mover.runtime.text.Sizes;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -8,7 +8,7 @@ import dev.mover.cli.api.ApiException;
 import dev.mover.cli.api.RequestFields;
 import dev.mover.cli.output.ErrorMessages;
 import dev.mover.cli.output.ProgressBar;
-import dev.mover.runtime.Sizes;
+import dev.mover.runtime.text.Sizes;
 import dev.mover.volume.nbd.ImageFormats;
 import dev.mover.volume.nbd.RawImages;
 import java.io.IOException;

@@ -6,7 +6,7 @@ import com.google.common.collect.Maps;
 import dev.mover.cli.JGitEnvironment;
 import dev.mover.git.refs.ForeignRefFiles;
 import dev.mover.git.wire.PacketLines;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.DirectoryStream;

@@ -1,7 +1,7 @@
 package dev.mover.cli.exporter;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.RandomIds;
 import java.io.Closeable;
 import java.io.IOException;

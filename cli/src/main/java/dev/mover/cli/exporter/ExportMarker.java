@@ -2,7 +2,7 @@ package dev.mover.cli.exporter;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Preconditions;
-import dev.mover.runtime.JsonFiles;
+import dev.mover.runtime.file.JsonFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

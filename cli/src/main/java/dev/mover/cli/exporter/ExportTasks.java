@@ -1,8 +1,8 @@
 package dev.mover.cli.exporter;
 
 import dev.mover.cli.output.ProgressBar;
-import dev.mover.runtime.ParallelTasks;
-import dev.mover.runtime.Sizes;
+import dev.mover.runtime.concurrent.ParallelTasks;
+import dev.mover.runtime.text.Sizes;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;

@@ -1,6 +1,6 @@
 package dev.mover.cli.exporter;
 
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.RandomIds;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,7 +3,7 @@ package dev.mover.cli.importer;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.io.MoreFiles;
 import dev.mover.cli.exporter.ExportDirectory;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;

@@ -4,7 +4,7 @@ import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.importer.ImportResult.Status;
 import dev.mover.cli.output.ErrorMessages;
 import dev.mover.protocol.directory.ResourceNames;
-import dev.mover.runtime.ParallelTasks;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;

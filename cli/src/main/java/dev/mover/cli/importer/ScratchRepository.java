@@ -14,7 +14,7 @@ import dev.mover.protocol.Payload;
 import dev.mover.protocol.Receipt;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.RandomIds;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.PayloadFiles;

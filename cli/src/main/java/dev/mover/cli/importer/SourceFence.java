@@ -2,7 +2,7 @@ package dev.mover.cli.importer;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.RandomIds;
 import java.io.Closeable;
 import java.io.IOException;

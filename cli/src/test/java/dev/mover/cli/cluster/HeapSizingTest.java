@@ -2,7 +2,7 @@ package dev.mover.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mover.runtime.NodeRole;
+import dev.mover.runtime.config.NodeRole;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

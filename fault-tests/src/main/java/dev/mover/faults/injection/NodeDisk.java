@@ -1,7 +1,7 @@
 package dev.mover.faults.injection;
 
 import com.google.common.io.MoreFiles;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;

@@ -1,7 +1,7 @@
 package dev.mover.faults.injection;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.mover.runtime.Durations;
+import dev.mover.runtime.text.Durations;
 import java.io.IOException;
 import java.time.Duration;
 

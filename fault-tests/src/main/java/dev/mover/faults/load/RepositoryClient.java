@@ -13,7 +13,7 @@ import dev.mover.bench.client.SmartHttpClient.Service;
 import dev.mover.faults.history.Operation;
 import dev.mover.faults.history.Operation.RefWrite;
 import dev.mover.faults.history.Outcome;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

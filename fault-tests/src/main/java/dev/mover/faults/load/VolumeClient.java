@@ -9,7 +9,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.faults.history.Operation;
 import dev.mover.faults.history.Operation.BlockWrite;
 import dev.mover.faults.history.Outcome;
-import dev.mover.runtime.ParallelTasks;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.volume.nbd.NbdClient;
 import java.io.IOException;
 import java.net.URI;

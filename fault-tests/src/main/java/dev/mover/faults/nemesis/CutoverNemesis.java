@@ -14,7 +14,7 @@ import dev.mover.protocol.CopyState;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.Route;
 import dev.mover.protocol.namespace.Copies;
-import dev.mover.runtime.NodeRole;
+import dev.mover.runtime.config.NodeRole;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;

@@ -1,7 +1,7 @@
 package dev.mover.faults.nemesis;
 
 import dev.mover.protocol.NamespaceCommand;
-import dev.mover.runtime.NodeRole;
+import dev.mover.runtime.config.NodeRole;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.Stream;

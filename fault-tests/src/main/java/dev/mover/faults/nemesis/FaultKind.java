@@ -1,6 +1,6 @@
 package dev.mover.faults.nemesis;
 
-import dev.mover.runtime.NodeRole;
+import dev.mover.runtime.config.NodeRole;
 import java.util.EnumSet;
 
 /** The faults that a {@link Nemesis} draws, with their relative frequencies. */

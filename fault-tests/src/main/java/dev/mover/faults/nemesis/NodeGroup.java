@@ -1,7 +1,7 @@
 package dev.mover.faults.nemesis;
 
 import dev.mover.faults.injection.FaultCluster;
-import dev.mover.runtime.NodeRole;
+import dev.mover.runtime.config.NodeRole;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -7,7 +7,7 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.google.common.base.Ascii;
 import dev.mover.faults.fixture.GatewayClient;
 import dev.mover.faults.fixture.GitClient;
-import dev.mover.runtime.NodeRole;
+import dev.mover.runtime.config.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

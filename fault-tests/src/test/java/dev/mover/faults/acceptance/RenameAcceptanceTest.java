@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.faults.fixture.GatewayClient;
 import dev.mover.faults.fixture.GitClient;
 import dev.mover.faults.fixture.Polling;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -8,7 +8,7 @@ import dev.mover.faults.fixture.GitClient;
 import dev.mover.faults.fixture.Processes;
 import dev.mover.faults.fixture.QemuIo;
 import dev.mover.faults.fixture.TestCluster;
-import dev.mover.runtime.SecurityChecks;
+import dev.mover.runtime.config.SecurityChecks;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

@@ -12,7 +12,7 @@ import dev.mover.faults.fixture.GitClient;
 import dev.mover.faults.fixture.Polling;
 import dev.mover.faults.fixture.TestCluster;
 import dev.mover.faults.injection.NodeDisk;
-import dev.mover.runtime.NodeRole;
+import dev.mover.runtime.config.NodeRole;
 import dev.mover.volume.nbd.NbdClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -10,7 +10,7 @@ import dev.mover.faults.injection.FaultCluster;
 import dev.mover.faults.injection.NodeFailpoints;
 import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
-import dev.mover.runtime.NodeRole;
+import dev.mover.runtime.config.NodeRole;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

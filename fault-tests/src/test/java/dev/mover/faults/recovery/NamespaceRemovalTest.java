@@ -2,7 +2,7 @@ package dev.mover.faults.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mover.runtime.Settings;
+import dev.mover.runtime.config.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -8,7 +8,7 @@ import dev.mover.faults.fixture.GitClient;
 import dev.mover.faults.injection.FaultCluster;
 import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
-import dev.mover.runtime.NodeRole;
+import dev.mover.runtime.config.NodeRole;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;

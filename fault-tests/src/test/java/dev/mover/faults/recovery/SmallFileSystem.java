@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.mover.faults.injection.FaultCluster;
 import dev.mover.faults.injection.NodeDisk;
 import dev.mover.faults.injection.Subprocesses;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;

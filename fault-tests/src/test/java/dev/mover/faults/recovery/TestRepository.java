@@ -6,7 +6,7 @@ import com.google.common.io.MoreFiles;
 import dev.mover.faults.fixture.GatewayClient;
 import dev.mover.faults.fixture.GitClient;
 import dev.mover.faults.fixture.Processes;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -12,7 +12,7 @@ import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.schedules.TestResource.Kind;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
-import dev.mover.runtime.Settings;
+import dev.mover.runtime.config.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package dev.mover.faults.schedules;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.mover.runtime.NodeRole;
+import dev.mover.runtime.config.NodeRole;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -7,7 +7,7 @@ import dev.mover.cli.cluster.LocalNode;
 import dev.mover.faults.history.StateChecker;
 import dev.mover.faults.injection.FaultCluster;
 import dev.mover.faults.schedules.TestResource.Kind;
-import dev.mover.runtime.Settings;
+import dev.mover.runtime.config.Settings;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

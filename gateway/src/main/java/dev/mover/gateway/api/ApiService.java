@@ -14,7 +14,7 @@ import dev.mover.gateway.auth.Claims;
 import dev.mover.gateway.http.Exchange;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.http.HttpService;
-import dev.mover.runtime.Sizes;
+import dev.mover.runtime.text.Sizes;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.mover.protocol.ClusterView;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.directory.Redundancy;
-import dev.mover.runtime.NodeRole;
+import dev.mover.runtime.config.NodeRole;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

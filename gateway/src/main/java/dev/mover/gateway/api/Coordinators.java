@@ -14,7 +14,7 @@ import dev.mover.rpc.service.NamespaceProber;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcMethod;
-import dev.mover.runtime.ParallelTasks;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -20,7 +20,7 @@ import dev.mover.protocol.directory.Namespaces;
 import dev.mover.protocol.directory.Resources;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.service.StorageMethods;
-import dev.mover.runtime.ParallelTasks;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;

@@ -15,7 +15,7 @@ import dev.mover.rpc.client.GroupClient;
 import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.service.StorageMethods;
-import dev.mover.runtime.ParallelTasks;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

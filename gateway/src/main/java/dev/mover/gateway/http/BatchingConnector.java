@@ -1,6 +1,6 @@
 package dev.mover.gateway.http;
 
-import dev.mover.runtime.ThreadFailures;
+import dev.mover.runtime.failure.ThreadFailures;
 import java.io.IOException;
 import java.nio.channels.Selector;
 import java.util.concurrent.Executor;

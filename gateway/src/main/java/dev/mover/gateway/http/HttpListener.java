@@ -2,7 +2,7 @@ package dev.mover.gateway.http;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.mover.runtime.PeriodicTask;
+import dev.mover.runtime.concurrent.PeriodicTask;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.io.ByteStreams;
-import dev.mover.runtime.WorkerThreads;
+import dev.mover.runtime.concurrent.WorkerThreads;
 import dev.mover.runtime.tls.TlsTrust;
 import java.io.Closeable;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package dev.mover.gateway.routing;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.rpc.RpcException;
-import dev.mover.runtime.Backoff;
+import dev.mover.runtime.time.Backoff;
 import java.time.Duration;
 
 /**

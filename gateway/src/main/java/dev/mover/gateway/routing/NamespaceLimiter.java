@@ -5,7 +5,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.rpc.server.FairQueue;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcException.Status;
-import dev.mover.runtime.ThreadFailures;
+import dev.mover.runtime.failure.ThreadFailures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;

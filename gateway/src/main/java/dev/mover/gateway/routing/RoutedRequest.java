@@ -15,7 +15,7 @@ import dev.mover.rpc.client.GroupClient;
 import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.service.StorageMethods;
-import dev.mover.runtime.Failpoints;
+import dev.mover.runtime.failure.Failpoints;
 import dev.mover.storage.spi.AccessException;
 import java.io.IOException;
 import java.util.Optional;

@@ -16,7 +16,7 @@ import dev.mover.protocol.WriterFence;
 import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.client.RpcCall;
 import dev.mover.rpc.service.StorageMethods;
-import dev.mover.runtime.Failpoints;
+import dev.mover.runtime.failure.Failpoints;
 import dev.mover.storage.WriteCredentials;
 import dev.mover.storage.spi.AccessException;
 import dev.mover.storage.spi.ResourceAccess;

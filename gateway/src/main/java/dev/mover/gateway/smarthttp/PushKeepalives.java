@@ -3,7 +3,7 @@ package dev.mover.gateway.smarthttp;
 import dev.mover.gateway.http.Exchange;
 import dev.mover.git.wire.PushReport;
 import dev.mover.git.wire.PushRequest;
-import dev.mover.runtime.PeriodicTask;
+import dev.mover.runtime.concurrent.PeriodicTask;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;

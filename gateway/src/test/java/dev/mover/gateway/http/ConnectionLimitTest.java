@@ -3,7 +3,7 @@ package dev.mover.gateway.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mover.runtime.Conditions;
+import dev.mover.runtime.time.Conditions;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
-import dev.mover.runtime.Conditions;
+import dev.mover.runtime.time.Conditions;
 import dev.mover.runtime.tls.CertificateAuthority;
 import dev.mover.runtime.tls.TlsDirectory;
 import dev.mover.runtime.tls.TlsTrust;

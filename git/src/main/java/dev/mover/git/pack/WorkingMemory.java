@@ -1,6 +1,6 @@
 package dev.mover.git.pack;
 
-import dev.mover.runtime.Deadline;
+import dev.mover.runtime.time.Deadline;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.runtime.memory.MemoryUnavailableException;

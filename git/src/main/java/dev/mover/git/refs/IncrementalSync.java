@@ -1,6 +1,6 @@
 package dev.mover.git.refs;
 
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.background.BackgroundScheduler;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

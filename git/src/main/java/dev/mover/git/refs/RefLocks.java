@@ -1,6 +1,6 @@
 package dev.mover.git.refs;
 
-import dev.mover.runtime.Conditions;
+import dev.mover.runtime.time.Conditions;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;

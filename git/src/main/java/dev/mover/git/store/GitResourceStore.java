@@ -7,7 +7,7 @@ import dev.mover.git.proto.SnapshotRequest;
 import dev.mover.git.refs.RefTable;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.DivergedReplica;

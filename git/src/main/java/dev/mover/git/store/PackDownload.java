@@ -3,7 +3,7 @@ package dev.mover.git.store;
 import com.google.protobuf.ByteString;
 import dev.mover.git.store.ChunkedFile.Chunk;
 import dev.mover.protocol.FeatureLevel;
-import dev.mover.runtime.ParallelTasks;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.storage.spi.SnapshotSource.Piece;

@@ -2,7 +2,7 @@ package dev.mover.git.store;
 
 import com.google.common.collect.Sets;
 import dev.mover.git.store.ChunkedFile.Chunk;
-import dev.mover.runtime.DirectIo;
+import dev.mover.runtime.file.DirectIo;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.Closeable;

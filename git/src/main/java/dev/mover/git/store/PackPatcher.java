@@ -4,7 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.io.ByteStreams;
 import dev.mover.git.pack.EntryPatcher;
 import dev.mover.git.store.ChunkedFile.Chunk;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.SnapshotSource;
 import java.io.IOException;

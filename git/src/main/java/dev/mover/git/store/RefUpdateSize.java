@@ -1,7 +1,7 @@
 package dev.mover.git.store;
 
 import dev.mover.git.refs.RefTable;
-import dev.mover.runtime.Deadline;
+import dev.mover.runtime.time.Deadline;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.storage.spi.RetryableException;

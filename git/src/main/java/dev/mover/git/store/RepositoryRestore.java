@@ -15,7 +15,7 @@ import dev.mover.git.refs.RefTable;
 import dev.mover.git.refs.RefUpdate;
 import dev.mover.git.refs.SpoolingRefPager;
 import dev.mover.git.store.ChunkedFile.Chunk;
-import dev.mover.runtime.Failpoints;
+import dev.mover.runtime.failure.Failpoints;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.SnapshotSource;
 import java.io.BufferedInputStream;

@@ -5,7 +5,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.CodedOutputStream;
 import dev.mover.git.proto.Manifest;
 import dev.mover.git.proto.StateRecord;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -5,7 +5,7 @@ import dev.mover.replication.context.MemberContext;
 import dev.mover.replication.microraft.RaftCore;
 import dev.mover.replication.microraft.RaftExecutor;
 import dev.mover.replication.proto.LogPosition;
-import dev.mover.runtime.Settings;
+import dev.mover.runtime.config.Settings;
 import java.io.Closeable;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;

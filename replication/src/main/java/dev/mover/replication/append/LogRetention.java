@@ -5,7 +5,7 @@ import dev.mover.replication.ReplicatedStateMachine;
 import dev.mover.replication.context.MemberContext;
 import dev.mover.replication.microraft.FollowerProgress;
 import dev.mover.replication.store.LogStore;
-import dev.mover.runtime.Settings;
+import dev.mover.runtime.config.Settings;
 import java.util.List;
 import java.util.function.LongSupplier;
 

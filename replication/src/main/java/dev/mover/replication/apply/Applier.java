@@ -11,7 +11,7 @@ import dev.mover.replication.context.MemberContext;
 import dev.mover.replication.store.LogStore;
 import dev.mover.replication.store.StoredEntry;
 import dev.mover.rpc.RpcException;
-import dev.mover.runtime.Failpoints;
+import dev.mover.runtime.failure.Failpoints;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;

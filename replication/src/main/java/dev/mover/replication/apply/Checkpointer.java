@@ -4,7 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.replication.ReplicatedStateMachine;
 import dev.mover.replication.context.Lifecycle;
 import dev.mover.replication.context.MemberContext;
-import dev.mover.runtime.Settings;
+import dev.mover.runtime.config.Settings;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package dev.mover.replication.context;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.rpc.RpcException;
-import dev.mover.runtime.ThreadFailures;
+import dev.mover.runtime.failure.ThreadFailures;
 import java.io.IOException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -5,7 +5,7 @@ import dev.mover.replication.RaftOptions;
 import dev.mover.replication.proto.Member;
 import dev.mover.replication.store.LogStore;
 import dev.mover.rpc.client.RpcClient;
-import dev.mover.runtime.Setting;
+import dev.mover.runtime.config.Setting;
 
 /** What all parts of one member share. */
 public record MemberContext(

@@ -25,7 +25,7 @@ import dev.mover.replication.recovery.RecoveryBarrier;
 import dev.mover.replication.store.LogStore;
 import dev.mover.replication.transport.PeerTransport;
 import dev.mover.rpc.RpcException;
-import dev.mover.runtime.Settings;
+import dev.mover.runtime.config.Settings;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;

@@ -11,7 +11,7 @@ import dev.mover.replication.proto.Member;
 import dev.mover.replication.proto.Membership;
 import dev.mover.replication.transport.PeerTransport;
 import dev.mover.rpc.RpcException;
-import dev.mover.runtime.Settings;
+import dev.mover.runtime.config.Settings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;

@@ -2,7 +2,7 @@ package dev.mover.replication.microraft;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.replication.context.Lifecycle;
-import dev.mover.runtime.Conditions;
+import dev.mover.runtime.time.Conditions;
 import java.io.Closeable;
 import java.time.Duration;
 import java.util.Queue;

@@ -1,7 +1,7 @@
 package dev.mover.replication.store;
 
-import dev.mover.runtime.DirectIo;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DirectIo;
+import dev.mover.runtime.file.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;

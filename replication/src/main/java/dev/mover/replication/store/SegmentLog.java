@@ -1,7 +1,7 @@
 package dev.mover.replication.store;
 
 import com.google.protobuf.ByteString;
-import dev.mover.runtime.Failpoints;
+import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.background.BackgroundScheduler;
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package dev.mover.replication.store;
 
-import static dev.mover.runtime.DirectIo.ALIGNMENT_BYTES;
+import static dev.mover.runtime.file.DirectIo.ALIGNMENT_BYTES;
 
-import dev.mover.runtime.DirectIo;
+import dev.mover.runtime.file.DirectIo;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;

@@ -6,7 +6,7 @@ import dev.mover.rpc.RpcMethod;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.MessageLite;
 import dev.mover.rpc.RpcException.Status;
-import dev.mover.runtime.Backoff;
+import dev.mover.runtime.time.Backoff;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.List;

@@ -10,7 +10,7 @@ import dev.mover.rpc.connection.MultiplexedFrames;
 import dev.mover.rpc.RpcException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
-import dev.mover.runtime.WorkerThreads;
+import dev.mover.runtime.concurrent.WorkerThreads;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.SocketTimeoutException;

@@ -12,7 +12,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.mover.rpc.RpcException.Status;
-import dev.mover.runtime.NodeConfig;
+import dev.mover.runtime.config.NodeConfig;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;

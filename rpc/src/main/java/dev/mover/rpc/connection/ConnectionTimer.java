@@ -1,6 +1,6 @@
 package dev.mover.rpc.connection;
 
-import dev.mover.runtime.ThreadFailures;
+import dev.mover.runtime.failure.ThreadFailures;
 import java.io.Closeable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;

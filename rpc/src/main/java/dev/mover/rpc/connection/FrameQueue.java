@@ -1,7 +1,7 @@
 package dev.mover.rpc.connection;
 
 import com.google.common.primitives.Bytes;
-import dev.mover.runtime.WorkerThreads;
+import dev.mover.runtime.concurrent.WorkerThreads;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

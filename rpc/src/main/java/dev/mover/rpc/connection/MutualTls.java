@@ -1,6 +1,6 @@
 package dev.mover.rpc.connection;
 
-import dev.mover.runtime.Addresses;
+import dev.mover.runtime.text.Addresses;
 import dev.mover.runtime.tls.TlsContexts;
 import java.io.IOException;
 import java.net.Socket;

@@ -1,6 +1,6 @@
 package dev.mover.rpc.server;
 
-import dev.mover.runtime.WorkerThreads;
+import dev.mover.runtime.concurrent.WorkerThreads;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.runtime.memory.MemoryReservation;

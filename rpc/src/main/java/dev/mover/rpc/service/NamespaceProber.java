@@ -7,7 +7,7 @@ import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.StorageReport;
 import dev.mover.protocol.directory.Namespaces;
-import dev.mover.runtime.ParallelTasks;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.mover.runtime.memory;
 
 import com.google.common.base.Preconditions;
 import com.google.common.collect.ImmutableList;
-import dev.mover.runtime.Sizes;
+import dev.mover.runtime.text.Sizes;
 import dev.mover.runtime.memory.OwnerNode.Waiter;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,6 +1,6 @@
 package dev.mover.runtime.tls;
 
-import dev.mover.runtime.SecurityChecks;
+import dev.mover.runtime.config.SecurityChecks;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;

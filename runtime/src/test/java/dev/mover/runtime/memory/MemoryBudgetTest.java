@@ -7,7 +7,7 @@ import static dev.mover.runtime.memory.MemoryPool.WORK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.mover.runtime.Deadline;
+import dev.mover.runtime.time.Deadline;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -9,7 +9,7 @@ import dev.mover.rpc.server.HandlerPool;
 import dev.mover.rpc.server.MultiplexedExchange;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.server.RpcServer;
-import dev.mover.runtime.ThreadFailures;
+import dev.mover.runtime.failure.ThreadFailures;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaSet;
 import java.io.Closeable;

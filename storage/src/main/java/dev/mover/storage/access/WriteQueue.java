@@ -1,7 +1,7 @@
 package dev.mover.storage.access;
 
 import dev.mover.protocol.AccessResponse;
-import dev.mover.runtime.WorkerThreads;
+import dev.mover.runtime.concurrent.WorkerThreads;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.state.NamespaceState;

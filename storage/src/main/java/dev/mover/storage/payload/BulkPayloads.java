@@ -1,7 +1,7 @@
 package dev.mover.storage.payload;
 
 import dev.mover.protocol.Payload;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.background.BackgroundScheduler;
 import java.io.FileOutputStream;
 import java.io.IOException;

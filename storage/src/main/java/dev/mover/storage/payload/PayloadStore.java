@@ -4,7 +4,7 @@ import com.google.common.base.Preconditions;
 import com.google.common.io.MoreFiles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.protocol.Payload;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.RandomIds;
 import dev.mover.storage.spi.PayloadFiles;
 import java.io.IOException;

@@ -6,7 +6,7 @@ import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.namespace.ReclaimRules;
 import dev.mover.rpc.RpcException;
-import dev.mover.runtime.RequestBatcher;
+import dev.mover.runtime.concurrent.RequestBatcher;
 import dev.mover.storage.peer.InspectReplicasRequest;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;

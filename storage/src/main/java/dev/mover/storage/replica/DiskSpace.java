@@ -1,7 +1,7 @@
 package dev.mover.storage.replica;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.mover.runtime.FileSystemUsage;
+import dev.mover.runtime.file.FileSystemUsage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

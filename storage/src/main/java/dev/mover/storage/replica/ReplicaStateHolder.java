@@ -4,7 +4,7 @@ import com.google.common.base.Throwables;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.replica.ReplicaFault;
 import dev.mover.protocol.replica.ReplicaState;
-import dev.mover.runtime.Fatal;
+import dev.mover.runtime.failure.Fatal;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.nio.file.Path;

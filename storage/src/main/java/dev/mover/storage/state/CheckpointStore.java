@@ -6,7 +6,7 @@ import dev.mover.protocol.CopyCheckpoint;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import dev.mover.storage.peer.CheckpointHeader;
 import dev.mover.storage.replica.ReplicaLayout;
 import java.io.IOException;

@@ -7,7 +7,7 @@ import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.replica.ReplicaState;
 import dev.mover.protocol.replica.ReplicaState.TruncationRequirement;
 import dev.mover.rpc.RpcException;
-import dev.mover.runtime.ParallelTasks;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;

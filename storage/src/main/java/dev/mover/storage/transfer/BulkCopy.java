@@ -9,7 +9,7 @@ import dev.mover.protocol.transfer.BulkCopyAttempt;
 import dev.mover.protocol.transfer.BulkCopyOutcome;
 import dev.mover.replication.LogStatus;
 import dev.mover.rpc.RpcException;
-import dev.mover.runtime.WorkerThreads;
+import dev.mover.runtime.concurrent.WorkerThreads;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.peer.RestoreRequest;

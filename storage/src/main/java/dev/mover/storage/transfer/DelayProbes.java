@@ -5,7 +5,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.server.RpcServer;
-import dev.mover.runtime.PeriodicTask;
+import dev.mover.runtime.concurrent.PeriodicTask;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.background.BaseDelay;
 import dev.mover.runtime.background.PacedQueue;

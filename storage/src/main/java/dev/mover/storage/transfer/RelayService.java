@@ -7,7 +7,7 @@ import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.server.RpcExchange;
 import dev.mover.rpc.server.RpcServer;
-import dev.mover.runtime.Failpoints;
+import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.peer.PieceHeader;

@@ -2,8 +2,8 @@ package dev.mover.storage.transfer;
 
 import com.google.protobuf.ByteString;
 import dev.mover.rpc.RpcException;
-import dev.mover.runtime.Deadline;
-import dev.mover.runtime.Failpoints;
+import dev.mover.runtime.time.Deadline;
+import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.storage.peer.InlineFetch;

@@ -5,7 +5,7 @@ import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.rpc.RpcException;
-import dev.mover.runtime.Failpoints;
+import dev.mover.runtime.failure.Failpoints;
 import dev.mover.storage.peer.BandwidthLimit;
 import dev.mover.storage.peer.OpenSnapshotRequest;
 import dev.mover.storage.peer.OpenSnapshotResponse;

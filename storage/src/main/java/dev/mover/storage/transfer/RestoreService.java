@@ -6,7 +6,7 @@ import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.RestoreProgress;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.service.NamespaceLocator;
-import dev.mover.runtime.Failpoints;
+import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.storage.peer.BandwidthLimit;
 import dev.mover.storage.peer.NamespaceGroup;

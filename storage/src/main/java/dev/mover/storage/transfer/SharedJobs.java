@@ -2,7 +2,7 @@ package dev.mover.storage.transfer;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.protocol.CopyId;
-import dev.mover.runtime.WorkerThreads;
+import dev.mover.runtime.concurrent.WorkerThreads;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

@@ -11,7 +11,7 @@ import dev.mover.protocol.replica.ReplicaFault;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.server.RpcExchange;
 import dev.mover.rpc.server.RpcServer;
-import dev.mover.runtime.Failpoints;
+import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;

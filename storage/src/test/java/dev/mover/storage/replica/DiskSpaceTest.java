@@ -2,7 +2,7 @@ package dev.mover.storage.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mover.runtime.FileSystemUsage;
+import dev.mover.runtime.file.FileSystemUsage;
 import java.io.IOException;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

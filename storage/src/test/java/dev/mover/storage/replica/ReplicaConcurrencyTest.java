@@ -11,7 +11,7 @@ import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.replica.ReplicaState;
-import dev.mover.runtime.FileSystemUsage;
+import dev.mover.runtime.file.FileSystemUsage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.mover.volume.file;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.mover.runtime.DirectIo;
+import dev.mover.runtime.file.DirectIo;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import java.lang.foreign.MemorySegment;

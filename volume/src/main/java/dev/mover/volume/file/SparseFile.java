@@ -1,7 +1,7 @@
 package dev.mover.volume.file;
 
 import com.google.protobuf.ByteString;
-import dev.mover.runtime.SystemCalls;
+import dev.mover.runtime.file.SystemCalls;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;

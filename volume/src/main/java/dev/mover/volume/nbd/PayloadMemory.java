@@ -1,6 +1,6 @@
 package dev.mover.volume.nbd;
 
-import dev.mover.runtime.Deadline;
+import dev.mover.runtime.time.Deadline;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;

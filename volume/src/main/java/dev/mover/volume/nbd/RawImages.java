@@ -1,7 +1,7 @@
 package dev.mover.volume.nbd;
 
 import com.google.protobuf.UnsafeByteOperations;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.tls.TlsTrust;
 import dev.mover.volume.BlockWrite;
 import dev.mover.volume.BulkTasks;

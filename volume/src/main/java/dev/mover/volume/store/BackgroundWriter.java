@@ -1,8 +1,8 @@
 package dev.mover.volume.store;
 
 import com.google.common.base.Throwables;
-import dev.mover.runtime.Deadline;
-import dev.mover.runtime.WorkerThreads;
+import dev.mover.runtime.time.Deadline;
+import dev.mover.runtime.concurrent.WorkerThreads;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;

@@ -5,7 +5,7 @@ import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import dev.mover.volume.file.SparseFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -10,7 +10,7 @@ import static dev.mover.volume.store.ChunkHashes.PREFIX_BYTES;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.mover.protocol.Digest;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.volume.BulkTasks;
 import dev.mover.volume.VolumeGeometry;

@@ -3,7 +3,7 @@ package dev.mover.volume.store;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
-import dev.mover.runtime.DurableFiles;
+import dev.mover.runtime.file.DurableFiles;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.DivergedReplica;

@@ -5,7 +5,7 @@ import static dev.mover.volume.VolumeGeometry.GROUP_CHUNKS;
 
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Digest;
-import dev.mover.runtime.ParallelTasks;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.storage.spi.SnapshotSource.Piece;

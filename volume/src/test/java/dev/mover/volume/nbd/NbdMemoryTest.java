@@ -6,7 +6,7 @@ import static dev.mover.volume.nbd.NbdProtocol.CMD_WRITE;
 import static dev.mover.volume.nbd.NbdProtocol.MAX_PAYLOAD_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mover.runtime.Conditions;
+import dev.mover.runtime.time.Conditions;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.volume.TestVolume;
 import java.io.DataInputStream;

@@ -1,0 +1,114 @@
+package dev.mover.runtime.concurrent;
+
+import dev.mover.runtime.failure.ThreadFailures;
+import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs an action repeatedly on one virtual thread, with a fixed delay between runs. A failed run is
+ * logged and the schedule continues; an {@link Error} other than a stack overflow halts the node.
+ * The thread is never interrupted, because an interrupt closes any {@code FileChannel} that it is
+ * using.
+ */
+public final class PeriodicTask implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(PeriodicTask.class);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+
+  /** One run of the task. */
+  @FunctionalInterface
+  public interface Action {
+    void run() throws Exception;
+  }
+
+  private final Semaphore wakeups = new Semaphore(0);
+  private final Duration interval;
+  private final Action action;
+  private final Thread thread;
+  private volatile boolean closed;
+  private volatile Duration minInterval = Duration.ZERO;
+  private String previousFailure = "";
+
+  private PeriodicTask(String name, Duration initialDelay, Duration interval, Action action) {
+    this.interval = interval;
+    this.action = action;
+    this.thread =
+        Thread.ofVirtual()
+            .name(name)
+            .unstarted(ThreadFailures.wrapCriticalTask(() -> runLoop(initialDelay)));
+  }
+
+  /** Starts a task whose first run begins immediately. */
+  public static PeriodicTask start(String name, Duration interval, Action action) {
+    return start(name, Duration.ZERO, interval, action);
+  }
+
+  /** Starts a task whose first run begins after {@code initialDelay}. */
+  public static PeriodicTask start(
+      String name, Duration initialDelay, Duration interval, Action action) {
+    PeriodicTask task = new PeriodicTask(name, initialDelay, interval, action);
+    task.thread.start();
+    return task;
+  }
+
+  /** Requests a run without waiting for the interval. Concurrent requests are coalesced. */
+  public void trigger() {
+    if (wakeups.availablePermits() == 0) {
+      wakeups.release();
+    }
+  }
+
+  /**
+   * Extends the interval to at least {@code newMinInterval} from now on. A reduction triggers a
+   * run.
+   */
+  public void setMinInterval(Duration newMinInterval) {
+    boolean isReduced = newMinInterval.compareTo(minInterval) < 0;
+    minInterval = newMinInterval;
+    if (isReduced) {
+      trigger();
+    }
+  }
+
+  /** Stops the schedule and waits up to five seconds for a run in progress. */
+  @Override
+  public void close() {
+    closed = true;
+    wakeups.release();
+    if (!Thread.currentThread().equals(thread)) {
+      Uninterruptibles.joinUninterruptibly(thread, CLOSE_TIMEOUT);
+    }
+  }
+
+  private void runLoop(Duration initialDelay) {
+    for (Duration delay = initialDelay;
+        awaitNextRun(delay);
+        delay = Comparators.max(interval, minInterval)) {
+      try {
+        action.run();
+        previousFailure = "";
+      } catch (IOException | UncheckedIOException e) {
+        // An outage repeats one operating error on every run; log it once.
+        if (!e.toString().equals(previousFailure)) {
+          previousFailure = e.toString();
+          LOG.warn("Task {} failed and will be retried: {}", thread.getName(), previousFailure);
+        }
+      } catch (Exception | StackOverflowError e) {
+        LOG.error("Task {} failed and will be retried", thread.getName(), e);
+      }
+    }
+  }
+
+  private boolean awaitNextRun(Duration delay) {
+    if (Uninterruptibles.tryAcquireUninterruptibly(wakeups, delay)) {
+      wakeups.drainPermits();
+    }
+    return !closed;
+  }
+}

@@ -1,0 +1,223 @@
+package dev.mover.runtime.config;
+
+import dev.mover.runtime.text.Addresses;
+import dev.mover.runtime.file.JsonFiles;
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.mover.runtime.tls.TlsDirectory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The configuration of one node process. Every address has the form {@code host:port}.
+ *
+ * @param namespace the storage node's namespace; empty for other roles
+ * @param listenAddress bind address of the internal listener
+ * @param advertisedAddress address under which other nodes know the internal listener
+ * @param httpAddress gateway only: bind address for git and the API
+ * @param nbdAddress gateway only: bind address for NBD
+ * @param peers storage and directory only: the initial members of the group, this node included;
+ *     for a node that joins an existing group, the current members without this node
+ * @param directoryAddresses advertised addresses of the directory's members
+ * @param tlsDirectory the certificates for all listeners and connections; null for plaintext
+ * @param addressOverrides advertised address to the address to dial instead, for NAT and proxies
+ */
+public record NodeConfig(
+    String id,
+    NodeRole role,
+    String namespace,
+    Path dataDirectory,
+    String listenAddress,
+    String advertisedAddress,
+    @Nullable String httpAddress,
+    @Nullable String nbdAddress,
+    List<Peer> peers,
+    List<String> directoryAddresses,
+    Path clusterSecretFile,
+    @Nullable TlsDirectory tlsDirectory,
+    Map<String, String> addressOverrides,
+    Settings settings) {
+
+  /** An initial member of a replication group and its advertised address. */
+  public record Peer(String id, String address) {
+    public Peer {
+      validateIdentifier("peer id", id);
+      Addresses.parse(address);
+    }
+  }
+
+  public NodeConfig {
+    validateIdentifier("id", id);
+    if (role == NodeRole.STORAGE) {
+      validateIdentifier("namespace", namespace);
+    } else {
+      checkArgument(namespace.isEmpty(), "namespace is not valid for role %s", role);
+    }
+    checkArgument(
+        role != NodeRole.GATEWAY || (httpAddress != null && nbdAddress != null),
+        "role gateway requires httpAddress and nbdAddress");
+    peers = List.copyOf(peers);
+    directoryAddresses = List.copyOf(directoryAddresses);
+    addressOverrides = Map.copyOf(addressOverrides);
+    Stream.of(listenAddress, advertisedAddress, httpAddress, nbdAddress)
+        .filter(Objects::nonNull)
+        .forEach(Addresses::parse);
+    directoryAddresses.forEach(Addresses::parse);
+    addressOverrides.values().forEach(Addresses::parse);
+    checkArgument(
+        peers.stream().map(Peer::id).distinct().count() == peers.size(),
+        "peers contains a duplicate id: %s",
+        peers);
+  }
+
+  /** Rejects node ids and namespace names that are unsafe in paths and URLs. */
+  public static void validateIdentifier(String field, String value) {
+    checkArgument(
+        value.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,62}"),
+        "%s must be 1 to 63 letters, digits, '.', '_' or '-' and start with a letter or digit, but is '%s'",
+        field,
+        value);
+  }
+
+  /** Reads a JSON configuration. Relative paths are resolved against the directory of the file. */
+  public static NodeConfig load(Path file) throws IOException {
+    return NodeConfigFile.read(file);
+  }
+
+  /** Does the one-time work of {@link #load}. */
+  public static void preloadReader() {
+    JsonFiles.preloadReader(NodeConfigFile.class);
+  }
+
+  /** Writes this configuration in the format that {@link #load} reads. */
+  public void save(Path file) throws IOException {
+    NodeConfigFile.write(this, file);
+  }
+
+  /** Loads the context for mutual TLS between nodes, or returns null for plaintext. */
+  public @Nullable SSLContext loadTlsContext() throws IOException {
+    return tlsDirectory == null ? null : tlsDirectory.loadNodeContext();
+  }
+
+  public static Builder builder(String id, NodeRole role, Path dataDirectory) {
+    return new Builder(id, role, dataDirectory);
+  }
+
+  public Builder toBuilder() {
+    return builder(id, role, dataDirectory)
+        .setNamespace(namespace)
+        .setListenAddress(listenAddress)
+        .setAdvertisedAddress(advertisedAddress)
+        .setHttpAddress(httpAddress)
+        .setNbdAddress(nbdAddress)
+        .setPeers(peers)
+        .setDirectoryAddresses(directoryAddresses)
+        .setClusterSecretFile(clusterSecretFile)
+        .setTlsDirectory(tlsDirectory)
+        .setAddressOverrides(addressOverrides)
+        .setSettings(settings);
+  }
+
+  /** Builds a configuration. The advertised address defaults to the listen address. */
+  public static final class Builder {
+    private final String id;
+    private final NodeRole role;
+    private final Path dataDirectory;
+    private String namespace = "";
+    private String listenAddress = "127.0.0.1:0";
+    private @Nullable String advertisedAddress;
+    private @Nullable String httpAddress;
+    private @Nullable String nbdAddress;
+    private List<Peer> peers = List.of();
+    private List<String> directoryAddresses = List.of();
+    private Path clusterSecretFile = Path.of("cluster.secret");
+    private @Nullable TlsDirectory tlsDirectory;
+    private Map<String, String> addressOverrides = Map.of();
+    private Settings settings = Settings.DEFAULTS;
+
+    private Builder(String id, NodeRole role, Path dataDirectory) {
+      this.id = id;
+      this.role = role;
+      this.dataDirectory = dataDirectory;
+    }
+
+    public Builder setNamespace(String namespace) {
+      this.namespace = namespace;
+      return this;
+    }
+
+    public Builder setListenAddress(String listenAddress) {
+      this.listenAddress = listenAddress;
+      return this;
+    }
+
+    public Builder setAdvertisedAddress(@Nullable String advertisedAddress) {
+      this.advertisedAddress = advertisedAddress;
+      return this;
+    }
+
+    public Builder setHttpAddress(@Nullable String httpAddress) {
+      this.httpAddress = httpAddress;
+      return this;
+    }
+
+    public Builder setNbdAddress(@Nullable String nbdAddress) {
+      this.nbdAddress = nbdAddress;
+      return this;
+    }
+
+    public Builder setPeers(List<Peer> peers) {
+      this.peers = peers;
+      return this;
+    }
+
+    public Builder setDirectoryAddresses(List<String> directoryAddresses) {
+      this.directoryAddresses = directoryAddresses;
+      return this;
+    }
+
+    public Builder setClusterSecretFile(Path clusterSecretFile) {
+      this.clusterSecretFile = clusterSecretFile;
+      return this;
+    }
+
+    public Builder setTlsDirectory(@Nullable TlsDirectory tlsDirectory) {
+      this.tlsDirectory = tlsDirectory;
+      return this;
+    }
+
+    public Builder setAddressOverrides(Map<String, String> addressOverrides) {
+      this.addressOverrides = addressOverrides;
+      return this;
+    }
+
+    public Builder setSettings(Settings settings) {
+      this.settings = settings;
+      return this;
+    }
+
+    public NodeConfig build() {
+      return new NodeConfig(
+          id,
+          role,
+          namespace,
+          dataDirectory,
+          listenAddress,
+          Objects.requireNonNullElse(advertisedAddress, listenAddress),
+          httpAddress,
+          nbdAddress,
+          peers,
+          directoryAddresses,
+          clusterSecretFile,
+          tlsDirectory,
+          addressOverrides,
+          settings);
+    }
+  }
+}

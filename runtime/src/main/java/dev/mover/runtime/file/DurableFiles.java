@@ -1,0 +1,246 @@
+package dev.mover.runtime.file;
+
+import dev.mover.runtime.concurrent.ParallelTasks;
+import dev.mover.runtime.background.BackgroundScheduler;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/** File operations whose effect survives a power loss once they return. */
+public final class DurableFiles {
+  private static final int SYNC_CONCURRENCY = 16;
+  private static final Semaphore SYNC_THREAD_PERMITS = new Semaphore(SYNC_CONCURRENCY);
+
+  private static final Map<Object, FileSystemSync> GROUP_SYNCS_BY_DEVICE =
+      new ConcurrentHashMap<>();
+
+  static final int TRUNCATION_STEP_BYTES = 16 << 20;
+  private static final int MAX_TRUNCATION_STEP_COUNT = 32;
+
+  // Each occupies a device for about as long as a transfer of this many bytes.
+  private static final int UNLINK_COST_BYTES = 64 << 10;
+  private static final int TRUNCATION_COST_BYTES = 2 << 20;
+
+  private DurableFiles() {}
+
+  /** Flushes the content and metadata of {@code file}, but not its directory entry. */
+  public static void syncFile(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+
+  /** Flushes the content of an open file and the metadata required to read it. */
+  public static void syncFile(FileChannel channel) throws IOException {
+    channel.force(false);
+  }
+
+  /** Flushes the entries of {@code directory}. */
+  public static void syncDirectory(Path directory) throws IOException {
+    syncFile(directory);
+  }
+
+  /**
+   * Flushes files and directories of one file system, in no particular order. It favors throughput:
+   * frequent calls wait for one shared {@code syncfs}, so a client's request uses {@link #syncFile}
+   * instead.
+   */
+  public static void sync(Collection<Path> paths) throws IOException {
+    if (!paths.isEmpty() && !syncFileSystem(paths)) {
+      syncEachPath(paths);
+    }
+  }
+
+  /**
+   * Lets concurrent flushes on the file system of {@code directory} share one {@code syncfs}. It
+   * first flushes what a killed process wrote there, which its successor would read as durable.
+   */
+  public static void enableGroupSync(Path directory) throws IOException {
+    FileSystemSync groupSync =
+        GROUP_SYNCS_BY_DEVICE.computeIfAbsent(
+            getDevice(directory), _ -> new FileSystemSync(directory));
+    if (!groupSync.awaitSync()
+        || !FileSystemSync.isSupported(
+            System.getProperty("os.version"), Files.getFileStore(directory).type())) {
+      groupSync.disable();
+    }
+  }
+
+  /**
+   * Atomically replaces {@code file} with an owner-only file. A crash leaves the old or the new
+   * content, and possibly a sibling whose name ends in {@code .tmp}.
+   */
+  public static void replace(Path file, byte[] content) throws IOException {
+    Path temporaryFile = Files.createTempFile(getParent(file), "." + file.getFileName(), ".tmp");
+    try {
+      try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
+        ByteBuffer buffer = ByteBuffer.wrap(content);
+        while (buffer.hasRemaining()) {
+          channel.write(buffer);
+        }
+        syncFile(channel);
+      }
+      rename(temporaryFile, file);
+    } catch (IOException e) {
+      Files.deleteIfExists(temporaryFile);
+      throw e;
+    }
+  }
+
+  /** Flushes {@code source} and atomically renames it within its directory, using {@link #sync}. */
+  public static void syncAndRename(Path source, Path target) throws IOException {
+    sync(List.of(source));
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    sync(List.of(getParent(target)));
+  }
+
+  /** Atomically renames {@code source}, whose content must already be flushed. */
+  public static void rename(Path source, Path target) throws IOException {
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    syncDirectory(getParent(target));
+    if (!getParent(source).equals(getParent(target))) {
+      syncDirectory(getParent(source));
+    }
+  }
+
+  /**
+   * Creates {@code directory} and its missing ancestors. The entry of the deepest existing
+   * directory is flushed too, because a concurrent caller may have just created it.
+   */
+  public static void createDirectories(Path directory) throws IOException {
+    Path parent = directory.toAbsolutePath().getParent();
+    if (parent == null) {
+      return;
+    }
+    if (!Files.isDirectory(directory)) {
+      createDirectories(parent);
+      Files.createDirectories(directory);
+      syncDirectory(parent);
+    } else if (Files.isWritable(parent)) {
+      syncDirectory(parent);
+    }
+  }
+
+  /**
+   * Deletes {@code path} and everything below it, if it exists. Symbolic links are not followed.
+   */
+  public static void deleteRecursively(Path path) throws IOException {
+    if (Files.notExists(path, LinkOption.NOFOLLOW_LINKS)) {
+      return;
+    }
+    Files.walkFileTree(path, new DeletingVisitor());
+    syncDirectory(getParent(path));
+  }
+
+  /**
+   * Deletes a tree that nothing reads, truncating its large files in steps. Part of the tree may
+   * reappear after a power loss.
+   */
+  public static void deleteGradually(Path path) throws IOException {
+    Files.walkFileTree(
+        path,
+        new DeletingVisitor() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
+              throws IOException {
+            // A pack shares its inode with a payload for as long as the log refers to that.
+            if (attributes.isRegularFile()
+                && attributes.size() > TRUNCATION_STEP_BYTES
+                && Files.isWritable(file)
+                && (int) Files.getAttribute(file, "unix:nlink") == 1) {
+              truncateGradually(file);
+            }
+            BackgroundScheduler.PROCESS.awaitDisk(UNLINK_COST_BYTES);
+            return super.visitFile(file, attributes);
+          }
+
+          @Override
+          public FileVisitResult postVisitDirectory(Path directory, @Nullable IOException failure)
+              throws IOException {
+            BackgroundScheduler.PROCESS.awaitDisk(UNLINK_COST_BYTES);
+            return super.postVisitDirectory(directory, failure);
+          }
+        });
+  }
+
+  /** Returns the absolute parent directory of {@code path}, which must not be the root. */
+  public static Path getParent(Path path) {
+    return Objects.requireNonNull(path.toAbsolutePath().getParent(), "path has no parent");
+  }
+
+  /** Where the file system discards freed blocks, freeing a gigabyte at once stalls the device. */
+  private static void truncateGradually(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      // A sparse file's size says nothing about its blocks, so the number of steps is bounded.
+      long stepBytes = Math.max(TRUNCATION_STEP_BYTES, channel.size() / MAX_TRUNCATION_STEP_COUNT);
+      while (channel.size() > stepBytes) {
+        var _ =
+            BackgroundScheduler.PROCESS.runDiskOperation(
+                TRUNCATION_COST_BYTES, () -> channel.truncate(channel.size() - stepBytes));
+      }
+    }
+  }
+
+  /** Returns false if {@code paths} still need their fsyncs. */
+  private static boolean syncFileSystem(Collection<Path> paths) throws IOException {
+    FileSystemSync groupSync = GROUP_SYNCS_BY_DEVICE.get(getDevice(paths.iterator().next()));
+    return groupSync != null && groupSync.recordDemand(paths.size()) && groupSync.awaitSync();
+  }
+
+  /** Uses only the calling thread while concurrent callers hold the process's additional ones. */
+  private static void syncEachPath(Collection<Path> paths) throws IOException {
+    int requestedCount = Math.min(paths.size(), SYNC_CONCURRENCY) - 1;
+    int threadCount = SYNC_THREAD_PERMITS.tryAcquire(requestedCount) ? requestedCount : 0;
+    try {
+      ParallelTasks.runAll(paths, threadCount + 1, DurableFiles::syncFile);
+    } finally {
+      SYNC_THREAD_PERMITS.release(threadCount);
+    }
+  }
+
+  private static Object getDevice(Path path) throws IOException {
+    return Files.getAttribute(path, "unix:dev");
+  }
+
+  private static class DeletingVisitor extends SimpleFileVisitor<Path> {
+    @Override
+    public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
+      Files.deleteIfExists(file);
+      return FileVisitResult.CONTINUE;
+    }
+
+    @Override
+    public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
+      if (failure instanceof NoSuchFileException) {
+        return FileVisitResult.CONTINUE;
+      }
+      throw failure;
+    }
+
+    @Override
+    public FileVisitResult postVisitDirectory(Path directory, @Nullable IOException failure)
+        throws IOException {
+      if (failure != null) {
+        throw failure;
+      }
+      Files.deleteIfExists(directory);
+      return FileVisitResult.CONTINUE;
+    }
+  }
+}

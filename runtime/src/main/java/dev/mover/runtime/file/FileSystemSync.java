@@ -1,0 +1,124 @@
+package dev.mover.runtime.file;
+
+import dev.mover.runtime.failure.ThreadFailures;
+import dev.mover.runtime.concurrent.WorkerThreads;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Group commit for the files of one file system: callers that wait at the same time share one
+ * {@code syncfs}, which replaces several fsyncs for each of them.
+ *
+ * <p>{@code syncfs} reports a failed writeback once, possibly before the file's owner asks. After
+ * the first failure every caller is therefore sent back to fsync, which reports errors per file.
+ */
+final class FileSystemSync {
+  private static final Logger LOG = LoggerFactory.getLogger(FileSystemSync.class);
+  private static final ImmutableSet<String> SUPPORTED_TYPES =
+      ImmutableSet.of("ext4", "xfs", "btrfs", "tmpfs");
+
+  /** Above this many paths per second, shared rounds cost the disk less than fsyncs. */
+  private static final int MAX_FSYNCS_PER_SECOND = 100;
+
+  private static final Duration BUSY_PERIOD = Duration.ofSeconds(1);
+
+  /**
+   * Rounds start at multiples of this on the monotonic clock, so the processes of one host also
+   * share them. The blocks of a round are adjacent, and merge into few writes.
+   */
+  private static final long ROUND_INTERVAL_NANOS = Duration.ofMillis(125).toNanos();
+
+  private final RateLimiter fsyncLimiter = RateLimiter.create(MAX_FSYNCS_PER_SECOND);
+
+  private final Path directory;
+  private final int descriptor;
+  private @Nullable CompletableFuture<Boolean> nextRound;
+  private boolean isRunning;
+  private long busyUntilNanos = System.nanoTime();
+  private volatile boolean isDisabled;
+
+  /** Errors are reported from now on, so construct it before writing below {@code directory}. */
+  FileSystemSync(Path directory) {
+    this.directory = directory.toAbsolutePath();
+    descriptor = SystemCalls.open(directory, SystemCalls.O_RDONLY);
+    isDisabled = descriptor < 0;
+  }
+
+  /**
+   * Returns whether {@code syncfs} can replace fsync. It reports failed writebacks since Linux
+   * 5.17, and some file systems, such as those on FUSE, return from it without flushing anything.
+   */
+  static boolean isSupported(String kernelVersion, String fileSystemType) {
+    Matcher version = Pattern.compile("(\\d+)\\.(\\d+)").matcher(kernelVersion);
+    return SUPPORTED_TYPES.contains(fileSystemType)
+        && version.lookingAt()
+        && Integer.parseInt(version.group(1)) * 1000 + Integer.parseInt(version.group(2)) >= 5017;
+  }
+
+  /**
+   * Returns true once everything written before the call is durable, or false if that is unknown.
+   */
+  boolean awaitSync() {
+    return !isDisabled && joinNextRound().join();
+  }
+
+  /** Counts {@code pathCount} paths to flush, and returns whether they should share a round. */
+  synchronized boolean recordDemand(int pathCount) {
+    long nowNanos = System.nanoTime();
+    if (!fsyncLimiter.tryAcquire(pathCount)) {
+      busyUntilNanos = nowNanos + BUSY_PERIOD.toNanos();
+    }
+    return busyUntilNanos - nowNanos > 0;
+  }
+
+  /** Sends every later caller back to fsync. */
+  void disable() {
+    isDisabled = true;
+  }
+
+  private synchronized CompletableFuture<Boolean> joinNextRound() {
+    if (nextRound == null) {
+      nextRound = new CompletableFuture<>();
+    }
+    if (!isRunning) {
+      isRunning = true;
+      WorkerThreads.startTask(ThreadFailures.wrapCriticalTask(this::runRounds));
+    }
+    return nextRound;
+  }
+
+  private synchronized @Nullable CompletableFuture<Boolean> takeRound() {
+    CompletableFuture<Boolean> round = nextRound;
+    nextRound = null;
+    isRunning = round != null;
+    return round;
+  }
+
+  private @Nullable CompletableFuture<Boolean> awaitRound() {
+    Uninterruptibles.sleepUninterruptibly(
+        Duration.ofNanos(Math.floorMod(-System.nanoTime(), ROUND_INTERVAL_NANOS)));
+    return takeRound();
+  }
+
+  private void runRounds() {
+    for (CompletableFuture<Boolean> round = awaitRound(); round != null; round = awaitRound()) {
+      // Without a journal, ext4 writes the last metadata after syncfs has flushed the device's
+      // cache. The fsync flushes the cache again.
+      if (!isDisabled
+          && (SystemCalls.syncfs(descriptor) != 0 || SystemCalls.fsync(descriptor) != 0)) {
+        LOG.warn("syncfs failed for {}; files are now synced one at a time", directory);
+        isDisabled = true;
+      }
+      round.complete(!isDisabled);
+    }
+  }
+}

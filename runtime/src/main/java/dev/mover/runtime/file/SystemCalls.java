@@ -1,0 +1,192 @@
+package dev.mover.runtime.file;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import com.google.common.base.Throwables;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+
+/**
+ * The system calls of 64-bit Linux that the JDK lacks. Each returns its result, or {@code -errno}.
+ */
+public final class SystemCalls {
+  public static final int O_RDONLY = 0;
+  public static final int O_RDWR = 2;
+  public static final int O_CREAT = 0x40;
+  public static final int O_DIRECT =
+      "aarch64".equals(System.getProperty("os.arch")) ? 0x10000 : 0x4000;
+  public static final int SEEK_END = 2;
+  public static final int SEEK_DATA = 3;
+  public static final int SEEK_HOLE = 4;
+  public static final int POSIX_FADV_RANDOM = 1;
+  public static final int POSIX_FADV_WILLNEED = 3;
+  public static final int MADV_DONTNEED = 4;
+  public static final int MADV_HUGEPAGE = 14;
+  public static final int MADV_POPULATE_WRITE = 23;
+  public static final int ENOENT = 2;
+  public static final int ENXIO = 6;
+
+  private static final int EINTR = 4;
+  private static final int O_CLOEXEC = 0x80000;
+  private static final int OWNER_READ_WRITE = 0x180;
+  private static final int PUNCH_HOLE_KEEP_SIZE = 3;
+  private static final int SYNC_FILE_RANGE_WRITE = 2;
+
+  private static final Linker LINKER = Linker.nativeLinker();
+  private static final Linker.Option ERRNO = Linker.Option.captureCallState("errno");
+  private static final MemoryLayout CALL_STATE = Linker.Option.captureStateLayout();
+  private static final long ERRNO_OFFSET =
+      CALL_STATE.byteOffset(MemoryLayout.PathElement.groupElement("errno"));
+
+  private static final FunctionDescriptor TRANSFER =
+      FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_LONG);
+  private static final MethodHandle OPEN =
+      linkFunction(
+          "open",
+          FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT, JAVA_INT),
+          ERRNO,
+          Linker.Option.firstVariadicArg(2));
+  private static final MethodHandle CLOSE =
+      linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+  private static final MethodHandle PREAD = linkFunction("pread", TRANSFER, ERRNO);
+  private static final MethodHandle PWRITE = linkFunction("pwrite", TRANSFER, ERRNO);
+  private static final MethodHandle LSEEK =
+      linkFunction("lseek", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT), ERRNO);
+  private static final MethodHandle FTRUNCATE =
+      linkFunction("ftruncate", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG), ERRNO);
+  private static final MethodHandle FALLOCATE =
+      linkFunction(
+          "fallocate",
+          FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG),
+          ERRNO);
+  private static final MethodHandle FSYNC =
+      linkFunction("fsync", FunctionDescriptor.of(JAVA_INT, JAVA_INT), ERRNO);
+  private static final MethodHandle SYNCFS =
+      linkFunction("syncfs", FunctionDescriptor.of(JAVA_INT, JAVA_INT), ERRNO);
+  private static final MethodHandle SYNC_FILE_RANGE =
+      linkFunction(
+          "sync_file_range",
+          FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT),
+          ERRNO);
+  private static final MethodHandle FADVISE =
+      linkFunction(
+          "posix_fadvise",
+          FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+  private static final MethodHandle MADVISE =
+      linkFunction("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT), ERRNO);
+  private static final MethodHandle STATVFS =
+      linkFunction("statvfs", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS), ERRNO);
+  private static final MethodHandle STRERROR =
+      linkFunction("strerror", FunctionDescriptor.of(JAVA_LONG, JAVA_INT));
+
+  @FunctionalInterface
+  private interface Invocation {
+    long invoke(MemorySegment callState) throws Throwable;
+  }
+
+  private SystemCalls() {}
+
+  public static int open(Path path, int flags) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment name = arena.allocateFrom(path.toString());
+      return (int)
+          invokeFunction(
+              state -> (int) OPEN.invokeExact(state, name, flags | O_CLOEXEC, OWNER_READ_WRITE));
+    }
+  }
+
+  /** Linux releases the descriptor even if the call fails, so it is never repeated. */
+  public static void close(int descriptor) {
+    invokeFunction(_ -> Math.max(0, (int) CLOSE.invokeExact(descriptor)));
+  }
+
+  public static long pread(int descriptor, MemorySegment buffer, long offset) {
+    return invokeFunction(
+        state -> (long) PREAD.invokeExact(state, descriptor, buffer, buffer.byteSize(), offset));
+  }
+
+  public static long pwrite(int descriptor, MemorySegment buffer, long offset) {
+    return invokeFunction(
+        state -> (long) PWRITE.invokeExact(state, descriptor, buffer, buffer.byteSize(), offset));
+  }
+
+  public static long lseek(int descriptor, long offset, int whence) {
+    return invokeFunction(state -> (long) LSEEK.invokeExact(state, descriptor, offset, whence));
+  }
+
+  public static long ftruncate(int descriptor, long length) {
+    return invokeFunction(state -> (int) FTRUNCATE.invokeExact(state, descriptor, length));
+  }
+
+  public static long punchHole(int descriptor, long offset, long length) {
+    return invokeFunction(
+        state ->
+            (int) FALLOCATE.invokeExact(state, descriptor, PUNCH_HOLE_KEEP_SIZE, offset, length));
+  }
+
+  public static long fsync(int descriptor) {
+    return invokeFunction(state -> (int) FSYNC.invokeExact(state, descriptor));
+  }
+
+  public static long syncfs(int descriptor) {
+    return invokeFunction(state -> (int) SYNCFS.invokeExact(state, descriptor));
+  }
+
+  public static long startWriteback(int descriptor) {
+    return invokeFunction(
+        state ->
+            (int) SYNC_FILE_RANGE.invokeExact(state, descriptor, 0L, 0L, SYNC_FILE_RANGE_WRITE));
+  }
+
+  public static long fadvise(int descriptor, long offset, long length, int advice) {
+    return -invokeFunction(_ -> (int) FADVISE.invokeExact(descriptor, offset, length, advice));
+  }
+
+  public static long madvise(MemorySegment memory, int advice) {
+    return invokeFunction(
+        state -> (int) MADVISE.invokeExact(state, memory, memory.byteSize(), advice));
+  }
+
+  static int statvfs(Path path, MemorySegment result) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment name = arena.allocateFrom(path.toString());
+      return (int) invokeFunction(state -> (int) STATVFS.invokeExact(state, name, result));
+    }
+  }
+
+  public static String describeError(int errno) {
+    long address = invokeFunction(_ -> (long) STRERROR.invokeExact(errno));
+    return MemorySegment.ofAddress(address).reinterpret(Integer.MAX_VALUE).getString(0);
+  }
+
+  private static long invokeFunction(Invocation invocation) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment state = arena.allocate(CALL_STATE);
+      while (true) {
+        long result = invocation.invoke(state);
+        if (result != -1) {
+          return result;
+        }
+        int errno = state.get(JAVA_INT, ERRNO_OFFSET);
+        if (errno != EINTR) {
+          return -errno;
+        }
+      }
+    } catch (Throwable e) { // MethodHandle.invokeExact declares Throwable.
+      Throwables.throwIfUnchecked(e);
+      throw new IllegalStateException("a native call threw a checked exception", e);
+    }
+  }
+
+  private static MethodHandle linkFunction(
+      String name, FunctionDescriptor descriptor, Linker.Option... options) {
+    return LINKER.downcallHandle(LINKER.defaultLookup().findOrThrow(name), descriptor, options);
+  }
+}

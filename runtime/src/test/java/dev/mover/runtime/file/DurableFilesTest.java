@@ -1,0 +1,58 @@
+package dev.mover.runtime.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class DurableFilesTest {
+  @TempDir Path directory;
+
+  @Test
+  void replaceLeavesOneOwnerOnlyFile() throws IOException {
+    Path file = Files.writeString(directory.resolve("file"), "previous content");
+    DurableFiles.replace(file, new byte[] {1});
+    assertThat(file).hasBinaryContent(new byte[] {1});
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
+    assertThat(directory.toFile().list()).containsExactly("file");
+  }
+
+  @Test
+  void recursiveDeletionDoesNotFollowSymbolicLinks() throws IOException {
+    Path outsideFile = Files.writeString(directory.resolve("outside"), "content");
+    DurableFiles.createDirectories(directory.resolve("tree/nested"));
+    Files.createSymbolicLink(directory.resolve("tree/nested/link"), directory);
+    DurableFiles.deleteRecursively(directory.resolve("tree"));
+    assertThat(directory.resolve("tree")).doesNotExist();
+    assertThat(outsideFile).exists();
+  }
+
+  @Test
+  void syncReportsTheFailureOfAnyPath() {
+    assertThatThrownBy(
+            () -> DurableFiles.sync(List.of(directory, directory.resolve("missing"), directory)))
+        .isInstanceOf(NoSuchFileException.class);
+  }
+
+  @Test
+  void gradualDeletionLeavesAnotherLinkToALargeFileIntact(@TempDir Path parent) throws IOException {
+    Path tree = Files.createDirectory(parent.resolve("tree"));
+    byte[] content = new byte[DurableFiles.TRUNCATION_STEP_BYTES + 1];
+    Files.write(tree.resolve("unshared"), content);
+    Path link =
+        Files.createLink(parent.resolve("link"), Files.write(tree.resolve("shared"), content));
+
+    DurableFiles.deleteGradually(tree);
+
+    assertThat(tree).doesNotExist();
+    assertThat(link).hasSize(content.length);
+  }
+}

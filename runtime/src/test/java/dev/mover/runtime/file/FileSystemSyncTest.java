@@ -1,0 +1,15 @@
+package dev.mover.runtime.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class FileSystemSyncTest {
+  @Test
+  void replacesFsyncOnlyWhereSyncfsFlushesAndReportsErrors() {
+    assertThat(FileSystemSync.isSupported("5.17.0", "ext4")).isTrue();
+    assertThat(FileSystemSync.isSupported("6.1.0-18-amd64", "xfs")).isTrue();
+    assertThat(FileSystemSync.isSupported("5.15.0-91-generic", "ext4")).isFalse();
+    assertThat(FileSystemSync.isSupported("6.1.0", "fuse.glusterfs")).isFalse();
+  }
+}

@@ -1,5 +1,21 @@
 package dev.mover.gateway.api;
 
+import dev.mover.gateway.api.request.ApiRoute;
+import dev.mover.gateway.api.client.Coordinators;
+import dev.mover.gateway.api.resource.CreateRoutes;
+import dev.mover.gateway.api.cluster.DirectoryRoutes;
+import dev.mover.gateway.api.divergence.DivergenceRoutes;
+import dev.mover.gateway.api.drain.DrainInspector;
+import dev.mover.gateway.api.drain.DrainRoutes;
+import dev.mover.gateway.api.resource.ListingRoutes;
+import dev.mover.gateway.api.move.MoveRoutes;
+import dev.mover.gateway.api.cluster.NamespaceRoutes;
+import dev.mover.gateway.api.resource.NbdEndpoint;
+import dev.mover.gateway.api.cluster.NodeRoutes;
+import dev.mover.gateway.api.drain.RebalanceRoutes;
+import dev.mover.gateway.api.resource.ResourceCreator;
+import dev.mover.gateway.api.resource.ResourceWriteRoutes;
+import dev.mover.gateway.api.sweep.SweepRoutes;
 import dev.mover.directory.DirectoryCache;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;

@@ -1,5 +1,11 @@
 package dev.mover.gateway.api;
 
+import dev.mover.gateway.api.request.ApiRequest;
+import dev.mover.gateway.api.request.ApiRoute;
+import dev.mover.gateway.api.cluster.DirectoryRoutes;
+import dev.mover.gateway.api.request.Page;
+import dev.mover.gateway.api.request.Parameters;
+import dev.mover.gateway.api.request.TextResponse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;

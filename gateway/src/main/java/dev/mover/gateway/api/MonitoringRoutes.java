@@ -1,5 +1,7 @@
 package dev.mover.gateway.api;
 
+import dev.mover.gateway.api.request.ApiRoute;
+import dev.mover.gateway.api.request.TextResponse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;

@@ -1,0 +1,217 @@
+package dev.mover.gateway.api.cluster;
+
+import dev.mover.gateway.api.request.ApiRequest;
+import dev.mover.gateway.api.client.Coordinators;
+import dev.mover.gateway.api.client.DirectoryCalls;
+import dev.mover.gateway.api.request.LongPoll;
+import com.google.protobuf.Empty;
+import dev.mover.directory.DirectoryClient;
+import dev.mover.directory.Topology;
+import dev.mover.gateway.api.cluster.LossView.Outcome;
+import dev.mover.gateway.api.cluster.LossView.ResourceLoss;
+import dev.mover.gateway.http.HttpError;
+import dev.mover.protocol.DirectoryCommand;
+import dev.mover.protocol.DirectoryQuery;
+import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.IncarnationVerdict;
+import dev.mover.protocol.NamespaceRecord;
+import dev.mover.protocol.NodeAddress;
+import dev.mover.protocol.NodeHeartbeat;
+import dev.mover.protocol.ResourceRecord;
+import dev.mover.protocol.StorageReport;
+import dev.mover.protocol.directory.Moves;
+import dev.mover.protocol.directory.Namespaces;
+import dev.mover.protocol.directory.Resources;
+import dev.mover.rpc.RpcException;
+import dev.mover.rpc.service.StorageMethods;
+import dev.mover.runtime.concurrent.ParallelTasks;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * One {@code namespace declare-lost}: fences the namespace, settles each resource that has a copy
+ * in it, and frees its name. A repeat continues an interrupted one.
+ */
+record LossDeclaration(
+    DirectoryClient directory,
+    Topology topology,
+    Coordinators coordinators,
+    ApiRequest request,
+    NamespaceRecord namespace) {
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Longer than the directory keeps the last heartbeat of a stopped node. */
+  private static final Duration HEARTBEAT_EXPIRY_TIMEOUT = Duration.ofSeconds(8);
+
+  private static final int CONCURRENCY = 64;
+
+  @FunctionalInterface
+  private interface ResourceAction {
+    ResourceLoss applyTo(ResourceRecord resource) throws IOException;
+  }
+
+  LossView previewLoss() throws IOException {
+    checkGone();
+    return applyToResources(listResources(), /* dryRun= */ true, createSettler()::predictOutcome);
+  }
+
+  LossView declareLoss(boolean skipUnreadableCopies) throws IOException {
+    checkGone();
+    checkCoordinators();
+    // A move that the fence aborts takes its resource out of the second listing.
+    Map<String, ResourceRecord> resources = listResources();
+    DirectoryCalls.executeOrThrow(
+        directory,
+        request
+            .createCommand()
+            .setDeclareLost(
+                DirectoryCommand.FenceNamespace.newBuilder()
+                    .setNamespace(namespace.getName())
+                    .setIncarnationId(namespace.getIncarnationId())));
+    resources.putAll(listResources());
+    LostResourceSettler settler = createSettler();
+    LossView report =
+        applyToResources(
+            resources,
+            /* dryRun= */ false,
+            resource -> settler.settleResource(resource.getId(), skipUnreadableCopies));
+    if (report.pendingCount() == 0) {
+      DirectoryCalls.executeOrThrow(
+          directory,
+          request
+              .createCommand()
+              .setFinishRemoval(
+                  DirectoryCommand.FinishRemoval.newBuilder().setNamespace(namespace.getName())));
+    }
+    return report;
+  }
+
+  private LostResourceSettler createSettler() throws IOException {
+    return new LostResourceSettler(
+        directory, topology, coordinators, request, namespace.getName(), topology.refresh());
+  }
+
+  private LossView applyToResources(
+      Map<String, ResourceRecord> resources, boolean dryRun, ResourceAction action)
+      throws IOException {
+    Queue<ResourceLoss> losses = new ConcurrentLinkedQueue<>();
+    ParallelTasks.runAll(
+        resources.values(),
+        CONCURRENCY,
+        resource -> {
+          try {
+            losses.add(action.applyTo(resource));
+          } catch (HttpError | RpcException e) {
+            losses.add(ResourceLoss.of(resource, Outcome.PENDING, String.valueOf(e.getMessage())));
+          }
+        });
+    return LossView.from(namespace.getName(), dryRun, losses);
+  }
+
+  /** Returns the resources with a copy in the namespace, by id. */
+  private Map<String, ResourceRecord> listResources() throws IOException {
+    DirectoryQuery.Ids.Builder inboundIds = DirectoryQuery.Ids.newBuilder();
+    directory.forEachPage(
+        DirectoryQuery.newBuilder()
+            .setMoves(DirectoryQuery.ListMoves.newBuilder().setUnfinished(true))
+            .build(),
+        page ->
+            page.getMovesList().stream()
+                .filter(Moves::isOpen)
+                .filter(move -> move.getDestination().getNamespace().equals(namespace.getName()))
+                .forEach(move -> inboundIds.addIds(move.getResourceId())));
+    Map<String, ResourceRecord> resources = new HashMap<>();
+    // In the order in which a copy passes through them.
+    for (DirectoryQuery.Builder query :
+        List.of(
+            DirectoryQuery.newBuilder().setResourceIds(inboundIds),
+            DirectoryQuery.newBuilder().setResourceSubset(DirectoryQuery.Subset.RESERVED),
+            DirectoryQuery.newBuilder()
+                .setResources(
+                    DirectoryQuery.ListResources.newBuilder().setNamespace(namespace.getName())),
+            DirectoryQuery.newBuilder()
+                .setResourceSubset(DirectoryQuery.Subset.WITH_LEFTOVER_COPIES))) {
+      directory.forEachPage(
+          query.build(),
+          page ->
+              page.getResourcesList().stream()
+                  .filter(
+                      resource -> !Resources.listCopiesIn(resource, namespace.getName()).isEmpty())
+                  .forEach(resource -> resources.put(resource.getId(), resource)));
+    }
+    return resources;
+  }
+
+  /** Asks each member and the directory, since either it or this gateway may be cut off. */
+  private void checkGone() throws IOException {
+    if (Namespaces.isFenced(namespace)) {
+      return;
+    }
+    ParallelTasks.runAll(namespace.getMembersList(), CONCURRENCY, this::checkMemberGone);
+    Optional<StorageReport> heartbeat =
+        LongPoll.waitUntil(HEARTBEAT_EXPIRY_TIMEOUT, this::findMemberHeartbeat, Optional::isEmpty);
+    if (heartbeat.isPresent()) {
+      throw createRefusal(heartbeat.get());
+    }
+  }
+
+  private Optional<StorageReport> findMemberHeartbeat() throws IOException {
+    return directory.getClusterView().getNamespacesList().stream()
+        .flatMap(status -> status.getReportsList().stream())
+        .filter(this::runsWithData)
+        .findAny();
+  }
+
+  private void checkMemberGone(NodeAddress member) throws HttpError {
+    StorageReport report;
+    try {
+      report =
+          topology
+              .getClient(namespace.getName())
+              .getRpcClient()
+              .call(
+                  member.getAddress(),
+                  StorageMethods.GET_STATUS,
+                  Empty.getDefaultInstance(),
+                  PROBE_TIMEOUT);
+    } catch (RpcException e) {
+      return;
+    }
+    if (runsWithData(report)) {
+      throw createRefusal(report);
+    }
+  }
+
+  private boolean runsWithData(StorageReport report) {
+    // A node with an empty disk that has found no group reports no member.
+    return report.getNamespace().equals(namespace.getName())
+        && report.getMembersCount() > 0
+        && report.getVerdict() != IncarnationVerdict.REFUSED
+        && Namespaces.isFromMember(namespace, report);
+  }
+
+  private HttpError createRefusal(StorageReport report) {
+    return HttpError.refused(
+        "namespace %s is not lost: node %s runs with its data. If the other members are gone, use `node rebuild-group`"
+            .formatted(namespace.getName(), report.getNodeId()));
+  }
+
+  private void checkCoordinators() throws IOException {
+    List<NodeHeartbeat> running = directory.getClusterView().getCoordinatorsList();
+    if (running.isEmpty()) {
+      throw HttpError.unavailable("no coordinator is running to settle the moves");
+    }
+    for (NodeHeartbeat coordinator : running) {
+      if (coordinator.getFeatureLevel() <= FeatureLevel.BASELINE) {
+        throw HttpError.refused(
+            "coordinator " + coordinator.getNode().getNodeId() + " must be upgraded first");
+      }
+    }
+  }
+}

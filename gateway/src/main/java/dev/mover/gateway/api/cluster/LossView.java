@@ -1,0 +1,88 @@
+package dev.mover.gateway.api.cluster;
+
+import dev.mover.gateway.api.resource.ResourceView;
+import dev.mover.protocol.ResourceRecord;
+import dev.mover.protocol.Route;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON form of what declaring a namespace lost does to each resource with a copy in it. */
+record LossView(
+    String namespace,
+    boolean dryRun,
+    long lostCount,
+    long recoveredCount,
+    long intactCount,
+    long pendingCount,
+    List<ResourceLoss> resources) {
+
+  enum Outcome {
+    /** The resource is not settled, and keeps its name. */
+    PENDING,
+    /** The resource is deleted. */
+    LOST,
+    /** The resource continues from an earlier state. */
+    RECOVERED,
+    /** The current copy is in another namespace, with every write. */
+    INTACT
+  }
+
+  /**
+   * @param copiedAtMillis if RECOVERED: every write that was acknowledged before this time is
+   *     present, and later ones may be lost
+   */
+  record ResourceLoss(
+      String name,
+      String kind,
+      Outcome outcome,
+      @Nullable Long copiedAtMillis,
+      @Nullable Long ageMillis,
+      String detail) {
+    static ResourceLoss of(ResourceRecord resource, Outcome outcome, String detail) {
+      return of(resource, outcome, null, detail);
+    }
+
+    static ResourceLoss ofRecovered(ResourceRecord resource, Route copy, long copiedAtMillis) {
+      return of(
+          resource,
+          Outcome.RECOVERED,
+          copiedAtMillis,
+          "from the copy with epoch %d in %s".formatted(copy.getEpoch(), copy.getNamespace()));
+    }
+
+    private static ResourceLoss of(
+        ResourceRecord resource, Outcome outcome, @Nullable Long copiedAtMillis, String detail) {
+      return new ResourceLoss(
+          resource.getName(),
+          ResourceView.formatKind(resource.getSpec().getKind()),
+          outcome,
+          copiedAtMillis,
+          copiedAtMillis == null ? null : computeAgeMillis(copiedAtMillis),
+          detail);
+    }
+  }
+
+  static LossView from(String namespace, boolean dryRun, Collection<ResourceLoss> losses) {
+    return new LossView(
+        namespace,
+        dryRun,
+        countOutcome(losses, Outcome.LOST),
+        countOutcome(losses, Outcome.RECOVERED),
+        countOutcome(losses, Outcome.INTACT),
+        countOutcome(losses, Outcome.PENDING),
+        losses.stream()
+            .sorted(Comparator.comparing(ResourceLoss::outcome).thenComparing(ResourceLoss::name))
+            .toList());
+  }
+
+  /** Rounds up to whole seconds. */
+  private static long computeAgeMillis(long timeMillis) {
+    return Math.ceilDiv(Math.max(0, System.currentTimeMillis() - timeMillis), 1000) * 1000;
+  }
+
+  private static long countOutcome(Collection<ResourceLoss> losses, Outcome outcome) {
+    return losses.stream().filter(loss -> loss.outcome() == outcome).count();
+  }
+}

@@ -1,0 +1,307 @@
+package dev.mover.gateway.api.cluster;
+
+import dev.mover.gateway.api.request.ApiRequest;
+import dev.mover.gateway.api.request.ApiRoute;
+import dev.mover.gateway.api.client.DirectoryCalls;
+import dev.mover.gateway.api.request.LongPoll;
+import dev.mover.gateway.api.request.Page;
+import dev.mover.gateway.api.request.Parameters;
+import com.google.common.base.Ascii;
+import com.google.protobuf.Empty;
+import com.google.protobuf.Int64Value;
+import dev.mover.directory.DirectoryClient;
+import dev.mover.directory.Topology;
+import dev.mover.gateway.http.HttpError;
+import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.GroupStatus;
+import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.NodeAddress;
+import dev.mover.protocol.RemoveMemberRequest;
+import dev.mover.protocol.ReplaceMemberRequest;
+import dev.mover.rpc.client.GroupClient;
+import dev.mover.rpc.service.GroupMethods;
+import dev.mover.rpc.service.NodeMetrics;
+import dev.mover.rpc.client.RpcClient;
+import dev.mover.rpc.RpcException;
+import dev.mover.runtime.text.Addresses;
+import dev.mover.runtime.config.NodeConfig;
+import dev.mover.runtime.config.NodeRole;
+import dev.mover.runtime.concurrent.ParallelTasks;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The nodes of the cluster, and membership changes of the directory and of namespaces. */
+public final class NodeRoutes {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeRoutes.class);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofHours(12);
+  private static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(10);
+  private static final int PROBE_CONCURRENCY = 256;
+
+  private record Member(NodeAddress node, GroupClient group) {}
+
+  /** What a membership change needs besides the promotion of its new node. */
+  @FunctionalInterface
+  private interface CompletionCheck {
+    boolean isComplete(GroupStatus status, GroupClient newMember) throws IOException;
+  }
+
+  private final RpcClient client;
+  private final DirectoryClient directory;
+  private final Topology topology;
+  private final List<String> directoryAddresses;
+
+  public NodeRoutes(
+      RpcClient client,
+      DirectoryClient directory,
+      Topology topology,
+      List<String> directoryAddresses) {
+    this.client = client;
+    this.directory = directory;
+    this.topology = topology;
+    this.directoryAddresses = directoryAddresses;
+  }
+
+  public List<ApiRoute> getRoutes() {
+    return List.of(
+        ApiRoute.forGet("/nodes", _ -> listNodes()),
+        ApiRoute.forPost(
+            "/namespaces/{namespace}/nodes", this::addStorageNode, "newNodeId", "newAddress"),
+        ApiRoute.forPost(
+            "/directory/nodes",
+            request -> addNode(request, directory.getGroupClient()),
+            "newNodeId",
+            "newAddress"),
+        ApiRoute.forPost("/nodes/{id}/remove", this::removeNode),
+        ApiRoute.forPost("/nodes/{id}/replace", this::replaceNode, "newNodeId", "newAddress"),
+        ApiRoute.forPost("/nodes/{id}/force-recover", this::forceRecovery, "acceptDataLoss"));
+  }
+
+  /** A heartbeat outlives its node, and a rolling restart must not mistake it for readiness. */
+  private Page<NodeView> listNodes() throws IOException {
+    List<NodeView> reported = NodeView.listNodes(directory.getClusterView());
+    Map<NodeView, NodeView> probed = new ConcurrentHashMap<>();
+    ParallelTasks.runAll(
+        reported.stream().filter(NodeView::ready).toList(),
+        PROBE_CONCURRENCY,
+        node -> probed.put(node, probeNode(node)));
+    return Page.ofAll(reported.stream().map(node -> probed.getOrDefault(node, node)));
+  }
+
+  private NodeView probeNode(NodeView node) {
+    Empty request = Empty.getDefaultInstance();
+    try {
+      return switch (NodeRole.valueOf(Ascii.toUpperCase(node.role()))) {
+        case GATEWAY -> node; // It has no internal port.
+        case COORDINATOR -> {
+          client.call(node.address(), NodeMetrics.GET_METRICS, request, PROBE_TIMEOUT);
+          yield node;
+        }
+        case DIRECTORY, STORAGE -> {
+          GroupStatus status =
+              client.call(node.address(), GroupMethods.GET_STATUS, request, PROBE_TIMEOUT);
+          yield node.withStatus(
+              status.getLeaderNodeId().equals(node.id()),
+              status.getPhase() == GroupStatus.Phase.READY);
+        }
+      };
+    } catch (RpcException e) {
+      LOGGER.debug("No status from {}", node.id(), e);
+      return node.withStatus(/* isLeader= */ false, /* isReady= */ false);
+    }
+  }
+
+  private Map<String, String> removeNode(ApiRequest request) throws IOException {
+    String nodeId = request.pathVariable();
+    RemoveMemberRequest removal = RemoveMemberRequest.newBuilder().setNodeId(nodeId).build();
+    findMember(nodeId).group().call(GroupMethods.REMOVE_MEMBER, removal, CALL_TIMEOUT);
+    DirectoryCalls.recordCompletedAction(directory, request, "node.remove", nodeId, "");
+    awaitRegistration(nodeId, false);
+    return Map.of("id", nodeId);
+  }
+
+  private Map<String, String> addStorageNode(ApiRequest request) throws IOException {
+    String name = request.pathVariable();
+    if (topology.refresh().getNamespacesList().stream()
+        .noneMatch(namespace -> namespace.getRecord().getName().equals(name))) {
+      throw HttpError.notFound("namespace '" + name + "' does not exist");
+    }
+    return addNode(request, topology.getClient(name));
+  }
+
+  /** Returns once the new node votes and holds every copy. */
+  private Map<String, String> addNode(ApiRequest request, GroupClient group) throws IOException {
+    NodeAddress newNode = parseNewNode(request.parameters());
+    group.call(
+        GroupMethods.REPLACE_MEMBER,
+        ReplaceMemberRequest.newBuilder().setNewNode(newNode).build(),
+        CALL_TIMEOUT);
+    DirectoryCalls.recordCompletedAction(
+        directory, request, "node.add", newNode.getNodeId(), "at " + newNode.getAddress());
+    awaitPromotion(
+        newNode,
+        (status, newMember) ->
+            status.getSupportedFeatureLevel() <= FeatureLevel.BASELINE
+                || newMember
+                        .call(
+                            GroupMethods.LIST_MISSING_DATA,
+                            Int64Value.of(status.getCommitIndex()),
+                            CALL_TIMEOUT)
+                        .getItemsCount()
+                    == 0);
+    awaitRegistration(newNode.getNodeId(), true);
+    return Map.of("id", newNode.getNodeId());
+  }
+
+  /** Returns once the new node votes and the old one is removed, so that the caller may stop it. */
+  private Map<String, String> replaceNode(ApiRequest request) throws IOException {
+    String nodeId = request.pathVariable();
+    NodeAddress newNode = parseNewNode(request.parameters());
+    GroupClient group = findGroup(nodeId, newNode);
+    group.call(
+        GroupMethods.REPLACE_MEMBER,
+        ReplaceMemberRequest.newBuilder().setOldNodeId(nodeId).setNewNode(newNode).build(),
+        CALL_TIMEOUT);
+    DirectoryCalls.recordCompletedAction(
+        directory,
+        request,
+        "node.replace",
+        nodeId,
+        "with " + newNode.getNodeId() + " at " + newNode.getAddress());
+    awaitPromotion(
+        newNode,
+        (status, _) ->
+            status.getMembersList().stream()
+                .noneMatch(
+                    member ->
+                        member.getNode().getNodeId().equals(nodeId)
+                            && !member.getDiskId().equals(status.getDiskId())));
+    return Map.of("id", nodeId);
+  }
+
+  /** Polls the new node, since an old member may never learn of the change. */
+  private void awaitPromotion(NodeAddress newNode, CompletionCheck check) throws IOException {
+    GroupClient newMember = new GroupClient(client, () -> List.of(newNode.getAddress()));
+    LongPoll.Query<Boolean> isComplete =
+        () -> {
+          GroupStatus status =
+              newMember.call(GroupMethods.GET_STATUS, Empty.getDefaultInstance(), CALL_TIMEOUT);
+          return status.getMembersList().stream()
+                  .anyMatch(member -> member.getVoter() && member.getNode().equals(newNode))
+              && check.isComplete(status, newMember);
+        };
+    if (!LongPoll.waitUntil(CATCH_UP_TIMEOUT, isComplete, Boolean::booleanValue)) {
+      throw HttpError.unavailable(
+          "node " + newNode.getNodeId() + " is still catching up; the change continues");
+    }
+  }
+
+  /** Waits briefly for the heartbeat after a change, so that the next placement knows of it. */
+  private void awaitRegistration(String nodeId, boolean isMember) {
+    try {
+      var _ =
+          LongPoll.waitUntil(
+              REGISTRATION_TIMEOUT,
+              () -> NodeView.listNodes(topology.refresh()),
+              nodes ->
+                  nodes.stream()
+                          .anyMatch(node -> node.id().equals(nodeId) && (node.ready() || !isMember))
+                      == isMember);
+    } catch (IOException e) {
+      LOGGER.debug("The directory has not confirmed the change of node {}", nodeId, e);
+    }
+  }
+
+  private Map<String, String> forceRecovery(ApiRequest request) throws IOException {
+    String nodeId = request.pathVariable();
+    if (!request.parameters().getBooleanOrDefault("acceptDataLoss", false)) {
+      throw HttpError.invalidArgument(
+          "field 'acceptDataLoss' must be true: if the node's disk was rolled back, acknowledged writes can be lost");
+    }
+    String address = findMember(nodeId).node().getAddress();
+    client.call(address, GroupMethods.FORCE_RECOVERY, Empty.getDefaultInstance(), CALL_TIMEOUT);
+    DirectoryCalls.recordCompletedAction(directory, request, "node.force-recover", nodeId, "");
+    return Map.of("id", nodeId);
+  }
+
+  /** Works without a directory majority, which a forced recovery may be about to restore. */
+  private Member findMember(String nodeId) throws HttpError {
+    try {
+      topology.refresh();
+      for (NodeAddress node : directory.getClusterView().getDirectoryMembersList()) {
+        if (node.getNodeId().equals(nodeId)) {
+          return new Member(node, directory.getGroupClient());
+        }
+      }
+      return findStorageMember(nodeId)
+          .orElseThrow(
+              () ->
+                  HttpError.notFound(
+                      "'" + nodeId + "' is not a member of the directory or of a namespace"));
+    } catch (RpcException e) {
+      return findStorageMember(nodeId)
+          .or(() -> probeDirectoryMembers(nodeId))
+          .orElseThrow(() -> HttpError.from(e));
+    }
+  }
+
+  /** A replacement that is resumed after it has finished names a node that is no member. */
+  private GroupClient findGroup(String oldNodeId, NodeAddress newNode) throws HttpError {
+    try {
+      return findMember(oldNodeId).group();
+    } catch (HttpError oldNodeError) {
+      try {
+        return findMember(newNode.getNodeId()).group();
+      } catch (HttpError _) {
+        throw oldNodeError;
+      }
+    }
+  }
+
+  private Optional<Member> findStorageMember(String nodeId) {
+    for (NamespaceStatus namespace : topology.getNamespaces()) {
+      for (NodeAddress node : namespace.getRecord().getMembersList()) {
+        if (node.getNodeId().equals(nodeId)) {
+          return Optional.of(new Member(node, topology.getClient(namespace.getRecord().getName())));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<Member> probeDirectoryMembers(String nodeId) {
+    for (String address : directoryAddresses) {
+      try {
+        NodeAddress node =
+            client
+                .call(address, GroupMethods.GET_STATUS, Empty.getDefaultInstance(), PROBE_TIMEOUT)
+                .getNode();
+        if (node.getNodeId().equals(nodeId)) {
+          return Optional.of(new Member(node, directory.getGroupClient()));
+        }
+      } catch (RpcException e) {
+        LOGGER.debug("No status from the directory member at {}", address, e);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static NodeAddress parseNewNode(Parameters parameters) throws HttpError {
+    String nodeId = parameters.getString("newNodeId");
+    String address = parameters.getString("newAddress");
+    try {
+      NodeConfig.validateIdentifier("newNodeId", nodeId);
+      Addresses.parse(address);
+    } catch (IllegalArgumentException e) {
+      throw HttpError.invalidArgument(String.valueOf(e.getMessage()));
+    }
+    return NodeAddress.newBuilder().setNodeId(nodeId).setAddress(address).build();
+  }
+}

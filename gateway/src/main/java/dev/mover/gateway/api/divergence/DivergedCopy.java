@@ -1,0 +1,153 @@
+package dev.mover.gateway.api.divergence;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.Empty;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.mover.gateway.http.HttpError;
+import dev.mover.protocol.CommandResult;
+import dev.mover.protocol.CopyId;
+import dev.mover.protocol.CopyIds;
+import dev.mover.protocol.DivergedEntry;
+import dev.mover.protocol.InspectRequest;
+import dev.mover.protocol.InspectResponse;
+import dev.mover.protocol.MoveRecord;
+import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.NodeAddress;
+import dev.mover.protocol.ReplicaReport;
+import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.namespace.ReclaimRules;
+import dev.mover.rpc.client.GroupClient;
+import dev.mover.rpc.service.NamespaceLocator;
+import dev.mover.rpc.client.RpcCall;
+import dev.mover.rpc.RpcException;
+import dev.mover.rpc.RpcMethod;
+import dev.mover.rpc.service.StorageMethods;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The old copy of a DIVERGED move, as one inspection of all its replicas found it. */
+record DivergedCopy(MoveRecord move, InspectResponse inspection, NamespaceLocator namespaces) {
+  /** For calls that read whole replicas. Keepalives detect a failed node sooner. */
+  private static final Duration BULK_TIMEOUT = Duration.ofHours(12);
+
+  private static final int FINGERPRINT_LENGTH = 16;
+
+  static DivergedCopy inspectSource(MoveRecord move, NamespaceLocator namespaces)
+      throws IOException {
+    InspectRequest request =
+        InspectRequest.newBuilder()
+            .setCopy(Copies.createId(move.getResourceId(), move.getSource().getEpoch()))
+            .setDepth(InspectRequest.Depth.DIGEST)
+            .build();
+    GroupClient source = namespaces.getClient(move.getSource().getNamespace());
+    // Fails quickly if the namespace has no leader, which the bulk timeout would not.
+    source.call(
+        StorageMethods.GET_COPIES,
+        CopyIds.newBuilder().addIds(request.getCopy()).build(),
+        Duration.ofSeconds(15));
+    return new DivergedCopy(
+        move, source.call(StorageMethods.INSPECT, request, BULK_TIMEOUT), namespaces);
+  }
+
+  CopyId getId() {
+    return inspection.getRecord().getId();
+  }
+
+  List<ReplicaReport> getReports() {
+    return inspection.getReportsList().stream()
+        .sorted(Comparator.comparing(ReplicaReport::getNodeId))
+        .toList();
+  }
+
+  /** Identifies the copy, its members, and every file of every replica. */
+  String computeFingerprint() {
+    Hasher hasher = Hashing.sha256().newHasher().putString(Copies.formatId(getId()), UTF_8);
+    for (ReplicaReport report : getReports()) {
+      hasher
+          .putString("\0" + report.getNodeId() + "\0", UTF_8)
+          .putBoolean(report.getCondition() == ReplicaReport.Condition.UNREACHABLE)
+          .putBytes(report.getFingerprint().toByteArray());
+    }
+    return hasher.hash().toString().substring(0, FINGERPRINT_LENGTH);
+  }
+
+  boolean matchesSeal(ReplicaReport report) {
+    return report.getCondition() == ReplicaReport.Condition.INTACT
+        && report.getVersion() == inspection.getRecord().getVersion()
+        && report.getDigest().equals(inspection.getRecord().getDigest());
+  }
+
+  static boolean hasFiles(ReplicaReport report) {
+    return !report.getFingerprint().isEmpty();
+  }
+
+  void listEntries(ReplicaReport replica, Consumer<DivergedEntry> consumer) throws IOException {
+    try (RpcCall<Empty> call = openCall(replica, StorageMethods.LIST_DIVERGED)) {
+      InputStream body = new BufferedInputStream(call.getResponseBody());
+      for (DivergedEntry entry; (entry = DivergedEntry.parseDelimitedFrom(body)) != null; ) {
+        consumer.accept(entry);
+      }
+    } catch (InvalidProtocolBufferException e) {
+      throw e.unwrapIOException();
+    }
+  }
+
+  /** Returns a call whose response body is the replica's export. The caller closes it. */
+  RpcCall<Empty> openExport(ReplicaReport replica) throws IOException {
+    return openCall(replica, StorageMethods.EXPORT_DIVERGED);
+  }
+
+  /** Deletes and unlinks the copy, unless a replica has changed since the inspection. */
+  void deleteIfUnchanged() throws IOException {
+    NamespaceCommand command =
+        NamespaceCommand.newBuilder()
+            .setCopy(getId())
+            .setResolve(NamespaceCommand.Resolve.newBuilder().addAllExpectedReports(getReports()))
+            .build();
+    CommandResult result = getSourceClient().call(StorageMethods.EXECUTE, command, BULK_TIMEOUT);
+    if (!result.getRejection().isEmpty() || !unlinkReplicas()) {
+      throw HttpError.refused(
+          "a replica changed or became unreachable during the operation, so it is kept; run 'move diff' again");
+    }
+  }
+
+  /** Returns whether every member has unlinked its replica. Each checks its files first. */
+  private boolean unlinkReplicas() throws IOException {
+    InspectRequest request = InspectRequest.newBuilder().setCopy(getId()).build();
+    return ReclaimRules.isUnlinked(
+        getSourceClient().call(StorageMethods.INSPECT, request, BULK_TIMEOUT).getReportsList());
+  }
+
+  private GroupClient getSourceClient() {
+    return namespaces.getClient(move.getSource().getNamespace());
+  }
+
+  private RpcCall<Empty> openCall(ReplicaReport replica, RpcMethod<CopyId, Empty> method)
+      throws IOException {
+    NodeAddress member =
+        namespaces.getMembers(move.getSource().getNamespace()).stream()
+            .filter(node -> node.getNodeId().equals(replica.getNodeId()))
+            .findAny()
+            .orElseThrow(
+                () ->
+                    HttpError.unavailable(
+                        "the address of node " + replica.getNodeId() + " is not known yet"));
+    RpcCall<Empty> call =
+        getSourceClient().getRpcClient().open(member.getAddress(), method, getId(), BULK_TIMEOUT);
+    try {
+      call.awaitResponse();
+      return call;
+    } catch (RpcException e) {
+      call.close();
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,202 @@
+package dev.mover.gateway.api.divergence;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import dev.mover.gateway.http.HttpError;
+import dev.mover.gateway.routing.Router;
+import dev.mover.git.proto.PushOutcome;
+import dev.mover.git.wire.GitRequests;
+import dev.mover.git.wire.PacketLines;
+import dev.mover.git.wire.PushRequest;
+import dev.mover.protocol.ReplicaReport;
+import dev.mover.protocol.routing.FailureReason;
+import dev.mover.rpc.client.RpcCall;
+import dev.mover.storage.spi.AccessException;
+import dev.mover.storage.spi.ResourceAccess;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.ObjectId;
+
+/**
+ * Saves a replica's differing refs with an ordinary atomic push to the current repository, so they
+ * are checked for connectivity and replicated like any other write. Repeating it changes nothing.
+ *
+ * <p>Only the digest of the sealed refs is recorded. The baseline is therefore a replica that still
+ * has that digest or, failing that, the current repository.
+ *
+ * @param baselineRefs values by ref name, which is a binary string
+ */
+record RepositoryRecovery(
+    DivergedCopy copy, Router router, String baseline, Map<String, String> baselineRefs)
+    implements ReplicaRecovery {
+  private static final Duration TRANSFER_ALLOWANCE = Duration.ofHours(1);
+  private static final Pattern ADVERTISED_REF = Pattern.compile("([0-9a-f]{40}) (refs/[^\0]+)");
+
+  static RepositoryRecovery loadBaseline(DivergedCopy copy, Router router) throws IOException {
+    for (ReplicaReport replica : copy.getReports()) {
+      if (copy.matchesSeal(replica)) {
+        Map<String, String> refs = readRefs(copy, replica, _ -> {});
+        // The digest does not cover dangling objects, so the move did not carry them.
+        refs.keySet().removeIf(name -> name.startsWith("dangling/"));
+        return new RepositoryRecovery(
+            copy, router, "the sealed refs, read from " + replica.getNodeId(), refs);
+      }
+    }
+    try {
+      return new RepositoryRecovery(
+          copy,
+          router,
+          "the current repository, since no replica has the sealed refs; later pushes appear too",
+          readCurrentRefs(router, copy.move().getResourceId()));
+    } catch (AccessException e) {
+      if (e.getReason() != FailureReason.NOT_FOUND) {
+        throw e;
+      }
+      return new RepositoryRecovery(
+          copy,
+          router,
+          "nothing, since no replica has the sealed refs and the repository is deleted",
+          Map.of());
+    }
+  }
+
+  @Override
+  public String describeBaseline() {
+    return baseline;
+  }
+
+  @Override
+  public void compareReplica(ReplicaReport replica, DiffView.Builder diff) throws IOException {
+    Map<String, String> refs =
+        readRefs(copy, replica, problem -> diff.addProblem(replica, problem));
+    for (String name : Sets.union(refs.keySet(), baselineRefs.keySet())) {
+      if (!Objects.equals(refs.get(name), baselineRefs.get(name))) {
+        diff.addRef(
+            new DiffView.RefView(
+                replica.getNodeId(),
+                PacketLines.decodeText(name),
+                refs.get(name),
+                baselineRefs.get(name)));
+      }
+    }
+  }
+
+  @Override
+  public Optional<SavedView> saveReplica(ReplicaReport replica) throws IOException {
+    Map<String, String> refs = readRefs(copy, replica, _ -> {});
+    refs.entrySet()
+        .removeIf(
+            ref ->
+                !ObjectId.isId(ref.getValue())
+                    || ref.getValue().equals(baselineRefs.get(ref.getKey())));
+    if (refs.isEmpty()) {
+      return Optional.empty();
+    }
+    String prefix = "refs/diverged/" + copy.computeFingerprint() + "/" + replica.getNodeId() + "/";
+    ByteString outcome =
+        sendPush(
+            output -> {
+              writeCommands(prefix, refs, output);
+              writePack(replica, output);
+            });
+    if (!outcome.isEmpty()) {
+      throw HttpError.refused(
+          "the refs of node "
+              + replica.getNodeId()
+              + " cannot be saved, so the old copy is kept: "
+              + PushOutcome.parseFrom(outcome).getRejectionsList().stream()
+                  .map(PushOutcome.Rejection::getReason)
+                  .toList());
+    }
+    return Optional.of(new SavedView(replica.getNodeId(), prefix + "*"));
+  }
+
+  private ByteString sendPush(ResourceAccess.RequestBody body) throws IOException {
+    try {
+      return router.writeWithAllowance(
+          copy.move().getResourceId(), GitRequests.encodePush(body), TRANSFER_ALLOWANCE);
+    } catch (AccessException e) {
+      throw switch (e.getReason()) {
+        case NOT_FOUND ->
+            HttpError.refused(
+                "repository "
+                    + copy.move().getResourceName()
+                    + " is deleted; restore it, or import a replica's path under a new name and discard the old copy");
+        case INVALID ->
+            HttpError.refused(
+                "the objects cannot be saved, so the old copy is kept: " + e.getMessage());
+        case FENCED, UNAVAILABLE, UNKNOWN_OUTCOME -> e;
+      };
+    }
+  }
+
+  private static void writeCommands(String prefix, Map<String, String> refs, OutputStream output)
+      throws IOException {
+    PushRequest.writeAtomicCommands(
+        Iterables.transform(
+            refs.entrySet(),
+            ref ->
+                new PushRequest.Command(
+                    ObjectId.zeroId(), ObjectId.fromString(ref.getValue()), prefix + ref.getKey())),
+        output);
+  }
+
+  private void writePack(ReplicaReport replica, OutputStream output) throws IOException {
+    try (RpcCall<Empty> export = copy.openExport(replica)) {
+      export.getResponseBody().transferTo(output);
+    }
+  }
+
+  private static Map<String, String> readRefs(
+      DivergedCopy copy, ReplicaReport replica, Consumer<String> problems) throws IOException {
+    Map<String, String> refs = new TreeMap<>();
+    copy.listEntries(
+        replica,
+        entry -> {
+          if (entry.getProblem().isEmpty()) {
+            refs.put(entry.getRefName().toString(ISO_8859_1), entry.getRefValue());
+          } else {
+            problems.accept(entry.getProblem());
+          }
+        });
+    return refs;
+  }
+
+  private static Map<String, String> readCurrentRefs(Router router, String resourceId)
+      throws IOException {
+    Map<String, String> refs = new TreeMap<>();
+    try (InputStream advertisement =
+        new BufferedInputStream(
+            router.read(resourceId, 0, GitRequests.encodeReceivePackAdvertisement()))) {
+      // The service line and the refs each end with a flush packet.
+      for (int section = 0; section < 2; section++) {
+        for (String line; (line = PacketLines.readLine(advertisement)) != null; ) {
+          Matcher ref = ADVERTISED_REF.matcher(line);
+          if (ref.lookingAt()) {
+            refs.put(ref.group(2), ref.group(1));
+          }
+        }
+      }
+    }
+    try (InputStream head = router.read(resourceId, 0, GitRequests.encodeGetHead())) {
+      refs.put(Constants.HEAD, "ref: " + new String(head.readAllBytes(), UTF_8));
+    }
+    return refs;
+  }
+}

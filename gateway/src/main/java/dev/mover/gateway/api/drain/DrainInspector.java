@@ -1,0 +1,131 @@
+package dev.mover.gateway.api.drain;
+
+import dev.mover.gateway.api.client.Coordinators;
+import dev.mover.gateway.api.client.DirectoryCalls;
+import dev.mover.directory.DirectoryClient;
+import dev.mover.directory.Topology;
+import dev.mover.protocol.ClusterView;
+import dev.mover.protocol.DirectoryQuery;
+import dev.mover.protocol.DrainFailure;
+import dev.mover.protocol.DrainRecord;
+import dev.mover.protocol.LiveMovesRequest;
+import dev.mover.protocol.MoveRecord;
+import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.NodeHeartbeat;
+import dev.mover.protocol.plan.DrainEvidence;
+import dev.mover.protocol.plan.DrainObservation;
+import dev.mover.protocol.plan.SweepPolicy;
+import dev.mover.runtime.concurrent.ParallelTasks;
+import dev.mover.runtime.config.Settings;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Collects the inputs of a drain's status. It needs no coordinator. Thread-safe. */
+public final class DrainInspector {
+  private static final int INLINE_FAILURE_COUNT = 100;
+  private static final int CONCURRENCY = 16;
+
+  private final DirectoryClient directory;
+  private final Topology topology;
+  private final Coordinators coordinators;
+  private final DrainEvidenceReader evidenceReader;
+
+  public DrainInspector(DirectoryClient directory, Topology topology, Coordinators coordinators) {
+
+    this.directory = directory;
+    this.topology = topology;
+    this.coordinators = coordinators;
+    this.evidenceReader = new DrainEvidenceReader(directory, topology);
+  }
+
+  DrainView describeDrain(DrainRecord drain) throws IOException {
+    return describeDrains(List.of(drain)).getFirst();
+  }
+
+  /** While resources move, the cost does not depend on their number. */
+  List<DrainView> describeDrains(List<DrainRecord> drains) throws IOException {
+    ClusterView reported = DirectoryCalls.checkNotLost(topology.refresh());
+    // The old copies of a drain that has ended may wait for a member of any namespace.
+    List<NamespaceStatus> namespaces =
+        topology.probeNamespaces(
+            reported,
+            name ->
+                drains.stream()
+                    .anyMatch(drain -> !isMoving(drain) || drain.getNamespace().equals(name)));
+    ClusterView cluster =
+        reported.toBuilder().clearNamespaces().addAllNamespaces(namespaces).build();
+    Map<DrainRecord, DrainView> views = new ConcurrentHashMap<>();
+    ParallelTasks.runAll(
+        drains, CONCURRENCY, drain -> views.put(drain, inspectDrain(drain, cluster)));
+    return drains.stream().map(views::get).toList();
+  }
+
+  private DrainView inspectDrain(DrainRecord drain, ClusterView cluster) throws IOException {
+    String name = drain.getNamespace();
+    Coordinators.Survey survey =
+        coordinators.surveyMoves(LiveMovesRequest.newBuilder().setSourceNamespace(name).build());
+    List<DrainFailure> failures = listFailures(name);
+    DrainObservation observation =
+        new DrainObservation(
+            drain,
+            cluster.getNamespacesList(),
+            survey.hasCoordinator(),
+            getSweepPolicy(cluster),
+            failures,
+            listWaitingMoves(name),
+            survey.moves().values(),
+            isMoving(drain) ? new DrainEvidence.None() : readEvidence(cluster, name),
+            System.currentTimeMillis());
+    return DrainView.from(
+        drain,
+        observation.computeStatus(),
+        failures,
+        drain.getActiveCount() == 0 ? List.of() : survey.moves().values());
+  }
+
+  private static boolean isMoving(DrainRecord drain) {
+    return drain.getState() == DrainRecord.State.RUNNING;
+  }
+
+  private DrainEvidence readEvidence(ClusterView cluster, String name) throws IOException {
+    for (NamespaceStatus status : cluster.getNamespacesList()) {
+      if (status.getRecord().getName().equals(name) && DrainEvidence.isReadable(status)) {
+        return evidenceReader.readEvidence(status.getRecord());
+      }
+    }
+    return new DrainEvidence.None();
+  }
+
+  private List<DrainFailure> listFailures(String namespace) throws IOException {
+    DirectoryQuery.Builder query =
+        DirectoryQuery.newBuilder().setDrainFailures(namespace).setLimit(INLINE_FAILURE_COUNT);
+    return directory.query(query.build()).getDrainFailuresList();
+  }
+
+  private List<MoveRecord> listWaitingMoves(String namespace) throws IOException {
+    List<MoveRecord> moves = new ArrayList<>();
+    for (MoveRecord.State state : List.of(MoveRecord.State.HELD, MoveRecord.State.DIVERGED)) {
+      DirectoryQuery.ListMoves.Builder filter =
+          DirectoryQuery.ListMoves.newBuilder().setState(state).setSourceNamespace(namespace);
+      directory.forEachPage(
+          DirectoryQuery.newBuilder().setMoves(filter).build(),
+          page -> moves.addAll(page.getMovesList()));
+    }
+    return moves;
+  }
+
+  /** The coordinators' setting decides, not the gateway's. A status needs no other period. */
+  private static SweepPolicy getSweepPolicy(ClusterView cluster) {
+    long retentionMillis =
+        cluster.getCoordinatorsList().stream()
+            .filter(NodeHeartbeat::hasOldCopyRetentionMillis)
+            .mapToLong(NodeHeartbeat::getOldCopyRetentionMillis)
+            .max()
+            .orElse(Settings.DEFAULTS.get(Settings.SWEEP_OLD_COPY_RETENTION).toMillis());
+    return new SweepPolicy(Duration.ofMillis(retentionMillis), Duration.ZERO, Duration.ZERO);
+  }
+}

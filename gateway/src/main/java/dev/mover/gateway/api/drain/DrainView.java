@@ -1,0 +1,99 @@
+package dev.mover.gateway.api.drain;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.google.common.base.Strings;
+import dev.mover.protocol.DrainFailure;
+import dev.mover.protocol.DrainRecord;
+import dev.mover.protocol.LiveMove;
+import dev.mover.protocol.plan.DrainEstimator;
+import dev.mover.protocol.plan.DrainStatus;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The JSON form of a drain.
+ *
+ * @param activeBytes the bytes that the unfinished moves have transferred
+ * @param bytesPerSecond the mean since the drain was started, resumed or updated; 0 unless it is
+ *     running
+ * @param estimatedRemainingMillis whole seconds; null unless the drain is running and can make
+ *     progress
+ * @param failureReason why the drain as a whole cannot complete, or null
+ */
+record DrainView(
+    String namespace,
+    DrainRecord.State state,
+    List<String> to,
+    int concurrency,
+    long maxBytesPerSecond,
+    long totalCount,
+    long remainingCount,
+    long activeCount,
+    long movedCount,
+    long failedCount,
+    long movedBytes,
+    long activeBytes,
+    long plannedBytes,
+    long bytesPerSecond,
+    @Nullable Long estimatedRemainingMillis,
+    long startedAtMillis,
+    long finishedAtMillis,
+    @Nullable String failureReason,
+    List<FailureView> failures,
+    @JsonUnwrapped DrainStatus status) {
+
+  record FailureView(String name, String reason, int attemptCount, boolean permanent) {
+    static FailureView from(DrainFailure failure) {
+      return new FailureView(
+          failure.getResourceName(),
+          failure.getReason(),
+          failure.getAttemptCount(),
+          failure.getPermanent());
+    }
+  }
+
+  static DrainView from(
+      DrainRecord drain,
+      DrainStatus status,
+      List<DrainFailure> failures,
+      Collection<LiveMove> liveMoves) {
+    long activeBytes = sumTransferredBytes(liveMoves);
+    return new DrainView(
+        drain.getNamespace(),
+        drain.getState(),
+        List.copyOf(drain.getDestinationsList()),
+        drain.getConcurrency(),
+        drain.getMaxBytesPerSecond(),
+        drain.getMovedCount() + drain.getRemainingCount(),
+        drain.getRemainingCount(),
+        drain.getActiveCount(),
+        drain.getMovedCount(),
+        drain.getFailedCount(),
+        drain.getMovedBytes(),
+        activeBytes,
+        drain.getPlannedBytes(),
+        DrainEstimator.computeBytesPerSecond(drain, activeBytes, System.currentTimeMillis()),
+        status.verdict() == DrainStatus.Verdict.BLOCKED && liveMoves.isEmpty()
+            ? null
+            : estimateRemainingMillis(drain, activeBytes),
+        drain.getStartedAtMillis(),
+        drain.getFinishedAtMillis(),
+        Strings.emptyToNull(drain.getFailureReason()),
+        failures.stream().map(FailureView::from).toList(),
+        status);
+  }
+
+  static long sumTransferredBytes(Collection<LiveMove> liveMoves) {
+    return liveMoves.stream().mapToLong(LiveMove::getTransferredBytes).sum();
+  }
+
+  private static @Nullable Long estimateRemainingMillis(DrainRecord drain, long activeBytes) {
+    if (drain.getState() != DrainRecord.State.RUNNING) {
+      return null;
+    }
+    long millis =
+        DrainEstimator.estimateRemainingMillis(drain, activeBytes, System.currentTimeMillis());
+    return Math.ceilDiv(millis, 1000) * 1000;
+  }
+}

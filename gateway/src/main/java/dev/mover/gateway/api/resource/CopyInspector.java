@@ -1,0 +1,86 @@
+package dev.mover.gateway.api.resource;
+
+import dev.mover.gateway.api.resource.ResourceView.CopyView;
+import dev.mover.gateway.api.resource.ResourceView.ReplicaView;
+import dev.mover.protocol.CopyId;
+import dev.mover.protocol.CopyIds;
+import dev.mover.protocol.CopyLocation;
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.CopyState;
+import dev.mover.protocol.InspectRequest;
+import dev.mover.protocol.InspectResponse;
+import dev.mover.protocol.ResourceRecord;
+import dev.mover.protocol.Route;
+import dev.mover.protocol.namespace.Copies;
+import dev.mover.rpc.client.GroupClient;
+import dev.mover.rpc.service.NamespaceLocator;
+import dev.mover.rpc.RpcException;
+import dev.mover.rpc.service.StorageMethods;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Describes a resource's copies as their namespaces record them. */
+final class CopyInspector {
+  private static final Duration RECORD_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(60);
+
+  private final NamespaceLocator namespaces;
+
+  CopyInspector(NamespaceLocator namespaces) {
+    this.namespaces = namespaces;
+  }
+
+  /** Leaves out deleted copies. A copy whose namespace does not answer has state UNKNOWN. */
+  ResourceView describeResource(ResourceRecord resource, boolean includeReplicas) {
+    List<CopyView> copies = new ArrayList<>();
+    boolean closed = resource.getClosed();
+    for (CopyLocation location : resource.getCopiesList()) {
+      Route route = location.getRoute();
+      InspectResponse response;
+      try {
+        response = inspectCopy(resource.getId(), location, includeReplicas);
+      } catch (RpcException e) {
+        copies.add(new CopyView(route.getNamespace(), route.getEpoch(), "UNKNOWN", 0, List.of()));
+        continue;
+      }
+      CopyRecord copy = response.getRecord();
+      if (Copies.isCurrent(copy)) {
+        closed = copy.getAttributes().getClosed();
+      }
+      if (hasFiles(copy)) {
+        List<ReplicaView> replicas =
+            response.getReportsList().stream().map(ReplicaView::from).toList();
+        copies.add(
+            new CopyView(
+                route.getNamespace(),
+                route.getEpoch(),
+                copy.getState().name(),
+                copy.getVersion(),
+                replicas));
+      }
+    }
+    return ResourceView.from(resource, closed, copies);
+  }
+
+  private InspectResponse inspectCopy(
+      String resourceId, CopyLocation location, boolean includeReplicas) throws RpcException {
+    Route route = location.getRoute();
+    GroupClient namespace = namespaces.getClient(route.getNamespace());
+    CopyId id = CopyId.newBuilder().setResourceId(resourceId).setEpoch(route.getEpoch()).build();
+    CopyRecord copy =
+        namespace
+            .call(
+                StorageMethods.GET_COPIES, CopyIds.newBuilder().addIds(id).build(), RECORD_TIMEOUT)
+            .getRecords(0);
+    // Only an inspection shows a replica that its member has kept of a DELETED copy.
+    return (hasFiles(copy) ? includeReplicas : location.getRole() == CopyLocation.Role.DIVERGED)
+        ? namespace.call(
+            StorageMethods.INSPECT, InspectRequest.newBuilder().setCopy(id).build(), FLUSH_TIMEOUT)
+        : InspectResponse.newBuilder().setRecord(copy).build();
+  }
+
+  private static boolean hasFiles(CopyRecord copy) {
+    return copy.getState() != CopyState.ABSENT && copy.getState() != CopyState.DELETED;
+  }
+}

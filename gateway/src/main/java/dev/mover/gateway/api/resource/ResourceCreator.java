@@ -1,0 +1,150 @@
+package dev.mover.gateway.api.resource;
+
+import dev.mover.gateway.api.request.ApiRequest;
+import dev.mover.gateway.api.client.DirectoryCalls;
+import dev.mover.directory.DirectoryClient;
+import dev.mover.gateway.http.HttpError;
+import dev.mover.protocol.CommandResult;
+import dev.mover.protocol.CopyId;
+import dev.mover.protocol.DirectoryCommand;
+import dev.mover.protocol.DirectoryCommand.ReserveName;
+import dev.mover.protocol.DirectoryResult;
+import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.ResourceRecord;
+import dev.mover.protocol.namespace.Copies;
+import dev.mover.rpc.service.NamespaceLocator;
+import dev.mover.rpc.RpcException;
+import dev.mover.rpc.service.StorageMethods;
+import dev.mover.runtime.failure.Failpoints;
+import dev.mover.runtime.concurrent.ParallelTasks;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates resources in batches: reserve the names, create the copies, commit the names. A failure
+ * after the first step leaves a reservation, which a coordinator commits or aborts.
+ */
+public final class ResourceCreator {
+  private static final Duration CREATE_TIMEOUT = Duration.ofSeconds(15);
+  private static final int CONCURRENCY = 128;
+
+  /** The progress of one resource; each step skips a creation that has failed. */
+  public static final class Creation {
+    private final ReserveName reservation;
+    private ResourceRecord resource = ResourceRecord.getDefaultInstance();
+    private @Nullable HttpError failure;
+
+    private Creation(ReserveName reservation) {
+      this.reservation = reservation;
+    }
+
+    String getName() {
+      return reservation.getName();
+    }
+
+    public ResourceRecord getResourceOrThrow() throws HttpError {
+      if (failure != null) {
+        throw failure;
+      }
+      return resource;
+    }
+
+    private void recordResult(DirectoryResult result) {
+      resource = result.getResource();
+      try {
+        DirectoryCalls.checkAccepted(result);
+      } catch (HttpError e) {
+        failure = e;
+      }
+    }
+  }
+
+  private final DirectoryClient directory;
+  private final NamespaceLocator namespaces;
+
+  public ResourceCreator(DirectoryClient directory, NamespaceLocator namespaces) {
+    this.directory = directory;
+    this.namespaces = namespaces;
+  }
+
+  public List<Creation> createResources(ApiRequest request, List<ReserveName> reservations)
+      throws IOException {
+    List<Creation> creations = reservations.stream().map(Creation::new).toList();
+    executeStep(
+        creations, creation -> request.createCommand().setReserveName(creation.reservation));
+    Failpoints.reach("gateway.after-reserve");
+    Map<String, HttpError> failuresByNamespace = new ConcurrentHashMap<>();
+    ParallelTasks.runAll(
+        creations,
+        CONCURRENCY,
+        creation -> {
+          if (creation.failure == null) {
+            creation.failure = createCopy(creation.resource, failuresByNamespace);
+          }
+        });
+    Failpoints.reach("gateway.after-create");
+    executeStep(
+        creations,
+        creation ->
+            request
+                .createCommand()
+                .setCommitCreate(
+                    DirectoryCommand.CommitCreate.newBuilder()
+                        .setResourceId(creation.resource.getId())));
+    return creations;
+  }
+
+  private void executeStep(
+      List<Creation> creations, Function<Creation, DirectoryCommand.Builder> commandFactory)
+      throws IOException {
+    List<Creation> pending =
+        creations.stream().filter(creation -> creation.failure == null).toList();
+    if (pending.isEmpty()) {
+      return;
+    }
+    List<DirectoryResult> results =
+        directory.executeAll(
+            pending.stream().map(commandFactory).map(DirectoryCommand.Builder::build).toList());
+    for (int index = 0; index < pending.size(); index++) {
+      pending.get(index).recordResult(results.get(index));
+    }
+  }
+
+  /** Returns the failure, if any. A batch waits for an unavailable namespace only once. */
+  private @Nullable HttpError createCopy(
+      ResourceRecord resource, Map<String, HttpError> failuresByNamespace) {
+    String namespace = resource.getRoute().getNamespace();
+    if (failuresByNamespace.containsKey(namespace)) {
+      return failuresByNamespace.get(namespace);
+    }
+    NamespaceCommand command =
+        NamespaceCommand.newBuilder()
+            .setCopy(
+                CopyId.newBuilder()
+                    .setResourceId(resource.getId())
+                    .setEpoch(resource.getRoute().getEpoch()))
+            .setCreate(
+                NamespaceCommand.Create.newBuilder()
+                    .setSpec(resource.getSpec())
+                    .setName(resource.getName()))
+            .build();
+    try {
+      CommandResult result =
+          namespaces.getClient(namespace).call(StorageMethods.EXECUTE, command, CREATE_TIMEOUT);
+      return Copies.isCurrent(result.getRecord()) || result.getRecord().hasSuccessor()
+          ? null
+          : HttpError.unavailable("the reservation of the name expired, please retry");
+    } catch (RpcException e) {
+      return failuresByNamespace.computeIfAbsent(
+          namespace,
+          _ ->
+              HttpError.unavailable(
+                  "namespace " + namespace + " is unavailable: " + e.getMessage()));
+    }
+  }
+}

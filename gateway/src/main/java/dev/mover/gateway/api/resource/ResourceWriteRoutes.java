@@ -1,0 +1,166 @@
+package dev.mover.gateway.api.resource;
+
+import dev.mover.gateway.api.request.ApiRequest;
+import dev.mover.gateway.api.request.ApiRoute;
+import dev.mover.gateway.api.client.DirectoryCalls;
+import dev.mover.directory.DirectoryClient;
+import dev.mover.gateway.auth.Authorizer;
+import dev.mover.gateway.auth.Scope;
+import dev.mover.gateway.auth.Tokens;
+import dev.mover.gateway.http.HttpError;
+import dev.mover.gateway.routing.Router;
+import dev.mover.git.wire.GitRequests;
+import dev.mover.protocol.Attributes;
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.DirectoryCommand;
+import dev.mover.protocol.ResourceKind;
+import dev.mover.protocol.ResourceRecord;
+import dev.mover.protocol.ResourceRoute;
+import dev.mover.protocol.WriteRequest;
+import dev.mover.protocol.WriterFence;
+import dev.mover.protocol.namespace.Admission;
+import dev.mover.protocol.routing.FailureReason;
+import dev.mover.storage.spi.AccessException;
+import java.io.IOException;
+import java.util.List;
+
+/** Operations that are versioned writes to one resource, and so follow it through a move. */
+public final class ResourceWriteRoutes {
+  record AttachmentView(String nbdUri, String exportName, long attachment) {}
+
+  private final DirectoryClient directory;
+  private final Authorizer authorizer;
+  private final Router router;
+  private final Tokens tokens;
+  private final NbdEndpoint nbdEndpoint;
+
+  public ResourceWriteRoutes(
+      DirectoryClient directory,
+      Authorizer authorizer,
+      Router router,
+      Tokens tokens,
+      NbdEndpoint nbdEndpoint) {
+    this.directory = directory;
+    this.authorizer = authorizer;
+    this.router = router;
+    this.tokens = tokens;
+    this.nbdEndpoint = nbdEndpoint;
+  }
+
+  public List<ApiRoute> getRoutes() {
+    return List.of(
+        ApiRoute.forPost("/repositories/set-head", this::setHead, "name", "branch", "force")
+            .withResourceScope(Scope.WRITE),
+        createCloseRoute("/repositories/delete", ResourceKind.REPOSITORY, /* closed= */ true),
+        createCloseRoute("/repositories/restore", ResourceKind.REPOSITORY, /* closed= */ false),
+        ApiRoute.forPost("/volumes/attach", this::attachVolume, "name")
+            .withResourceScope(Scope.WRITE),
+        ApiRoute.forPost("/volumes/attach-for-import", this::attachForImport, "name", "force")
+            .withResourceScope(Scope.WRITE),
+        ApiRoute.forPost("/volumes/attach-read-only", this::attachReadOnly, "name")
+            .withResourceScope(Scope.READ),
+        createCloseRoute("/volumes/close", ResourceKind.VOLUME, /* closed= */ true),
+        createCloseRoute("/volumes/reopen", ResourceKind.VOLUME, /* closed= */ false));
+  }
+
+  private ApiRoute createCloseRoute(String path, ResourceKind kind, boolean closed) {
+    return ApiRoute.forPost(path, request -> setClosed(request, kind, closed), "name")
+        .withResourceScope(Scope.ADMIN);
+  }
+
+  private ResourceView setHead(ApiRequest request) throws IOException {
+    String branch = request.parameters().getString("branch");
+    boolean force = request.parameters().getBooleanOrDefault("force", false);
+    ResourceRoute repository = resolveName(request, ResourceKind.REPOSITORY);
+    ResourceRecord resource = DirectoryCalls.getResource(directory, repository.getName());
+    if (!resource.getId().equals(repository.getId())) {
+      throw HttpError.refused(
+          "another repository has taken the name " + repository.getName() + "; repeat the request");
+    }
+    router.write(
+        repository.getId(),
+        WriterFence.getDefaultInstance(),
+        GitRequests.encodeSetHead(branch, force));
+    DirectoryCalls.recordCompletedAction(
+        directory, request, "repository.set-head", repository.getName(), branch);
+    return ResourceView.from(resource);
+  }
+
+  private ResourceView setClosed(ApiRequest request, ResourceKind kind, boolean closed)
+      throws IOException {
+    ResourceRoute resource = resolveName(request, kind);
+    CopyRecord copy = router.setClosed(resource, closed);
+    DirectoryCalls.recordCompletedAction(
+        directory, request, formatCloseAction(kind, closed), resource.getName(), "");
+    DirectoryCommand.SetClosed.Builder hint =
+        DirectoryCommand.SetClosed.newBuilder()
+            .setResourceId(resource.getId())
+            .setClosed(copy.getAttributes().getClosed())
+            .setVersion(copy.getVersion());
+    return ResourceView.from(
+        DirectoryCalls.executeOrThrow(directory, request.createCommand().setSetClosed(hint))
+            .getResource());
+  }
+
+  private static String formatCloseAction(ResourceKind kind, boolean closed) {
+    if (kind == ResourceKind.VOLUME) {
+      return closed ? "volume.close" : "volume.reopen";
+    }
+    return closed ? "repository.delete" : "repository.restore";
+  }
+
+  private AttachmentView attachVolume(ApiRequest request) throws IOException {
+    String resourceId = resolveName(request, ResourceKind.VOLUME).getId();
+    Attributes attributes =
+        router.updateAttributes(
+            resourceId, WriteRequest.Operation.ATTACH, WriterFence.getDefaultInstance());
+    return createExport(request, resourceId, Scope.WRITE, attributes.getFence().getAttachment());
+  }
+
+  /** Returns no export unless the audit log has recorded the import. */
+  private AttachmentView attachForImport(ApiRequest request) throws IOException {
+    boolean isForced = request.parameters().getBooleanOrDefault("force", false);
+    ResourceRoute volume = resolveName(request, ResourceKind.VOLUME);
+    Attributes attributes;
+    try {
+      attributes = router.attachForImport(volume.getId(), isForced);
+    } catch (AccessException e) {
+      if (e.getReason() != FailureReason.FENCED) {
+        throw e;
+      }
+      throw HttpError.refused(
+          "volume '%s' is attached, so nothing was imported; close and reopen it first, or pass --force to fence its client and replace its data"
+              .formatted(volume.getName()));
+    }
+    long attachment = attributes.getFence().getAttachment();
+    boolean isFirstAttachment = attachment == 1;
+    if (!isFirstAttachment && !isForced && Admission.hasClient(attributes)) {
+      throw HttpError.refused(
+          "the namespace of volume '%s' runs an older version, which cannot tell whether it was in use, so it was attached again but nothing was imported; pass --force to replace its data"
+              .formatted(volume.getName()));
+    }
+    DirectoryCalls.recordEvent(
+        directory,
+        request,
+        isFirstAttachment ? "volume.import" : "volume.overwrite",
+        volume.getName(),
+        isForced ? "forced" : "");
+    return createExport(request, volume.getId(), Scope.WRITE, attachment);
+  }
+
+  private AttachmentView attachReadOnly(ApiRequest request) throws IOException {
+    return createExport(request, resolveName(request, ResourceKind.VOLUME).getId(), Scope.READ, 0);
+  }
+
+  private AttachmentView createExport(
+      ApiRequest request, String resourceId, Scope scope, long attachment) {
+    String exportName =
+        tokens.encodeExportName(request.claims().deriveExport(scope, resourceId, attachment));
+    String uri = nbdEndpoint.formatUri(request.serverName(), exportName);
+    return new AttachmentView(uri, exportName, attachment);
+  }
+
+  private ResourceRoute resolveName(ApiRequest request, ResourceKind kind) throws IOException {
+    return authorizer.resolveName(request.claims(), kind, request.parameters().getString("name"));
+  }
+}

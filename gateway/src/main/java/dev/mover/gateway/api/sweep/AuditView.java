@@ -1,0 +1,42 @@
+package dev.mover.gateway.api.sweep;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.mover.protocol.ClusterView;
+import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.directory.Redundancy;
+import dev.mover.runtime.config.NodeRole;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON form of an audit: a dry run of the sweep, and the groups that lack members. */
+record AuditView(@JsonUnwrapped SweepView sweep, List<GroupView> underReplicated) {
+  /** {@code namespace} is null for the directory. */
+  record GroupView(
+      String role, @Nullable String namespace, int replicaCount, int configuredReplicaCount) {}
+
+  static AuditView from(SweepView sweep, ClusterView cluster) {
+    List<GroupView> groups = new ArrayList<>();
+    describeShortage(NodeRole.DIRECTORY, null, Redundancy.ofDirectory(cluster))
+        .ifPresent(groups::add);
+    for (NamespaceStatus status : cluster.getNamespacesList()) {
+      describeShortage(
+              NodeRole.STORAGE, status.getRecord().getName(), Redundancy.ofNamespace(status))
+          .ifPresent(groups::add);
+    }
+    return new AuditView(sweep, groups);
+  }
+
+  private static Optional<GroupView> describeShortage(
+      NodeRole role, @Nullable String namespace, Redundancy redundancy) {
+    return redundancy.isFull()
+        ? Optional.empty()
+        : Optional.of(
+            new GroupView(
+                role.toString(),
+                namespace,
+                redundancy.replicaCount(),
+                redundancy.configuredReplicaCount()));
+  }
+}

@@ -2,7 +2,7 @@ package dev.mover.cli.importer;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.mover.git.pack.SmallBlobScan;
+import dev.mover.git.pack.verify.SmallBlobScan;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileVisitOption;

@@ -2,9 +2,9 @@ package dev.mover.git.fetch;
 
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
-import dev.mover.git.pack.ObjectIdTable;
+import dev.mover.git.pack.object.ObjectIdTable;
 import dev.mover.git.pack.ObjectLocation;
-import dev.mover.git.pack.ObjectParser;
+import dev.mover.git.pack.object.ObjectParser;
 import dev.mover.git.pack.ObjectReader;
 import java.io.IOException;
 import java.util.ArrayDeque;

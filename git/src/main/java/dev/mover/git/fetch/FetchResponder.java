@@ -2,7 +2,7 @@ package dev.mover.git.fetch;
 
 import dev.mover.git.fetch.CommitGraph.Node;
 import dev.mover.git.pack.ObjectReader;
-import dev.mover.git.pack.PackSelection;
+import dev.mover.git.pack.write.PackSelection;
 import dev.mover.git.refs.Ref;
 import dev.mover.git.refs.RefState;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package dev.mover.git.fetch;
 
 import com.google.protobuf.ByteString;
-import dev.mover.git.pack.DeviceReadException;
+import dev.mover.git.pack.io.DeviceReadException;
 import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.WorkingMemory;
 import dev.mover.git.refs.RefState;

@@ -6,11 +6,11 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.mover.git.fetch.CommitGraph.Node;
-import dev.mover.git.pack.ObjectIdTable;
+import dev.mover.git.pack.object.ObjectIdTable;
 import dev.mover.git.pack.ObjectLocation;
-import dev.mover.git.pack.ObjectParser;
+import dev.mover.git.pack.object.ObjectParser;
 import dev.mover.git.pack.ObjectReader;
-import dev.mover.git.pack.PackSelection;
+import dev.mover.git.pack.write.PackSelection;
 import dev.mover.git.pack.ReachabilityBitmap;
 import dev.mover.git.pack.TreeWalker;
 import dev.mover.git.refs.RefRange;

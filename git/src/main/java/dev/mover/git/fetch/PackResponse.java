@@ -1,8 +1,8 @@
 package dev.mover.git.fetch;
 
 import dev.mover.git.pack.ObjectReader;
-import dev.mover.git.pack.PackPlan;
-import dev.mover.git.pack.PackWriter;
+import dev.mover.git.pack.write.PackPlan;
+import dev.mover.git.pack.write.PackWriter;
 import dev.mover.runtime.time.Deadline;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryPool;

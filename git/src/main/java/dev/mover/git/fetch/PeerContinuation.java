@@ -2,9 +2,9 @@ package dev.mover.git.fetch;
 
 import com.google.protobuf.ByteString;
 import dev.mover.git.pack.ObjectReader;
-import dev.mover.git.pack.PackPlan;
-import dev.mover.git.pack.PackSelection;
-import dev.mover.git.pack.PackWriter;
+import dev.mover.git.pack.write.PackPlan;
+import dev.mover.git.pack.write.PackSelection;
+import dev.mover.git.pack.write.PackWriter;
 import dev.mover.git.proto.ReadHeader;
 import dev.mover.storage.spi.ReadFallback;
 import java.io.BufferedOutputStream;

@@ -1,5 +1,7 @@
 package dev.mover.git.pack;
 
+import dev.mover.git.pack.io.ByteCursor;
+import dev.mover.git.pack.io.ByteSource;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -9,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Decodes git's delta format. Unlike JGit's decoder it rejects a delta that produces fewer bytes
  * than it declares, which stock git could not read back.
  */
-final class Delta {
+public final class Delta {
   /** The two sizes that start a delta fit in this many bytes. */
   static final int MAX_HEADER_BYTES = 16;
 
@@ -33,12 +35,12 @@ final class Delta {
   private int length;
 
   /** Parses the header; {@code bytes} may be only a prefix if the delta is not applied. */
-  Delta(byte[] bytes, ByteSource origin) throws IOException {
+  public Delta(byte[] bytes, ByteSource origin) throws IOException {
     this(bytes, bytes.length, null, origin);
   }
 
   /** Parses the header of a delta that is read from {@code input} while it is applied. */
-  Delta(InputStream input, ByteSource origin) throws IOException {
+  public Delta(InputStream input, ByteSource origin) throws IOException {
     this(new byte[STREAM_BUFFER_BYTES], 0, input, origin);
   }
 
@@ -53,11 +55,11 @@ final class Delta {
     this.resultBytes = readSize();
   }
 
-  long getBaseBytes() {
+  public long getBaseBytes() {
     return baseBytes;
   }
 
-  long getResultBytes() {
+  public long getResultBytes() {
     return resultBytes;
   }
 
@@ -71,7 +73,7 @@ final class Delta {
   }
 
   /** Streams the result. {@code base} must be retained. */
-  void applyTo(ByteSource base, ByteCursor baseCursor, OutputStream result) throws IOException {
+  public void applyTo(ByteSource base, ByteCursor baseCursor, OutputStream result) throws IOException {
     checkBaseSize(base.getSizeBytes());
     while (readInstruction()) {
       if (copies) {

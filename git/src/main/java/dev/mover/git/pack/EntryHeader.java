@@ -1,5 +1,7 @@
 package dev.mover.git.pack;
 
+import dev.mover.git.pack.io.ByteCursor;
+import dev.mover.git.pack.io.ByteSource;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_OFS_DELTA;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param baseOffset the offset of the base of an offset delta, otherwise -1
  * @param baseId the base of a ref delta
  */
-record EntryHeader(
+public record EntryHeader(
     long offset,
     int type,
     long sizeBytes,
@@ -28,7 +30,7 @@ record EntryHeader(
   private static final int MAX_SHIFT = 56;
 
   /** Reads the header at {@code offset} and leaves {@code cursor} at the compressed data. */
-  static EntryHeader read(ByteCursor cursor, ByteSource data, long offset) throws IOException {
+  public static EntryHeader read(ByteCursor cursor, ByteSource data, long offset) throws IOException {
     cursor.seek(data, offset);
     int current = cursor.readByte();
     int type = (current >> 4) & 7;
@@ -51,12 +53,12 @@ record EntryHeader(
     return new EntryHeader(offset, type, sizeBytes, baseOffset, baseId, cursor.getPosition());
   }
 
-  boolean isDelta() {
+  public boolean isDelta() {
     return type == OBJ_OFS_DELTA || type == OBJ_REF_DELTA;
   }
 
   /** Returns the offset of a delta's base in {@code pack}, or -1 if the pack lacks it. */
-  long findBaseOffset(PackData pack, ByteCursor indexCursor) throws IOException {
+  public long findBaseOffset(PackData pack, ByteCursor indexCursor) throws IOException {
     return baseId == null ? baseOffset : pack.findOffset(baseId, indexCursor);
   }
 

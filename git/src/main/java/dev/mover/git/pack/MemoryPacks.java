@@ -1,5 +1,6 @@
 package dev.mover.git.pack;
 
+import dev.mover.git.pack.io.ByteCursor;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;

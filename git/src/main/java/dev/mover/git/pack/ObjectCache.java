@@ -1,5 +1,6 @@
 package dev.mover.git.pack;
 
+import dev.mover.git.pack.object.GitObject;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,6 @@
 package dev.mover.git.pack;
 
+import dev.mover.git.pack.io.ByteCursor;
 import java.io.IOException;
 import org.eclipse.jgit.lib.AnyObjectId;
 import org.eclipse.jgit.lib.ObjectId;

@@ -1,5 +1,8 @@
 package dev.mover.git.pack;
 
+import dev.mover.git.pack.io.ByteCursor;
+import dev.mover.git.pack.object.GitObject;
+import dev.mover.git.pack.object.ObjectParser;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
@@ -117,7 +120,7 @@ public final class ObjectReader implements AutoCloseable {
   }
 
   /**
-   * Makes the reader, and any {@link PackWriter} that uses it, check each entry before its use.
+   * Makes the reader, and any {@code PackWriter} that uses it, check each entry before its use.
    * This needs the reverse index of each pack that is read.
    */
   public void enableEntryVerification() {
@@ -221,13 +224,13 @@ public final class ObjectReader implements AutoCloseable {
     packs.forEach(Pack::release);
   }
 
-  ByteCursor createCursor() {
+  public ByteCursor createCursor() {
     ByteCursor cursor = new ByteCursor();
     cursor.setProgressListener(progressListener);
     return cursor;
   }
 
-  Pack.ReverseIndex getReverseIndex(Pack pack) throws IOException {
+  public Pack.ReverseIndex getReverseIndex(Pack pack) throws IOException {
     Pack.ReverseIndex order = reverseIndexes.get(pack);
     if (order == null) {
       order = pack.getReverseIndex();
@@ -236,17 +239,17 @@ public final class ObjectReader implements AutoCloseable {
     return order;
   }
 
-  long getOffset(ObjectLocation location) throws IOException {
+  public long getOffset(ObjectLocation location) throws IOException {
     return location.pack().getOffset(location.position(), indexCursor);
   }
 
   /** Returns the total size of everything decoded so far, a measure of CPU time. */
-  long getDecodedBytes() {
+  public long getDecodedBytes() {
     return decodedBytes;
   }
 
   /** Decodes an entry. If {@code pack} is thin, its bases come from this reader's packs. */
-  GitObject readEntry(PackData pack, long entryOffset) throws IOException {
+  public GitObject readEntry(PackData pack, long entryOffset) throws IOException {
     long sourceId = pack.getData().getId();
     List<EntryHeader> deltas = new ArrayList<>();
     long offset = entryOffset;
@@ -284,7 +287,7 @@ public final class ObjectReader implements AutoCloseable {
   }
 
   /** Inflates an entry's data and leaves {@code cursor} at the end of the entry. */
-  byte[] inflateEntry(PackData pack, EntryHeader header, ByteCursor cursor) throws IOException {
+  public byte[] inflateEntry(PackData pack, EntryHeader header, ByteCursor cursor) throws IOException {
     reserveObject(pack, header.sizeBytes());
     byte[] content = new byte[(int) header.sizeBytes()];
     Inflater entryInflater = resetInflater();
@@ -294,14 +297,14 @@ public final class ObjectReader implements AutoCloseable {
   }
 
   /** Checks that the current zlib stream ends after exactly the size that the header declares. */
-  void finishEntry(EntryHeader header, long inflatedBytes, ByteCursor cursor) throws IOException {
+  public void finishEntry(EntryHeader header, long inflatedBytes, ByteCursor cursor) throws IOException {
     if (inflatedBytes != header.sizeBytes()
         || cursor.inflate(Objects.requireNonNull(inflater), excessByte, 1) != 0) {
       throw cursor.createFormatError("object size differs from the declared " + header.sizeBytes());
     }
   }
 
-  Inflater resetInflater() {
+  public Inflater resetInflater() {
     if (inflater == null) {
       inflater = new Inflater();
     } else {
@@ -311,7 +314,7 @@ public final class ObjectReader implements AutoCloseable {
   }
 
   /** Reads the header of an entry, and leaves {@code cursor} at its compressed data. */
-  EntryHeader readHeader(PackData pack, long offset, ByteCursor cursor) throws IOException {
+  public EntryHeader readHeader(PackData pack, long offset, ByteCursor cursor) throws IOException {
     if (verifiesEntries && pack instanceof Pack indexed && indexed.hasGitIndex()) {
       indexed.verifyEntry(offset, getReverseIndex(indexed), cursor, indexCursor);
     }

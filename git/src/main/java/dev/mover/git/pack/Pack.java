@@ -1,5 +1,7 @@
 package dev.mover.git.pack;
 
+import dev.mover.git.pack.io.ByteCursor;
+import dev.mover.git.pack.io.ByteSource;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.security.DigestOutputStream;
@@ -104,7 +106,7 @@ public final class Pack implements PackData {
    * Returns the position of {@code id}, or -1. A lookup tries every pack of a repository, so a pack
    * that is often searched in vain builds a filter.
    */
-  int findPosition(AnyObjectId id, ByteCursor cursor) throws IOException {
+  public int findPosition(AnyObjectId id, ByteCursor cursor) throws IOException {
     ObjectIdFilter currentFilter = findValue(filter);
     if (currentFilter != null) {
       return currentFilter.mightContain(id) ? searchIndex(id, cursor) : -1;
@@ -152,12 +154,12 @@ public final class Pack implements PackData {
     return -1;
   }
 
-  ObjectId getId(int position, ByteCursor cursor) throws IOException {
+  public ObjectId getId(int position, ByteCursor cursor) throws IOException {
     cursor.seek(index, idTableStart + (long) position * ID_BYTES);
     return ObjectId.fromRaw(cursor.readRawId());
   }
 
-  long getOffset(int position, ByteCursor cursor) throws IOException {
+  public long getOffset(int position, ByteCursor cursor) throws IOException {
     cursor.seek(index, offsetTableStart + (long) position * Integer.BYTES);
     int offset = cursor.readInt();
     if (offset >= 0) {
@@ -168,14 +170,14 @@ public final class Pack implements PackData {
     return ((long) cursor.readInt() << 32) | Integer.toUnsignedLong(cursor.readInt());
   }
 
-  int getEntryChecksum(int position, ByteCursor cursor) throws IOException {
+  public int getEntryChecksum(int position, ByteCursor cursor) throws IOException {
     long checksumTableStart = idTableStart + (long) objectCount * ID_BYTES;
     cursor.seek(index, checksumTableStart + (long) position * Integer.BYTES);
     return cursor.readInt();
   }
 
   /** Checks the entry at {@code offset} against the CRC-32 that the index records for it. */
-  void verifyEntry(long offset, ReverseIndex order, ByteCursor dataCursor, ByteCursor indexCursor)
+  public void verifyEntry(long offset, ReverseIndex order, ByteCursor dataCursor, ByteCursor indexCursor)
       throws IOException {
     int rank = order.findRank(offset);
     int expectedChecksum = getEntryChecksum(order.getPosition(rank), indexCursor);
@@ -186,7 +188,7 @@ public final class Pack implements PackData {
   }
 
   /** Checks the whole index against its SHA-1 trailer. */
-  void verifyIndex() throws IOException {
+  public void verifyIndex() throws IOException {
     if (!hasGitIndex()) {
       return;
     }
@@ -210,13 +212,13 @@ public final class Pack implements PackData {
     return findValue(bitmap);
   }
 
-  void cacheBitmap(ReachabilityBitmap newBitmap) {
+  public void cacheBitmap(ReachabilityBitmap newBitmap) {
     bitmap =
         CachedValue.create(
             newBitmap, Math.max(newBitmap.getHeapBytes(), CachedValue.MIN_EVICTABLE_BYTES));
   }
 
-  ReverseIndex getReverseIndex() throws IOException {
+  public ReverseIndex getReverseIndex() throws IOException {
     ReverseIndex cached = findValue(reverseIndex);
     return cached != null ? cached : buildReverseIndex();
   }
@@ -241,14 +243,14 @@ public final class Pack implements PackData {
   }
 
   /** The pack's entries in offset order. */
-  final class ReverseIndex {
+  public final class ReverseIndex {
     private final long[] entries;
 
     private ReverseIndex(long[] entries) {
       this.entries = entries;
     }
 
-    int findRank(long offset) throws IOException {
+    public int findRank(long offset) throws IOException {
       int found = Arrays.binarySearch(entries, offset << POSITION_BITS);
       int rank = found >= 0 ? found : -found - 1;
       if (rank == objectCount || getOffset(rank) != offset) {
@@ -258,13 +260,13 @@ public final class Pack implements PackData {
     }
 
     /** Returns the offset of an entry, or of the trailer if {@code rank} is the object count. */
-    long getOffset(int rank) {
+    public long getOffset(int rank) {
       return rank == objectCount
           ? data.getSizeBytes() - TRAILER_BYTES
           : entries[rank] >>> POSITION_BITS;
     }
 
-    int getPosition(int rank) {
+    public int getPosition(int rank) {
       return (int) (entries[rank] & ((1 << POSITION_BITS) - 1));
     }
   }

@@ -1,10 +1,12 @@
 package dev.mover.git.pack;
 
+import dev.mover.git.pack.io.ByteCursor;
+import dev.mover.git.pack.io.ByteSource;
 import java.io.IOException;
 import org.eclipse.jgit.lib.AnyObjectId;
 
 /** What decoding needs from a pack, which may not have an index yet. */
-interface PackData {
+public interface PackData {
   int HEADER_BYTES = 12;
   int TRAILER_BYTES = 20;
 

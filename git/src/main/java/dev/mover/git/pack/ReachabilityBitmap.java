@@ -29,7 +29,7 @@ public record ReachabilityBitmap(
   }
 
   /** Returns the {@link #packs} of a new bitmap, or none if the repository needs no bitmap. */
-  static List<Pack> selectPacks(ObjectReader reader) {
+  public static List<Pack> selectPacks(ObjectReader reader) {
     List<Pack> packs = reader.getPacks();
     return packs.stream()
         .filter(pack -> pack.getObjectCount() >= MIN_PACK_OBJECT_COUNT)

@@ -1,5 +1,7 @@
 package dev.mover.git.pack;
 
+import dev.mover.git.pack.object.GitObject;
+import dev.mover.git.pack.object.TreeDifference;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import java.io.IOException;

@@ -98,7 +98,7 @@ public final class WorkingMemory implements AutoCloseable {
   }
 
   /** Reserves {@code byteCount} for a cache or a pipeline, if the pool has memory to spare. */
-  boolean tryReserveBytes(long byteCount) {
+  public boolean tryReserveBytes(long byteCount) {
     if (byteCount <= prepaidBytes) {
       prepaidBytes -= byteCount;
       return true;

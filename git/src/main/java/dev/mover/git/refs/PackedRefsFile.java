@@ -3,8 +3,8 @@ package dev.mover.git.refs;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.io.CountingOutputStream;
-import dev.mover.git.pack.ByteCursor;
-import dev.mover.git.pack.ByteSource;
+import dev.mover.git.pack.io.ByteCursor;
+import dev.mover.git.pack.io.ByteSource;
 import dev.mover.runtime.file.DurableFiles;
 import java.io.BufferedOutputStream;
 import java.io.BufferedReader;

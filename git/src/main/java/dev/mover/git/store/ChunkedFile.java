@@ -1,6 +1,6 @@
 package dev.mover.git.store;
 
-import dev.mover.git.pack.ByteSource;
+import dev.mover.git.pack.io.ByteSource;
 import dev.mover.git.proto.FileChecksums;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;

@@ -2,9 +2,9 @@ package dev.mover.git.store;
 
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
-import dev.mover.git.pack.EntryPatcher;
+import dev.mover.git.pack.verify.EntryPatcher;
 import dev.mover.git.pack.Pack;
-import dev.mover.git.pack.StoredEntry;
+import dev.mover.git.pack.verify.StoredEntry;
 import dev.mover.git.proto.EntryList;
 import dev.mover.git.proto.SnapshotRequest;
 import dev.mover.storage.spi.SnapshotSource;

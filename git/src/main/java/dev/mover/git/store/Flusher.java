@@ -2,9 +2,9 @@ package dev.mover.git.store;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import dev.mover.git.pack.ConnectivityCheck;
+import dev.mover.git.pack.verify.ConnectivityCheck;
 import dev.mover.git.pack.Pack;
-import dev.mover.git.pack.PackMerger;
+import dev.mover.git.pack.write.PackMerger;
 import dev.mover.git.refs.PackedRefsPager;
 import dev.mover.git.refs.Ref;
 import dev.mover.git.refs.RefPager;

@@ -1,8 +1,8 @@
 package dev.mover.git.store;
 
 import com.google.common.base.Preconditions;
-import dev.mover.git.pack.ByteSource;
-import dev.mover.git.pack.MergeProof;
+import dev.mover.git.pack.io.ByteSource;
+import dev.mover.git.pack.verify.MergeProof;
 import dev.mover.git.pack.Pack;
 import dev.mover.git.proto.PackRecord;
 import dev.mover.runtime.file.DurableFiles;

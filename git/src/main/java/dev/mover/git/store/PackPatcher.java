@@ -2,7 +2,7 @@ package dev.mover.git.store;
 
 import com.google.common.collect.Lists;
 import com.google.common.io.ByteStreams;
-import dev.mover.git.pack.EntryPatcher;
+import dev.mover.git.pack.verify.EntryPatcher;
 import dev.mover.git.store.ChunkedFile.Chunk;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.storage.spi.CorruptCopyException;

@@ -1,8 +1,8 @@
 package dev.mover.git.store;
 
 import com.google.protobuf.ByteString;
-import dev.mover.git.pack.PackReceiver;
-import dev.mover.git.pack.ReceivedPack;
+import dev.mover.git.pack.receive.PackReceiver;
+import dev.mover.git.pack.receive.ReceivedPack;
 import dev.mover.git.proto.RepositoryChange;
 import dev.mover.git.refs.RefNames;
 import dev.mover.git.refs.RefState;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import dev.mover.git.pack.ConnectivityCheck;
+import dev.mover.git.pack.verify.ConnectivityCheck;
 import dev.mover.git.proto.Manifest;
 import dev.mover.git.proto.PackRecord;
 import dev.mover.git.refs.Ref;

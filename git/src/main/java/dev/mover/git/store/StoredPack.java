@@ -3,7 +3,7 @@ package dev.mover.git.store;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.mover.git.pack.Pack;
-import dev.mover.git.pack.PackMerger;
+import dev.mover.git.pack.write.PackMerger;
 import dev.mover.git.proto.FileChecksums;
 import dev.mover.git.proto.PackRecord;
 import java.io.BufferedOutputStream;

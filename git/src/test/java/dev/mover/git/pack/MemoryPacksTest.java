@@ -1,5 +1,7 @@
 package dev.mover.git.pack;
 
+import dev.mover.git.pack.io.ByteCursor;
+import dev.mover.git.pack.write.PackEncoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;

@@ -1,0 +1,144 @@
+package dev.mover.git.pack.verify;
+
+import dev.mover.git.pack.io.ByteCursor;
+import dev.mover.git.pack.object.GitObject;
+import dev.mover.git.pack.object.ObjectParser;
+import dev.mover.git.pack.ObjectReader;
+import dev.mover.git.pack.Pack;
+import dev.mover.git.pack.write.PackEncoder;
+import dev.mover.git.pack.PackLimits;
+import dev.mover.git.pack.object.TreeDifference;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.io.MoreFiles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.InflaterInputStream;
+import java.util.zip.ZipException;
+import org.eclipse.jgit.errors.CorruptObjectException;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.ObjectId;
+
+/**
+ * The objects that other programs wrote to a replica: loose objects, and those of unlisted packs.
+ */
+public final class ForeignObjects implements AutoCloseable {
+  private static final int MAX_OBJECT_COUNT = 1_000_000;
+  private static final int MAX_HEADER_BYTES = 32;
+  private static final Pattern LOOSE_HEADER = Pattern.compile("(commit|tree|blob|tag) \\d+\0");
+  private static final List<String> TYPE_NAMES = List.of("", "commit", "tree", "blob", "tag");
+
+  private final ObjectReader reader;
+  private final Map<ObjectId, Path> looseFiles = new HashMap<>();
+  private final Set<ObjectId> ids = new LinkedHashSet<>();
+
+  /** A loose object that does not match its id is left out and reported to {@code problems}. */
+  public ForeignObjects(Path objectDirectory, List<Pack> packs, Consumer<String> problems)
+      throws IOException {
+    for (int prefix = 0; prefix < 256; prefix++) {
+      addLooseObjects(objectDirectory.resolve("%02x".formatted(prefix)), problems);
+    }
+    PackLimits.checkLimit(
+        "the number of foreign objects",
+        ids.size() + packs.stream().mapToLong(Pack::getObjectCount).sum(),
+        MAX_OBJECT_COUNT);
+    reader = new ObjectReader(packs, List.of());
+    try {
+      ByteCursor cursor = new ByteCursor();
+      for (Pack pack : packs) {
+        for (int position = 0; position < pack.getObjectCount(); position++) {
+          ids.add(pack.getId(position, cursor));
+        }
+      }
+    } catch (IOException | RuntimeException e) {
+      reader.close();
+      throw e;
+    }
+  }
+
+  /** Returns the objects that no other foreign object refers to. */
+  public Set<ObjectId> findRoots() throws IOException {
+    Set<ObjectId> roots = new HashSet<>(ids);
+    for (ObjectId id : ids) {
+      ObjectParser.visitLinks(
+          readObject(id), TreeDifference.EMPTY_TREE, (link, _) -> roots.remove(link.copy()));
+    }
+    return roots;
+  }
+
+  /** Writes every object as one pack without deltas. */
+  public void writePack(OutputStream output) throws IOException {
+    MessageDigest checksum = Constants.newMessageDigest();
+    try (PackEncoder encoder = new PackEncoder(new DigestOutputStream(output, checksum), 0)) {
+      encoder.write(PackEncoder.encodePackHeader(ids.size()));
+      for (ObjectId id : ids) {
+        encoder.writeWholeObject(readObject(id));
+      }
+    }
+    output.write(checksum.digest());
+  }
+
+  @Override
+  public void close() {
+    reader.close();
+  }
+
+  private void addLooseObjects(Path directory, Consumer<String> problems) throws IOException {
+    for (Path file :
+        Files.isDirectory(directory) ? MoreFiles.listFiles(directory) : List.<Path>of()) {
+      String name = String.valueOf(directory.getFileName()) + file.getFileName();
+      if (ObjectId.isId(name)) {
+        ObjectId id = ObjectId.fromString(name);
+        try {
+          readLooseObject(file, id);
+          looseFiles.put(id, file);
+          ids.add(id);
+        } catch (CorruptObjectException | ZipException | EOFException e) {
+          problems.accept("loose object " + name + " is corrupt: " + e.getMessage());
+        }
+      }
+    }
+  }
+
+  private GitObject readObject(ObjectId id) throws IOException {
+    Path file = looseFiles.get(id);
+    return file == null ? reader.readObject(id) : readLooseObject(file, id);
+  }
+
+  @CanIgnoreReturnValue
+  private static GitObject readLooseObject(Path file, ObjectId id) throws IOException {
+    byte[] bytes;
+    try (InputStream input = new InflaterInputStream(Files.newInputStream(file))) {
+      bytes = input.readNBytes(PackLimits.MAX_DECODED_BYTES);
+      if (input.read() >= 0) {
+        throw new IOException(
+            "loose object " + id.name() + " exceeds " + PackLimits.MAX_DECODED_BYTES + " bytes");
+      }
+    }
+    Matcher header =
+        LOOSE_HEADER.matcher(
+            new String(bytes, 0, Math.min(bytes.length, MAX_HEADER_BYTES), ISO_8859_1));
+    if (!header.lookingAt() || id.compareTo(Constants.newMessageDigest().digest(bytes), 0) != 0) {
+      throw new CorruptObjectException("its content does not match its id");
+    }
+    return new GitObject(
+        TYPE_NAMES.indexOf(header.group(1)), Arrays.copyOfRange(bytes, header.end(), bytes.length));
+  }
+}

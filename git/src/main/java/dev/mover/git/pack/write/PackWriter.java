@@ -1,0 +1,228 @@
+package dev.mover.git.pack.write;
+
+import dev.mover.git.pack.io.ByteCursor;
+import dev.mover.git.pack.io.DeviceReadException;
+import dev.mover.git.pack.EntryHeader;
+import dev.mover.git.pack.object.GitObject;
+import dev.mover.git.pack.ObjectLocation;
+import dev.mover.git.pack.ObjectReader;
+import dev.mover.git.pack.Pack;
+import dev.mover.git.pack.PackData;
+import static org.eclipse.jgit.lib.Constants.OBJ_OFS_DELTA;
+import static org.eclipse.jgit.lib.Constants.OBJ_REF_DELTA;
+
+import dev.mover.storage.spi.CorruptCopyException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Predicate;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a pack by copying stored entries without recompressing them. A delta is reused if its base
+ * is in the new pack or the receiver has it; otherwise it gets a new base, or is written whole.
+ */
+public final class PackWriter {
+  /** The heap that offset deltas need for each object of the pack. */
+  public static final int OFFSET_BYTES_PER_OBJECT = Long.BYTES;
+
+  private static final int NO_ENTRY = -1;
+
+  /**
+   * Supplies the rest of a pack after a stored entry has turned out to be damaged or unreadable.
+   */
+  @FunctionalInterface
+  public interface EntryFallback {
+    EntryFallback NONE =
+        (damage, _, _) -> {
+          throw damage;
+        };
+
+    /** Writes what {@link #writeEntries} writes for {@code ids} from an intact replica. */
+    void writeEntries(IOException damage, List<? extends ObjectId> ids, OutputStream output)
+        throws IOException;
+  }
+
+  /** A merge, which may choose any occurrence of an object and needs an index of its output. */
+  interface Indexer {
+    @Nullable ObjectLocation findChosenEntry(ObjectId id);
+
+    void recordEntry(ObjectId id, long offset, int checksum);
+  }
+
+  private final ObjectReader reader;
+  private final PackPlan plan;
+  private final Predicate<ObjectId> receiverHas;
+  private final BitSet writtenEntries;
+  private final DeltaRebaser rebaser;
+  private final ByteCursor dataCursor = new ByteCursor();
+  private final ByteCursor indexCursor = new ByteCursor();
+
+  /** The offset of each written entry, or null if deltas name their bases by id. */
+  private final long @Nullable [] offsets;
+
+  private @Nullable Indexer indexer;
+
+  /** The output ends with part of an entry, so nothing can continue it. */
+  private boolean insideEntry;
+
+  /**
+   * Creates a writer that is used once.
+   *
+   * @param offsetDeltas whether to write offset deltas, which the receiver must support
+   * @param receiverHas selects the bases that a thin pack may omit
+   */
+  public PackWriter(
+      ObjectReader reader, PackPlan plan, boolean offsetDeltas, Predicate<ObjectId> receiverHas) {
+    this.reader = reader;
+    this.plan = plan;
+    this.receiverHas = receiverHas;
+    writtenEntries = new BitSet(plan.getObjectCount());
+    rebaser = new DeltaRebaser(reader, plan, this::findWrittenEntry);
+    offsets = offsetDeltas ? new long[plan.getObjectCount()] : null;
+  }
+
+  void setIndexer(Indexer indexer) {
+    this.indexer = indexer;
+  }
+
+  /** Writes the pack and returns its SHA-1 trailer. */
+  public byte[] writePack(OutputStream output, EntryFallback fallback) throws IOException {
+    MessageDigest checksum = Constants.newMessageDigest();
+    OutputStream content = new DigestOutputStream(output, checksum);
+    content.write(PackEncoder.encodePackHeader(plan.getObjectCount()));
+    writeEntries(content, fallback);
+    byte[] trailer = checksum.digest();
+    output.write(trailer);
+    return trailer;
+  }
+
+  /** Writes only the entries. Delta offsets are relative, so they are valid anywhere in a pack. */
+  public void writeEntries(OutputStream output, EntryFallback fallback) throws IOException {
+    try (PackEncoder encoder = new PackEncoder(output, PackData.HEADER_BYTES)) {
+      for (int index = 0; index < plan.getObjectCount(); index++) {
+        int unwrittenBase = writtenEntries.get(index) ? NO_ENTRY : tryWriteEntry(index, encoder);
+        if (unwrittenBase != NO_ENTRY) {
+          writeChain(new ArrayDeque<>(List.of(unwrittenBase, index)), encoder);
+        }
+      }
+    } catch (CorruptCopyException | DeviceReadException e) {
+      if (insideEntry) {
+        throw e;
+      }
+      fallback.writeEntries(e, listUnwrittenIds(), output);
+    }
+  }
+
+  private List<ObjectId> listUnwrittenIds() throws IOException {
+    List<ObjectId> ids = new ArrayList<>();
+    for (int index = 0; index < plan.getObjectCount(); index++) {
+      if (!writtenEntries.get(index)) {
+        ids.add(readId(plan.getPack(index), plan.getRank(index)));
+      }
+    }
+    return ids;
+  }
+
+  private void writeChain(Deque<Integer> chain, PackEncoder encoder) throws IOException {
+    while (!chain.isEmpty()) {
+      int unwrittenBase = tryWriteEntry(chain.element(), encoder);
+      if (unwrittenBase == NO_ENTRY) {
+        chain.pop();
+      } else if (chain.size() >= plan.getObjectCount()) {
+        throw dataCursor.createFormatError("delta chain is cyclic");
+      } else {
+        chain.push(unwrittenBase);
+      }
+    }
+  }
+
+  /** Writes an entry and returns {@link #NO_ENTRY}, or returns the base to write first. */
+  private int tryWriteEntry(int index, PackEncoder encoder) throws IOException {
+    Pack pack = plan.getPack(index);
+    int rank = plan.getRank(index);
+    Pack.ReverseIndex order = reader.getReverseIndex(pack);
+    EntryHeader header = reader.readHeader(pack, order.getOffset(rank), dataCursor);
+    ObjectId baseId = header.baseId();
+    int base = NO_ENTRY;
+    if (header.baseOffset() >= 0) {
+      int baseRank = order.findRank(header.baseOffset());
+      base = plan.findIndex(pack, baseRank);
+      baseId = base == NO_ENTRY || offsets == null ? readId(pack, baseRank) : null;
+    }
+    if (base == NO_ENTRY && baseId != null) {
+      base = findEntry(baseId);
+    }
+    if (base != NO_ENTRY && !writtenEntries.get(base)) {
+      return base;
+    }
+    boolean baseUnavailable = baseId != null && base == NO_ENTRY && !receiverHas.test(baseId);
+    GitObject whole = baseUnavailable ? reader.readEntry(pack, header.offset()) : null;
+    DeltaRebaser.NewDelta delta = whole == null ? null : rebaser.createDelta(index, header, whole);
+    long sizeBytes = header.sizeBytes();
+    if (delta != null) {
+      base = delta.baseIndex();
+      baseId = readId(plan.getPack(base), plan.getRank(base));
+      sizeBytes = delta.instructions().length;
+    }
+    long offset = encoder.getPosition();
+    insideEntry = true;
+    if (whole != null && delta == null) {
+      encoder.writeWholeObject(whole);
+    } else {
+      if (base != NO_ENTRY && offsets != null) {
+        encoder.beginEntry(OBJ_OFS_DELTA, sizeBytes);
+        encoder.writeBaseDistance(offset - offsets[base]);
+      } else if (baseId != null) {
+        encoder.beginEntry(OBJ_REF_DELTA, sizeBytes);
+        baseId.copyRawTo(encoder);
+      } else {
+        encoder.beginEntry(header.type(), sizeBytes);
+      }
+      if (delta != null) {
+        encoder.writeDeflated(delta.instructions());
+      } else {
+        dataCursor.copyTo(encoder, order.getOffset(rank + 1));
+      }
+    }
+    insideEntry = false;
+    recordEntry(index, offset, encoder.getEntryChecksum());
+    return NO_ENTRY;
+  }
+
+  private void recordEntry(int index, long offset, int checksum) throws IOException {
+    writtenEntries.set(index);
+    if (offsets != null) {
+      offsets[index] = offset;
+    }
+    if (indexer != null) {
+      indexer.recordEntry(readId(plan.getPack(index), plan.getRank(index)), offset, checksum);
+    }
+  }
+
+  private int findWrittenEntry(Pack pack, long offset) throws IOException {
+    int index = plan.findIndex(pack, reader.getReverseIndex(pack).findRank(offset));
+    return index != NO_ENTRY && writtenEntries.get(index) ? index : NO_ENTRY;
+  }
+
+  private int findEntry(ObjectId id) throws IOException {
+    ObjectLocation location = indexer != null ? indexer.findChosenEntry(id) : reader.findObject(id);
+    if (location == null) {
+      return NO_ENTRY;
+    }
+    int rank = reader.getReverseIndex(location.pack()).findRank(reader.getOffset(location));
+    return plan.findIndex(location.pack(), rank);
+  }
+
+  private ObjectId readId(Pack pack, int rank) throws IOException {
+    return pack.getId(reader.getReverseIndex(pack).getPosition(rank), indexCursor);
+  }
+}

@@ -166,7 +166,7 @@ Scripts covered the other modules.
 
 | Finding | Change |
 |---|---|
-| The destination compared its digest with the source's only in the round that committed an `Append` or `Verify`. If the coordinator missed that round's failure, the next round succeeded and the move could seal. No way for the digests to differ is known | Every round compares them; `CatchUpRoundTest` |
+| The destination compared its digest with the source's only in the round that committed an `Append` or `Verify`. If the coordinator missed that round's failure, the next round succeeded and the move could seal. No way for the digests to differ is known | Every round compares them; `TransferRoundTest` |
 | A flush and a snapshot each verified and merged small packs | `PackMerge`. A read error on a small pack now leaves it unmerged instead of failing the flush |
 | Four classes generated random ids, and two built the handler that halts on a failed thread | `RandomIds`, `ThreadFailures` |
 | `Replica` held both the record and the permits for its files | `ReplicaLock` |
@@ -174,7 +174,7 @@ Scripts covered the other modules.
 
 These remain:
 
-- The gateway's replay rules (`RoutedRequest`) and the destination's catch-up loop (`CatchUpRound`) are outside
+- The gateway's replay rules (`RoutedRequest`) and the destination's catch-up loop (`TransferRound`) are outside
   `protocol/`, so the simulator runs its own versions of them.
 - `MoveDriver` and the benchmark's `RetryPolicy` have their own backoff, with other limits than `Backoff`.
 - `PacketOutput` buffers pkt-lines for fetches, and shares only the length encoding with `PacketLines`.

@@ -37,8 +37,8 @@ The main class `Simulator` takes `--first-seed` and `--seed-count`; its `--repla
 
 The first 100,000 seeds had no safety violation and two moves that never ended, seeds 14440 and 54283. One
 coordinator recorded `Abort` at the source and crashed. Its rival still had a pinned source in its view, and
-retried `CatchUp` for ever. The wrong guess was that the records returned by commands always refresh a stale
-view: `CatchUp` returns only the destination's. A failed round now also reads the source.
+retried `TransferRound` for ever. The wrong guess was that the records returned by commands always refresh a stale
+view: `TransferRound` returns only the destination's. A failed round now also reads the source.
 
 After that fix, seeds 1 to 100,000 pass, with 748,078 seals, 197,363 pauses, 333,131 purges and 15.0 million
 writes (measured: 197 s on 8 cores of a shared machine).

@@ -1,7 +1,7 @@
 package dev.mover.coordinator;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.mover.protocol.CatchUpRequest;
+import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResult;
@@ -179,8 +179,8 @@ final class DrainDriver {
     }
   }
 
-  private synchronized CatchUpRequest getBandwidth() {
-    return CatchUpRequest.newBuilder()
+  private synchronized TransferRoundRequest getBandwidth() {
+    return TransferRoundRequest.newBuilder()
         .setBandwidthGroup(drain.getId())
         .setGroupMaxBytesPerSecond(drain.getMaxBytesPerSecond())
         .setMaxBytesPerSecond(scheduler.getBytesPerSecondPerDestination(drain))

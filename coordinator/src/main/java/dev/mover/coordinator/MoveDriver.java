@@ -2,7 +2,7 @@ package dev.mover.coordinator;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.mover.protocol.CatchUpRequest;
+import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.LiveMove;
 import dev.mover.protocol.MoveProgress;
@@ -34,7 +34,7 @@ final class MoveDriver {
 
   private final MoveRecord move;
   private final StepExecutor executor;
-  private final Supplier<CatchUpRequest> bandwidth;
+  private final Supplier<TransferRoundRequest> bandwidth;
   private final MoveProcedure procedure;
   private final Wakeup wakeup = new Wakeup();
   private final long startedAtMillis = System.currentTimeMillis();
@@ -45,12 +45,12 @@ final class MoveDriver {
   private String failure = "";
   private long retryDelayMillis;
 
-  /** {@code bandwidth} supplies the bandwidth fields of each CatchUp request. */
+  /** {@code bandwidth} supplies the bandwidth fields of each TransferRound request. */
   MoveDriver(
       MoveRecord move,
       MovePolicy policy,
       StepExecutor executor,
-      Supplier<CatchUpRequest> bandwidth) {
+      Supplier<TransferRoundRequest> bandwidth) {
     this.move = move;
     this.executor = executor;
     this.bandwidth = bandwidth;
@@ -183,8 +183,8 @@ final class MoveDriver {
     }
   }
 
-  private CatchUpRequest readBandwidth() {
-    CatchUpRequest request = bandwidth.get();
+  private TransferRoundRequest readBandwidth() {
+    TransferRoundRequest request = bandwidth.get();
     maxBytesPerSecond = request.getGroupMaxBytesPerSecond();
     return request;
   }

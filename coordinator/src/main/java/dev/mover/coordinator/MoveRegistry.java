@@ -2,7 +2,7 @@ package dev.mover.coordinator;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.mover.protocol.CatchUpRequest;
+import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.LiveMovesRequest;
 import dev.mover.protocol.LiveMovesResponse;
 import dev.mover.protocol.MoveRecord;
@@ -45,7 +45,7 @@ final class MoveRegistry implements Closeable {
    * @param onExit runs on another thread once the move has no driver
    */
   synchronized void startDriver(
-      MoveRecord move, Supplier<CatchUpRequest> bandwidth, Runnable onExit) {
+      MoveRecord move, Supplier<TransferRoundRequest> bandwidth, Runnable onExit) {
     if (closed) {
       return;
     }

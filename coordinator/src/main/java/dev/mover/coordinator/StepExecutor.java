@@ -2,7 +2,7 @@ package dev.mover.coordinator;
 
 import com.google.common.base.CaseFormat;
 import dev.mover.directory.DirectoryClient;
-import dev.mover.protocol.CatchUpRequest;
+import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
@@ -38,11 +38,11 @@ final class StepExecutor {
   }
 
   Reply executeStep(Step step) {
-    return executeStep(step, CatchUpRequest::getDefaultInstance);
+    return executeStep(step, TransferRoundRequest::getDefaultInstance);
   }
 
-  /** {@code bandwidth} supplies the bandwidth fields of a CatchUp request. */
-  Reply executeStep(Step step, Supplier<CatchUpRequest> bandwidth) {
+  /** {@code bandwidth} supplies the bandwidth fields of a TransferRound request. */
+  Reply executeStep(Step step, Supplier<TransferRoundRequest> bandwidth) {
     String name = getName(step);
     try {
       Failpoints.reach("coordinator.before." + name, getResourceId(step));
@@ -65,7 +65,7 @@ final class StepExecutor {
     return switch (step) {
       case Step.Execute execute -> formatOperation(execute.command().getOperationCase());
       case Step.UpdateDirectory update -> formatOperation(update.command().getOperationCase());
-      case Step.ReadCopy _, Step.CatchUp _, Step.AppendRemainder _, Step.Inspect _ ->
+      case Step.ReadCopy _, Step.TransferRound _, Step.AppendRemainder _, Step.Inspect _ ->
           step.getClass().getSimpleName();
     };
   }
@@ -75,7 +75,7 @@ final class StepExecutor {
     return switch (step) {
       case Step.Execute execute -> execute.command().getCopy().getResourceId();
       case Step.ReadCopy(_, CopyId copy) -> copy.getResourceId();
-      case Step.CatchUp(_, CopyId copy, _) -> copy.getResourceId();
+      case Step.TransferRound(_, CopyId copy, _) -> copy.getResourceId();
       case Step.AppendRemainder(_, CopyId copy, _) -> copy.getResourceId();
       case Step.Inspect(_, CopyId copy) -> copy.getResourceId();
       case Step.UpdateDirectory _ -> "";
@@ -86,7 +86,7 @@ final class StepExecutor {
     return CaseFormat.UPPER_UNDERSCORE.to(CaseFormat.UPPER_CAMEL, operation.name());
   }
 
-  private Reply sendStep(Step step, Supplier<CatchUpRequest> bandwidth) throws IOException {
+  private Reply sendStep(Step step, Supplier<TransferRoundRequest> bandwidth) throws IOException {
     return switch (step) {
       case Step.Execute(String namespace, NamespaceCommand command) ->
           new Reply.CopyReply(sendCommand(namespace, command));
@@ -94,7 +94,7 @@ final class StepExecutor {
         CopyRecord record = storage.readCopies(namespace, List.of(copy)).getFirst();
         yield new Reply.CopyReply(CommandResult.newBuilder().setRecord(record).build());
       }
-      case Step.CatchUp(String namespace, CopyId copy, long gateTimeoutMillis) ->
+      case Step.TransferRound(String namespace, CopyId copy, long gateTimeoutMillis) ->
           sendRound(
               namespace,
               bandwidth.get().toBuilder().setCopy(copy).setGateTimeoutMillis(gateTimeoutMillis),
@@ -127,9 +127,9 @@ final class StepExecutor {
             namespace, StorageMethods.EXECUTE, command, StorageClient.FAILOVER_TIMEOUT);
   }
 
-  private Reply sendRound(String namespace, CatchUpRequest.Builder request, Duration timeout)
+  private Reply sendRound(String namespace, TransferRoundRequest.Builder request, Duration timeout)
       throws IOException {
     return new Reply.TransferReply(
-        storage.callLeader(namespace, StorageMethods.CATCH_UP, request.build(), timeout));
+        storage.callLeader(namespace, StorageMethods.TRANSFER_ROUND, request.build(), timeout));
   }
 }

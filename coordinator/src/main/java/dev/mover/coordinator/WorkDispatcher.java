@@ -1,6 +1,6 @@
 package dev.mover.coordinator;
 
-import dev.mover.protocol.CatchUpRequest;
+import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.MoveRecord;
@@ -105,7 +105,7 @@ final class WorkDispatcher implements Closeable {
       } else if (move.getState() != MoveRecord.State.QUEUED
           || move.getCancelRequested()
           || singleMoveCount++ < MAX_SINGLE_MOVES) {
-        moves.startDriver(move, CatchUpRequest::getDefaultInstance, () -> {});
+        moves.startDriver(move, TransferRoundRequest::getDefaultInstance, () -> {});
       }
     }
     hasQueuedMoves = singleMoveCount > MAX_SINGLE_MOVES;

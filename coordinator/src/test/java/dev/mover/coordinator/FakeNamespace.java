@@ -4,8 +4,8 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import dev.mover.directory.DirectoryClient;
-import dev.mover.protocol.CatchUpRequest;
-import dev.mover.protocol.CatchUpResponse;
+import dev.mover.protocol.TransferRoundRequest;
+import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
@@ -52,7 +52,7 @@ final class FakeNamespace implements Closeable {
     this.name = name;
     server = RpcServer.start("127.0.0.1:0", secret);
     server.register(StorageMethods.EXECUTE, this::executeCommand);
-    server.register(StorageMethods.CATCH_UP, this::runRound);
+    server.register(StorageMethods.TRANSFER_ROUND, this::runRound);
     server.register(StorageMethods.LIST_COPIES, _ -> listCopies());
     server.register(StorageMethods.RECONCILE, _ -> ReconcileResponse.getDefaultInstance());
     server.register(
@@ -114,9 +114,9 @@ final class FakeNamespace implements Closeable {
         .build();
   }
 
-  private CatchUpResponse runRound(CatchUpRequest request) throws InterruptedException {
+  private TransferRoundResponse runRound(TransferRoundRequest request) throws InterruptedException {
     requestedBytesPerSecond = request.getMaxBytesPerSecond();
-    CatchUpResponse.Builder response = CatchUpResponse.newBuilder();
+    TransferRoundResponse.Builder response = TransferRoundResponse.newBuilder();
     if (unreadableResourceIds.contains(request.getCopy().getResourceId())) {
       response.setFailure("no source replica is intact").setFailureIsPermanent(true);
     } else if (transfersBlocked) {

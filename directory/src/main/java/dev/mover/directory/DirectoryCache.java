@@ -39,7 +39,7 @@ public final class DirectoryCache implements Closeable {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
   private final DirectoryClient directory;
-  private final RouteTable routes = new RouteTable();
+  private final RouteIndex routes = new RouteIndex();
   private final Set<String> revokedTokenIds = ConcurrentHashMap.newKeySet();
   private final PeriodicTask updateTask;
   private volatile boolean loaded;

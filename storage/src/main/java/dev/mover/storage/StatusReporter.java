@@ -17,7 +17,7 @@ final class StatusReporter {
 
   private final String namespace;
   private final NamespaceGroup group;
-  private final IncarnationGate gate;
+  private final IncarnationCheck incarnationCheck;
   private final NamespaceState state;
   private final ReplicaSet replicas;
   private final ReplicaRepairer repairer;
@@ -32,14 +32,14 @@ final class StatusReporter {
   StatusReporter(
       String namespace,
       NamespaceGroup group,
-      IncarnationGate gate,
+      IncarnationCheck incarnationCheck,
       NamespaceState state,
       ReplicaSet replicas,
       ReplicaRepairer repairer,
       DiskSpace diskSpace) {
     this.namespace = namespace;
     this.group = group;
-    this.gate = gate;
+    this.incarnationCheck = incarnationCheck;
     this.state = state;
     this.replicas = replicas;
     this.repairer = repairer;
@@ -65,7 +65,7 @@ final class StatusReporter {
         .setIncarnationId(status.incarnationId())
         .setEstablished(state.isEstablished())
         .setDirectoryId(state.getRecords().getBackup().getDirectoryId())
-        .setVerdict(gate.getVerdict())
+        .setVerdict(incarnationCheck.getVerdict())
         .setLeader(status.leader())
         .setReady(status.ready())
         .addAllMembers(status.members())

@@ -45,7 +45,7 @@ import dev.mover.storage.replica.StorageMetrics;
 import dev.mover.storage.spi.ResourceStore;
 import dev.mover.storage.state.NamespaceState;
 import dev.mover.storage.state.RetainedLog;
-import dev.mover.storage.transfer.CatchUpService;
+import dev.mover.storage.transfer.TransferRoundService;
 import dev.mover.storage.transfer.ChangeFeed;
 import dev.mover.storage.transfer.DelayProbes;
 import dev.mover.storage.transfer.RelayService;
@@ -93,7 +93,7 @@ public final class StorageNode implements Closeable {
   private final ReplicaRepairer repairer;
   private final SnapshotService snapshots;
   private final NamespaceState state;
-  private final IncarnationGate gate;
+  private final IncarnationCheck incarnationCheck;
   private final InspectionService inspector;
   private final ReplicaReclaimer reclaimer;
   private final PayloadCollector payloadCollector;
@@ -136,11 +136,11 @@ public final class StorageNode implements Closeable {
     payloadCollector = new PayloadCollector(group, payloads, diskSpace, state::getDurableIndex);
     reads = new ReadService(group, state, replicas);
     readBatcher = new ReadBatcher(reads, replicas);
-    gate =
-        new IncarnationGate(
+    incarnationCheck =
+        new IncarnationCheck(
             config.namespace(), dataDirectory, state::isEstablished, Ticker.systemTicker());
     reporter =
-        new StatusReporter(config.namespace(), group, gate, state, replicas, repairer, diskSpace);
+        new StatusReporter(config.namespace(), group, incarnationCheck, state, replicas, repairer, diskSpace);
   }
 
   /** Starts the node. The caller holds the lock on the data directory and owns the RPC objects. */
@@ -162,7 +162,7 @@ public final class StorageNode implements Closeable {
     DurableFiles.enableGroupSync(config.dataDirectory());
     StorageNode node = new StorageNode(config, stores, client, namespaces);
     node.group.attachLog(RaftLog.start(RaftOptions.fromConfig(config), node.state, server, client));
-    server.setCallGuard(node.gate::checkCall);
+    server.setCallGuard(node.incarnationCheck::checkCall);
     node.registerMethods(server, secret);
     node.startTasks(reportSink);
     server.register(StorageMethods.ERASE_LOG, id -> node.eraseLog(id.getValue(), eraser));
@@ -186,7 +186,7 @@ public final class StorageNode implements Closeable {
   private synchronized Empty eraseLog(String incarnationId, LogEraser eraser) throws IOException {
     if (group.getStatus().incarnationId().equals(incarnationId)) {
       eraser.begin(layout.listEntries());
-      gate.acceptVerdict(IncarnationVerdict.FENCED);
+      incarnationCheck.acceptVerdict(IncarnationVerdict.FENCED);
       close();
       eraser.eraseFiles();
     }
@@ -244,8 +244,8 @@ public final class StorageNode implements Closeable {
     server.register(StorageMethods.READ_BACKUP, queries::readBackup);
     server.register(StorageMethods.LIST_PENDING_DELETIONS, queries::listPendingDeletions);
     server.register(
-        StorageMethods.CATCH_UP,
-        new CatchUpService(group, state, replicas, relays, namespaces, diskSpace)::handleCatchUp);
+        StorageMethods.TRANSFER_ROUND,
+        new TransferRoundService(group, state, replicas, relays, namespaces, diskSpace)::handleTransferRound);
     server.register(StorageMethods.INSPECT, reports::inspectCopy);
     server.register(StorageMethods.RECONCILE, reconciliation::reconcileNamespace);
     server.register(
@@ -303,8 +303,8 @@ public final class StorageNode implements Closeable {
               adjustIntervals(frequentTasks);
               diskSpace.refresh();
               reporter.sampleLatency();
-              reportSink.send(reporter.createReport(), gate::acceptVerdict);
-              if (gate.getVerdict() == IncarnationVerdict.UNDECIDED) {
+              reportSink.send(reporter.createReport(), incarnationCheck::acceptVerdict);
+              if (incarnationCheck.getVerdict() == IncarnationVerdict.UNDECIDED) {
                 group
                     .getPeers()
                     .forEach(peer -> Thread.startVirtualThread(() -> fetchVerdict(peer)));
@@ -314,7 +314,7 @@ public final class StorageNode implements Closeable {
 
   private void fetchVerdict(NodeAddress peer) {
     try {
-      gate.acceptPeerReport(
+      incarnationCheck.acceptPeerReport(
           group
               .getClient()
               .call(
@@ -344,7 +344,7 @@ public final class StorageNode implements Closeable {
             interval,
             interval,
             () -> {
-              if (group.getStatus().ready() && gate.isOpen()) {
+              if (group.getStatus().ready() && incarnationCheck.isOpen()) {
                 action.run();
               }
             }));

@@ -46,7 +46,7 @@ final class MoveCommands extends CommandSupport {
           String destination,
       @Option(
               names = "--hold",
-              description = "Keep catching up without cutover until 'move release'.")
+              description = "Keep transferring changes without cutover until 'move release'.")
           boolean hold,
       @Option(names = "--wait", description = WAIT_DESCRIPTION) boolean wait)
       throws IOException {

@@ -38,7 +38,7 @@ final class FailpointCatalog {
       List.of(
           "Pin",
           "Stage",
-          "CatchUp",
+          "TransferRound",
           "Pause",
           "AppendRemainder",
           "Resume",

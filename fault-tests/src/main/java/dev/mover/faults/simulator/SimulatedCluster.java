@@ -141,12 +141,12 @@ final class SimulatedCluster {
         CopyRecord record = getNamespace(name).getLog().getRecord(id);
         respond.accept(new Reply.CopyReply(CommandResult.newBuilder().setRecord(record).build()));
       }
-      case Step.CatchUp(String name, CopyId id, _) ->
-          new SimulatedCatchUp(
+      case Step.TransferRound(String name, CopyId id, _) ->
+          new SimulatedTransferRound(
                   this, getNamespace(name).getLog(), id, /* appendOnly= */ false, respond)
               .performNextAction();
       case Step.AppendRemainder(String name, CopyId id, _) ->
-          new SimulatedCatchUp(
+          new SimulatedTransferRound(
                   this, getNamespace(name).getLog(), id, /* appendOnly= */ true, respond)
               .performNextAction();
       case Step.Inspect(String name, CopyId id) ->

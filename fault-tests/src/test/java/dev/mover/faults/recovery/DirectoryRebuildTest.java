@@ -28,7 +28,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 final class DirectoryRebuildTest extends RecoveryTestBase {
   /** A move stops at each of these, in the coordinator that outlives the directory. */
   private static final List<String> MOVE_FAILPOINTS =
-      Stream.of("Pin", "Stage", "CatchUp", "Seal", "Activate", "Retire")
+      Stream.of("Pin", "Stage", "TransferRound", "Seal", "Activate", "Retire")
           .map(step -> "coordinator.before." + step)
           .toList();
 

@@ -38,7 +38,7 @@ class MoveInterleavingTest extends ScheduleTestBase {
   }
 
   @Test
-  void anAttachmentBetweenTheLastCatchUpAndSealMovesWithTheVolume() throws IOException {
+  void anAttachmentBetweenTheLastTransferRoundAndSealMovesWithTheVolume() throws IOException {
     TestResource volume = createResource(Kind.VOLUME);
     try (ResourceConnection oldAttachment = volume.connectWriter(1)) {
       volume.writeKey(oldAttachment, volume.allocateKey());

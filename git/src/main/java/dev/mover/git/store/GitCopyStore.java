@@ -1,7 +1,7 @@
 package dev.mover.git.store;
 
 import com.google.protobuf.ByteString;
-import dev.mover.git.fetch.ReadService;
+import dev.mover.git.fetch.UploadPackService;
 import dev.mover.git.proto.Manifest;
 import dev.mover.git.proto.WriteHeader;
 import dev.mover.git.wire.GitRequests;
@@ -157,7 +157,7 @@ final class GitCopyStore implements BufferingCopyStore {
   public void read(InputStream request, OutputStream response, ReadFallback fallback)
       throws IOException {
     try (AppliedState.View view = openView()) {
-      new ReadService(view.state().refState(), view.reader(), fallback)
+      new UploadPackService(view.state().refState(), view.reader(), fallback)
           .serveRead(request, response);
     } catch (UncheckedIOException e) {
       throw e.getCause();
@@ -168,7 +168,7 @@ final class GitCopyStore implements BufferingCopyStore {
   public Optional<ByteString> tryReadFromMemory(long minimumVersion, ByteString request) {
     RepositoryState state = applied.getState();
     return mismatch == null && state.versionedDigest().version() >= minimumVersion
-        ? ReadService.tryAdvertiseFromMemory(state.refState(), request)
+        ? UploadPackService.tryAdvertiseFromMemory(state.refState(), request)
         : Optional.empty();
   }
 

@@ -27,10 +27,10 @@ import java.util.List;
  * The next step of a move, as a pure function of a {@link MoveView}.
  *
  * <pre>
- * Pin + Stage → CatchUp… → Seal → Activate → CommitMove → Retire → RecordRetired
- *                          └ rejected: Pause → AppendRemainder → Seal | Resume → CatchUp…
+ * Pin + Stage → TransferRound… → Seal → Activate → CommitMove → Retire → RecordRetired
+ *                          └ rejected: Pause → AppendRemainder → Seal | Resume → TransferRound…
  * before Seal: Abort → Discard → AbortMove
- * lost source:      [Stage → CatchUp… from an old copy →] Recover → CommitMove | Discard → AbortMove
+ * lost source:      [Stage → TransferRound… from an old copy →] Recover → CommitMove | Discard → AbortMove
  * lost destination: Abort → AbortMove | already sealed: CommitMove
  * </pre>
  *
@@ -113,7 +113,7 @@ final class MovePlanner {
     return Plan.runStep(
         copy.getState() == CopyState.ABSENT
             ? createStage(move.getRecoverySource())
-            : new Step.CatchUp(destination.namespace(), destination.id(), 0));
+            : new Step.TransferRound(destination.namespace(), destination.id(), 0));
   }
 
   private Plan planPreparation() {
@@ -137,7 +137,7 @@ final class MovePlanner {
   private Plan planTransfer() {
     if (!view.caughtUp() || !Copies.isVerified(view.destination())) {
       Step round =
-          new Step.CatchUp(
+          new Step.TransferRound(
               destination.namespace(),
               destination.id(),
               move.getHold() ? 0 : view.gateTimeoutMillis());

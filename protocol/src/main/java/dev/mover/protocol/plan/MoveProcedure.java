@@ -1,6 +1,6 @@
 package dev.mover.protocol.plan;
 
-import dev.mover.protocol.CatchUpResponse;
+import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
@@ -74,7 +74,7 @@ public final class MoveProcedure {
     discardAttempted |= command.hasDiscard();
     switch (reply) {
       case Reply.CopyReply(CommandResult result) -> acceptResult(command, result, nowMillis);
-      case Reply.TransferReply(CatchUpResponse response) -> acceptRound(response, nowMillis);
+      case Reply.TransferReply(TransferRoundResponse response) -> acceptRound(response, nowMillis);
       case Reply.DirectoryReply(DirectoryResult result) -> {
         failure = result.getRejection();
         if (result.hasMove() || result.getNotFound()) {
@@ -83,7 +83,7 @@ public final class MoveProcedure {
       }
       case Reply.Failure(String message) -> {
         failure = message;
-        if (step instanceof Step.CatchUp
+        if (step instanceof Step.TransferRound
             || step instanceof Step.AppendRemainder
             || command.hasStage()) {
           acceptTransferFailure(nowMillis);
@@ -199,7 +199,7 @@ public final class MoveProcedure {
     source = record;
   }
 
-  private void acceptRound(CatchUpResponse response, long nowMillis) {
+  private void acceptRound(TransferRoundResponse response, long nowMillis) {
     if (response.hasRecord()) {
       acceptCopy(response.getRecord(), nowMillis);
     }

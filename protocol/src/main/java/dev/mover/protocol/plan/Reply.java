@@ -1,6 +1,6 @@
 package dev.mover.protocol.plan;
 
-import dev.mover.protocol.CatchUpResponse;
+import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.InspectResponse;
@@ -10,7 +10,7 @@ public sealed interface Reply {
   /** The reply to Execute and ReadCopy. */
   record CopyReply(CommandResult result) implements Reply {}
 
-  record TransferReply(CatchUpResponse response) implements Reply {}
+  record TransferReply(TransferRoundResponse response) implements Reply {}
 
   record InspectReply(InspectResponse response) implements Reply {}
 

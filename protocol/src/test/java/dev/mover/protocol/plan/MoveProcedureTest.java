@@ -3,7 +3,7 @@ package dev.mover.protocol.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.mover.protocol.CatchUpResponse;
+import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.MoveRecord;
 import org.junit.jupiter.api.Test;
@@ -20,7 +20,7 @@ final class MoveProcedureTest {
             "PIN",
             "STAGE",
             "UPDATE_MOVE",
-            "CATCH_UP",
+            "TRANSFER_ROUND",
             "SEAL",
             "ACTIVATE",
             "COMMIT_MOVE",
@@ -41,7 +41,7 @@ final class MoveProcedureTest {
   void resumesWritersWhenThePauseBudgetElapses() {
     pauseSource();
     cluster.nowMillis += 501;
-    assertThat(cluster.runMove(procedure)).startsWith("RESUME", "CATCH_UP", "SEAL");
+    assertThat(cluster.runMove(procedure)).startsWith("RESUME", "TRANSFER_ROUND", "SEAL");
   }
 
   @Test
@@ -49,7 +49,7 @@ final class MoveProcedureTest {
     pauseSource();
     cluster.unreachableNamespaces.add("ns-2");
     assertThat(cluster.runMove(procedure, 4))
-        .containsExactly("APPEND", "RESUME", "CATCH_UP", "READ", "CATCH_UP", "READ");
+        .containsExactly("APPEND", "RESUME", "TRANSFER_ROUND", "READ", "TRANSFER_ROUND", "READ");
   }
 
   @Test
@@ -66,7 +66,7 @@ final class MoveProcedureTest {
     cluster.updateFirstCopy(command -> command.getAbortBuilder().setMoveEpoch(2));
     cluster.unreachableNamespaces.add("ns-2");
     assertThat(cluster.runMove(procedure))
-        .containsExactly("CATCH_UP", "CATCH_UP", "READ", "DISCARD", "ABORT_MOVE");
+        .containsExactly("TRANSFER_ROUND", "TRANSFER_ROUND", "READ", "DISCARD", "ABORT_MOVE");
   }
 
   @Test
@@ -109,17 +109,17 @@ final class MoveProcedureTest {
   }
 
   @Test
-  void keepsCatchingUpWhileHeld() {
+  void repeatsTransferRoundsWhileHeld() {
     cluster.runMove(procedure);
     MoveRecord heldMove = cluster.beginMove("ns-1", true);
     MoveProcedure held = cluster.createProcedure(heldMove);
-    assertThat(cluster.runMove(held)).endsWith("CATCH_UP", "UPDATE_MOVE");
-    assertThat(cluster.runMove(held)).containsExactly("CATCH_UP");
+    assertThat(cluster.runMove(held)).endsWith("TRANSFER_ROUND", "UPDATE_MOVE");
+    assertThat(cluster.runMove(held)).containsExactly("TRANSFER_ROUND");
     held.acceptMove(
         cluster
             .updateDirectory(command -> command.getReleaseMoveBuilder().setMoveId(heldMove.getId()))
             .getMove());
-    assertThat(cluster.runMove(held)).startsWith("CATCH_UP", "SEAL").endsWith("RECORD_RETIRED");
+    assertThat(cluster.runMove(held)).startsWith("TRANSFER_ROUND", "SEAL").endsWith("RECORD_RETIRED");
   }
 
   @Test
@@ -134,7 +134,7 @@ final class MoveProcedureTest {
 
   @Test
   void countsTheCutoverFromThePauseInMemory() {
-    CatchUpResponse response = CatchUpResponse.newBuilder().setGateClosedMillis(30).build();
+    TransferRoundResponse response = TransferRoundResponse.newBuilder().setGateClosedMillis(30).build();
     procedure.acceptReply(
         planFirstRound(procedure), new Reply.TransferReply(response), cluster.nowMillis);
     cluster.runMove(procedure);
@@ -143,9 +143,9 @@ final class MoveProcedureTest {
         .isEqualTo(cluster.nowMillis - 30);
   }
 
-  private Step.CatchUp planFirstRound(MoveProcedure newProcedure) {
+  private Step.TransferRound planFirstRound(MoveProcedure newProcedure) {
     cluster.runMove(newProcedure, 1);
-    return (Step.CatchUp) ((Plan.Run) newProcedure.planNext(cluster.nowMillis)).steps().getFirst();
+    return (Step.TransferRound) ((Plan.Run) newProcedure.planNext(cluster.nowMillis)).steps().getFirst();
   }
 
   private void pauseSource() {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Attributes;
-import dev.mover.protocol.CatchUpResponse;
+import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
@@ -213,7 +213,7 @@ final class ScriptedCluster {
       case Step.ReadCopy(String namespace, CopyId id) ->
           new Reply.CopyReply(
               CommandResult.newBuilder().setRecord(getCopy(namespace, id.getEpoch())).build());
-      case Step.CatchUp(String namespace, CopyId id, _) -> transferChanges(namespace, id);
+      case Step.TransferRound(String namespace, CopyId id, _) -> transferChanges(namespace, id);
       case Step.AppendRemainder(String namespace, CopyId id, _) -> transferChanges(namespace, id);
       case Step.Inspect(String namespace, CopyId id) -> {
         CopyRecord copy = getCopy(namespace, id.getEpoch());
@@ -256,7 +256,7 @@ final class ScriptedCluster {
         .setAttributes(source.getAttributes());
     CopyRecord record = namespaces.get(namespace).apply(verify.build()).getRecord();
     return new Reply.TransferReply(
-        CatchUpResponse.newBuilder().setRecord(record).setCaughtUp(true).build());
+        TransferRoundResponse.newBuilder().setRecord(record).setCaughtUp(true).build());
   }
 
   private ReplicaReport createReport(String namespace, CopyRecord copy) {
@@ -285,7 +285,7 @@ final class ScriptedCluster {
       case Step.Execute execute -> execute.command().getOperationCase().name();
       case Step.UpdateDirectory update -> update.command().getOperationCase().name();
       case Step.ReadCopy _ -> "READ";
-      case Step.CatchUp _ -> "CATCH_UP";
+      case Step.TransferRound _ -> "TRANSFER_ROUND";
       case Step.AppendRemainder _ -> "APPEND";
       case Step.Inspect _ -> "INSPECT";
     };

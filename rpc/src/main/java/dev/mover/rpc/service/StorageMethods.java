@@ -4,8 +4,8 @@ import dev.mover.rpc.RpcMethod;
 import com.google.protobuf.Empty;
 import com.google.protobuf.StringValue;
 import dev.mover.protocol.AccessResponse;
-import dev.mover.protocol.CatchUpRequest;
-import dev.mover.protocol.CatchUpResponse;
+import dev.mover.protocol.TransferRoundRequest;
+import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyIds;
@@ -49,8 +49,8 @@ public final class StorageMethods {
       new RpcMethod<>(
           "storage.readBackup", ReadBackupRequest.parser(), ReadBackupResponse.parser());
 
-  public static final RpcMethod<CatchUpRequest, CatchUpResponse> CATCH_UP =
-      new RpcMethod<>("storage.catchUp", CatchUpRequest.parser(), CatchUpResponse.parser());
+  public static final RpcMethod<TransferRoundRequest, TransferRoundResponse> TRANSFER_ROUND =
+      new RpcMethod<>("storage.catchUp", TransferRoundRequest.parser(), TransferRoundResponse.parser());
   public static final RpcMethod<InspectRequest, InspectResponse> INSPECT =
       new RpcMethod<>("storage.inspect", InspectRequest.parser(), InspectResponse.parser());
   public static final RpcMethod<ReconcileRequest, ReconcileResponse> RECONCILE =

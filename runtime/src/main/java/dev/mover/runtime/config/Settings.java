@@ -58,7 +58,7 @@ public final class Settings {
           "move.pauseBudget",
           "750ms",
           SettingParsers::parsePositiveDuration,
-          "Time after which a move's first pause is given up and the move catches up again.");
+          "Time after which a move's first pause is given up and transfer rounds resume.");
   public static final Setting<Duration> DRAIN_STALL_TIMEOUT =
       define(
           "drain.stallTimeout",

@@ -23,7 +23,7 @@ import java.util.List;
  * Runs a {@link BulkCopyProcedure} on the destination's leader. A later attempt reuses the bytes
  * that an earlier one has verified.
  */
-final class BulkCopyService implements CatchUpRound.BulkCopier {
+final class BulkCopyService implements TransferRound.BulkCopier {
   private final NamespaceGroup group;
   private final NamespaceLocator namespaces;
   private final RelayService relays;

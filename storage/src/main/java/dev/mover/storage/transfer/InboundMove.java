@@ -1,8 +1,8 @@
 package dev.mover.storage.transfer;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.mover.protocol.CatchUpRequest;
-import dev.mover.protocol.CatchUpResponse;
+import dev.mover.protocol.TransferRoundRequest;
+import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.GetChangesResponse;
 import dev.mover.protocol.namespace.Copies;
@@ -23,11 +23,11 @@ final class InboundMove {
   private final int receiverCount;
   private final GetChangesRequest changesRequest;
   private final Convergence convergence = new Convergence();
-  private volatile CatchUpRequest request;
+  private volatile TransferRoundRequest request;
   private volatile long totalBytes;
 
   InboundMove(
-      CopyRecord record, GroupClient sourceClient, int receiverCount, CatchUpRequest request) {
+      CopyRecord record, GroupClient sourceClient, int receiverCount, TransferRoundRequest request) {
     sourceNamespace = record.getPredecessor().getNamespace();
     this.receiverCount = receiverCount;
     this.sourceClient = sourceClient;
@@ -70,17 +70,17 @@ final class InboundMove {
   }
 
   /** Returns the coordinator's latest request. */
-  CatchUpRequest getRequest() {
+  TransferRoundRequest getRequest() {
     return request;
   }
 
-  void setRequest(CatchUpRequest latestRequest) {
+  void setRequest(TransferRoundRequest latestRequest) {
     request = latestRequest;
   }
 
   /** A coordinator of version 0.1.0 sends only this destination's share, which then limits all. */
   BandwidthLimit getBandwidthLimit() {
-    CatchUpRequest latest = request;
+    TransferRoundRequest latest = request;
     return BandwidthLimit.newBuilder()
         .setGroup(latest.getBandwidthGroup())
         .setSourceNamespace(sourceNamespace)
@@ -91,8 +91,8 @@ final class InboundMove {
         .build();
   }
 
-  CatchUpResponse.Builder createResponse() {
-    return CatchUpResponse.newBuilder()
+  TransferRoundResponse.Builder createResponse() {
+    return TransferRoundResponse.newBuilder()
         .setTransferredBytes(convergence.getTransferredBytes())
         .setCannotConverge(convergence.cannotConverge())
         .setTotalBytes(totalBytes)

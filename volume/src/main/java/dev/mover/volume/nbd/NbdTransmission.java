@@ -46,7 +46,7 @@ final class NbdTransmission {
   private final PayloadMemory memory;
   private final Semaphore window = new Semaphore(WINDOW_BYTES);
   private final VolumeReader reader;
-  private final ReadBatcher readBatcher;
+  private final ReadMerger readMerger;
 
   /** Null for a read-only export. */
   private final SessionRegistry.@Nullable Writer writer;
@@ -68,7 +68,7 @@ final class NbdTransmission {
     this.barrier = barrier;
     this.memory = memory;
     this.reader = reader;
-    readBatcher = new ReadBatcher(reader);
+    readMerger = new ReadMerger(reader);
     this.writer = writer;
   }
 
@@ -166,7 +166,7 @@ final class NbdTransmission {
     MemoryReservation reservation = memory.reserve(getPayloadBytes(request));
     CompletableFuture<NbdReply> result =
         request.command() == CMD_READ
-            ? readBatcher
+            ? readMerger
                 .submitRead(request.offset(), request.length())
                 .thenApply(data -> NbdReply.ofData(request, data, negotiation.structuredReplies()))
             : readExtents(request);

@@ -47,7 +47,7 @@ class NbdBatchingTest extends AbstractNbdTest {
     for (int index = 0; index < REQUEST_COUNT; index++) {
       assertChunk(results.get(index), index);
     }
-    assertThat(access.getReadCount()).isLessThanOrEqualTo(ReadBatcher.MAX_BATCHES_IN_FLIGHT + 1);
+    assertThat(access.getReadCount()).isLessThanOrEqualTo(ReadMerger.MAX_BATCHES_IN_FLIGHT + 1);
   }
 
   @Test
@@ -75,8 +75,8 @@ class NbdBatchingTest extends AbstractNbdTest {
   }
 
   private List<CompletableFuture<ByteString>> submitReadsWhileStorageIsBlocked() {
-    ReadBatcher batcher =
-        new ReadBatcher(new VolumeReader(access, exports.get(READ_ONLY_EXPORT_NAME), null));
+    ReadMerger batcher =
+        new ReadMerger(new VolumeReader(access, exports.get(READ_ONLY_EXPORT_NAME), null));
     List<CompletableFuture<ByteString>> results = new ArrayList<>();
     access.runWhileBlocked(
         () -> {

@@ -2,8 +2,8 @@ package dev.mover.storage.transfer;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import dev.mover.protocol.CatchUpRequest;
-import dev.mover.protocol.CatchUpResponse;
+import dev.mover.protocol.TransferRoundRequest;
+import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
@@ -17,8 +17,8 @@ import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
 import java.time.Duration;
 
-/** Serves a coordinator's catch-up requests on the destination's leader. */
-public final class CatchUpService {
+/** Serves a coordinator's requests for transfer rounds on the destination's leader. */
+public final class TransferRoundService {
   private final NamespaceGroup group;
   private final NamespaceState state;
   private final ReplicaSet replicas;
@@ -26,11 +26,11 @@ public final class CatchUpService {
   private final SourceBandwidth bandwidth;
   private final NamespaceLocator namespaces;
   private final DiskSpace diskSpace;
-  private final SharedJobs<CatchUpRound> rounds = new SharedJobs<>();
+  private final SharedJobs<TransferRound> rounds = new SharedJobs<>();
   private final Cache<CopyId, InboundMove> moves =
       CacheBuilder.newBuilder().expireAfterAccess(Duration.ofMinutes(1)).build();
 
-  public CatchUpService(
+  public TransferRoundService(
       NamespaceGroup group,
       NamespaceState state,
       ReplicaSet replicas,
@@ -46,18 +46,18 @@ public final class CatchUpService {
     this.namespaces = namespaces;
   }
 
-  public CatchUpResponse handleCatchUp(CatchUpRequest request)
+  public TransferRoundResponse handleTransferRound(TransferRoundRequest request)
       throws IOException, InterruptedException {
     group.checkLeader();
     CopyId id = request.getCopy();
     Replica replica = replicas.findReplica(id).orElse(null);
     if (replica == null || replica.getRecord().getState() != CopyState.STAGING) {
       group.getLog().awaitReadIndex();
-      return CatchUpResponse.newBuilder().setRecord(state.getRecords().getRecord(id)).build();
+      return TransferRoundResponse.newBuilder().setRecord(state.getRecords().getRecord(id)).build();
     }
     CopyRecord record = replica.getRecord();
     if (Copies.isVerified(record) && !diskSpace.acceptsContent()) {
-      return CatchUpResponse.newBuilder()
+      return TransferRoundResponse.newBuilder()
           .setRecord(record)
           .setFailure("the destination is out of disk space")
           .setFailureIsPermanent(true)
@@ -76,10 +76,10 @@ public final class CatchUpService {
                         request));
     move.setRequest(request);
     bandwidth.updateLimit(move.getBandwidthLimit());
-    SharedJobs.Poll<CatchUpRound> poll =
+    SharedJobs.Poll<TransferRound> poll =
         rounds.pollJob(
-            id, () -> new CatchUpRound(group, bulkCopies, replica, move, request.getAppendOnly()));
-    CatchUpResponse.Builder response = move.createResponse().setRecord(replica.getRecord());
+            id, () -> new TransferRound(group, bulkCopies, replica, move, request.getAppendOnly()));
+    TransferRoundResponse.Builder response = move.createResponse().setRecord(replica.getRecord());
     return (poll.finished() ? response.mergeFrom(poll.job().getResult()) : response).build();
   }
 }

@@ -9,10 +9,10 @@ import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.Route;
 import org.junit.jupiter.api.Test;
 
-class RouteTableTest {
+class RouteIndexTest {
   private static final String FIRST = "1".repeat(32);
   private static final String SECOND = "f".repeat(32);
-  private final RouteTable table = new RouteTable();
+  private final RouteIndex table = new RouteIndex();
 
   @Test
   void extremeValuesRoundTrip() {

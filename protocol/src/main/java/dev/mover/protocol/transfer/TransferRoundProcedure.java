@@ -1,7 +1,7 @@
 package dev.mover.protocol.transfer;
 
 import com.google.protobuf.ByteString;
-import dev.mover.protocol.CatchUpResponse;
+import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.ChangeRange;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * If the source no longer retains the changes, Propose(Restage) follows FetchChanges instead, and
  * the next bulk copy is incremental.
  */
-public final class CatchUpProcedure {
+public final class TransferRoundProcedure {
   /** After this many Appends that each reached the source's version, any one Append is accepted. */
   private static final int MAX_COMPLETE_APPEND_COUNT = 3;
 
@@ -48,7 +48,7 @@ public final class CatchUpProcedure {
     record ReadReplica() implements Action {}
 
     /** Ends the round. {@code outcome} has the outcome fields of the response. */
-    record Finish(CatchUpResponse outcome) implements Action {}
+    record Finish(TransferRoundResponse outcome) implements Action {}
   }
 
   private final CopyId copy;
@@ -71,7 +71,7 @@ public final class CatchUpProcedure {
   private boolean hadRemainder;
 
   /** {@code isAppendOnly} means that the source is paused, so that the round must be short. */
-  public CatchUpProcedure(CopyId copy, boolean isAppendOnly, Convergence convergence) {
+  public TransferRoundProcedure(CopyId copy, boolean isAppendOnly, Convergence convergence) {
     this.copy = copy;
     this.isAppendOnly = isAppendOnly;
     this.convergence = convergence;
@@ -225,7 +225,7 @@ public final class CatchUpProcedure {
   }
 
   private Action finishRound(boolean isCaughtUp, long nowNanos) {
-    CatchUpResponse.Builder outcome = CatchUpResponse.newBuilder().setCaughtUp(isCaughtUp);
+    TransferRoundResponse.Builder outcome = TransferRoundResponse.newBuilder().setCaughtUp(isCaughtUp);
     gateClosedNanos.ifPresent(nanos -> outcome.setGateClosedMillis((nowNanos - nanos) / 1_000_000));
     return new Action.Finish(outcome.build());
   }
@@ -239,7 +239,7 @@ public final class CatchUpProcedure {
 
   private static Action failRound(TransferFailure failure) {
     return new Action.Finish(
-        CatchUpResponse.newBuilder()
+        TransferRoundResponse.newBuilder()
             .setFailure(failure.message())
             .setFailureIsPermanent(failure.kind() == TransferFailure.Kind.PERMANENT)
             .build());

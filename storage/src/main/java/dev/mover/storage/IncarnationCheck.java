@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
  * directory had confirmed. The other calls come from a rebuild too, so they wait only briefly for a
  * verdict.
  */
-final class IncarnationGate {
-  private static final Logger LOG = LoggerFactory.getLogger(IncarnationGate.class);
+final class IncarnationCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(IncarnationCheck.class);
   private static final String FENCED_FILE_NAME = "fenced";
   private static final long VERDICT_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
@@ -41,7 +41,7 @@ final class IncarnationGate {
           StorageMethods.EXECUTE,
           StorageMethods.GET_COPIES,
           StorageMethods.LIST_COPIES,
-          StorageMethods.CATCH_UP,
+          StorageMethods.TRANSFER_ROUND,
           StorageMethods.INSPECT,
           StorageMethods.RECONCILE,
           StorageMethods.READ_BACKUP,
@@ -54,7 +54,7 @@ final class IncarnationGate {
   private final long startNanos;
   private volatile IncarnationVerdict verdict;
 
-  IncarnationGate(
+  IncarnationCheck(
       String namespace, Path dataDirectory, BooleanSupplier isEstablished, Ticker ticker) {
     this.namespace = namespace;
     this.fencedFile = dataDirectory.resolve(FENCED_FILE_NAME);

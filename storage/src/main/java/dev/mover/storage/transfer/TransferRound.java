@@ -1,11 +1,11 @@
 package dev.mover.storage.transfer;
 
 import com.google.protobuf.ByteString;
-import dev.mover.protocol.CatchUpResponse;
+import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.transfer.BulkCopyOutcome;
-import dev.mover.protocol.transfer.CatchUpProcedure;
-import dev.mover.protocol.transfer.CatchUpProcedure.Action;
+import dev.mover.protocol.transfer.TransferRoundProcedure;
+import dev.mover.protocol.transfer.TransferRoundProcedure.Action;
 import dev.mover.protocol.transfer.TransferFailure;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.Replica;
@@ -14,8 +14,8 @@ import dev.mover.storage.spi.VersionedDigest;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** Performs the actions of one {@link CatchUpProcedure} on the destination's leader. */
-final class CatchUpRound implements Runnable {
+/** Performs the actions of one {@link TransferRoundProcedure} on the destination's leader. */
+final class TransferRound implements Runnable {
   @FunctionalInterface
   interface BulkCopier {
     BulkCopyOutcome restoreMembers(Replica replica, InboundMove move)
@@ -27,11 +27,11 @@ final class CatchUpRound implements Runnable {
   private final Replica replica;
   private final InboundMove move;
   private final boolean isAppendOnly;
-  private final CatchUpProcedure procedure;
-  private volatile CatchUpResponse result =
-      CatchUpResponse.newBuilder().setFailure("the round ended unexpectedly").build();
+  private final TransferRoundProcedure procedure;
+  private volatile TransferRoundResponse result =
+      TransferRoundResponse.newBuilder().setFailure("the round ended unexpectedly").build();
 
-  CatchUpRound(
+  TransferRound(
       NamespaceGroup group,
       BulkCopier copier,
       Replica replica,
@@ -42,11 +42,11 @@ final class CatchUpRound implements Runnable {
     this.replica = replica;
     this.move = move;
     this.isAppendOnly = isAppendOnly;
-    procedure = new CatchUpProcedure(replica.getId(), isAppendOnly, move.getConvergence());
+    procedure = new TransferRoundProcedure(replica.getId(), isAppendOnly, move.getConvergence());
   }
 
   /** Returns the outcome fields of the response, once the round has ended. */
-  CatchUpResponse getResult() {
+  TransferRoundResponse getResult() {
     return result;
   }
 
@@ -83,7 +83,7 @@ final class CatchUpRound implements Runnable {
           procedure.acceptReplica(state.version(), state.digest().toBytes());
         }
       }
-      case Action.Finish(CatchUpResponse outcome) -> result = outcome;
+      case Action.Finish(TransferRoundResponse outcome) -> result = outcome;
     }
   }
 

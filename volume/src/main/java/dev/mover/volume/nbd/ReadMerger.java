@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
  * Merges the small reads of one connection into batches, each of which costs storage one call and
  * one ReadIndex round. The connection's window bounds the queue.
  */
-final class ReadBatcher {
+final class ReadMerger {
   /** A longer read is sent alone, so that storage hashes long reads in parallel. */
   private static final int MAX_BATCH_BYTES = 128 << 10;
 
@@ -25,7 +25,7 @@ final class ReadBatcher {
   private final Queue<QueuedRead> queue = new ArrayDeque<>();
   private int senderCount;
 
-  ReadBatcher(VolumeReader reader) {
+  ReadMerger(VolumeReader reader) {
     this.reader = reader;
   }
 

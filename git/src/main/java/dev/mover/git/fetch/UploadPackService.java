@@ -21,7 +21,7 @@ import java.util.Optional;
 import org.eclipse.jgit.errors.CorruptObjectException;
 
 /** Serves one read, as stateless smart HTTP defines it, from one state of a repository. */
-public final class ReadService {
+public final class UploadPackService {
   private static final int MAX_NONBLOCKING_REF_COUNT = 1024;
 
   private static final TagPeeler FAILING_PEELER =
@@ -36,7 +36,7 @@ public final class ReadService {
   /** A request cannot be read twice, so the gateway replays one for which this cannot grow. */
   private final WorkingMemory requestMemory;
 
-  public ReadService(RefState state, ObjectReader reader, ReadFallback fallback) {
+  public UploadPackService(RefState state, ObjectReader reader, ReadFallback fallback) {
     this.state = state;
     this.reader = reader;
     this.peers = new PeerContinuation(fallback);

@@ -15,7 +15,7 @@ import java.util.Optional;
  * is removed only when the directory says that its resource is purged, never because it is absent.
  */
 @SuppressWarnings("UndefinedEquals") // The strategies of the sets compare array contents.
-final class RouteTable {
+final class RouteIndex {
   private final ObjectOpenCustomHashSet<byte[]> entriesById =
       new ObjectOpenCustomHashSet<>(new PackedRoutes.IdStrategy());
   private final ObjectOpenCustomHashSet<byte[]> entriesByName =

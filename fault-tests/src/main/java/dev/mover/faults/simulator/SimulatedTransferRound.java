@@ -1,6 +1,6 @@
 package dev.mover.faults.simulator;
 
-import dev.mover.protocol.CatchUpResponse;
+import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
@@ -8,26 +8,26 @@ import dev.mover.protocol.GetChangesResponse;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.plan.Reply;
-import dev.mover.protocol.transfer.CatchUpProcedure;
-import dev.mover.protocol.transfer.CatchUpProcedure.Action;
+import dev.mover.protocol.transfer.TransferRoundProcedure;
+import dev.mover.protocol.transfer.TransferRoundProcedure.Action;
 import dev.mover.protocol.transfer.Convergence;
 import dev.mover.protocol.transfer.TransferFailure;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Performs the actions of one {@link CatchUpProcedure} as the destination's leader. */
-final class SimulatedCatchUp {
+/** Performs the actions of one {@link TransferRoundProcedure} as the destination's leader. */
+final class SimulatedTransferRound {
   private final SimulatedCluster cluster;
   private final EventLoop loop;
   private final Network network;
   private final NamespaceLog log;
   private final CopyId id;
   private final CopyRecord initialRecord;
-  private final CatchUpProcedure procedure;
+  private final TransferRoundProcedure procedure;
   private final Consumer<Reply> respond;
 
-  SimulatedCatchUp(
+  SimulatedTransferRound(
       SimulatedCluster cluster,
       NamespaceLog log,
       CopyId id,
@@ -39,7 +39,7 @@ final class SimulatedCatchUp {
     this.log = log;
     this.id = id;
     this.initialRecord = log.getRecord(id);
-    this.procedure = new CatchUpProcedure(id, appendOnly, new Convergence());
+    this.procedure = new TransferRoundProcedure(id, appendOnly, new Convergence());
     this.respond = respond;
   }
 
@@ -67,7 +67,7 @@ final class SimulatedCatchUp {
             files.isComplete() ? files.getChanges().size() : -1, files.getDigest());
         performNextAction();
       }
-      case Action.Finish(CatchUpResponse outcome) -> sendResponse(outcome);
+      case Action.Finish(TransferRoundResponse outcome) -> sendResponse(outcome);
     }
   }
 
@@ -139,12 +139,12 @@ final class SimulatedCatchUp {
         : changes;
   }
 
-  private void sendResponse(CatchUpResponse outcome) {
+  private void sendResponse(TransferRoundResponse outcome) {
     InvariantViolation.checkInvariant(
         !outcome.getFailure().contains("digest differs"), "a transfer altered its copy", outcome);
     // A poll that ends before the round does has no outcome.
-    CatchUpResponse.Builder response =
-        network.drawFault(0.2) ? CatchUpResponse.newBuilder() : outcome.toBuilder();
+    TransferRoundResponse.Builder response =
+        network.drawFault(0.2) ? TransferRoundResponse.newBuilder() : outcome.toBuilder();
     respond.accept(new Reply.TransferReply(response.setRecord(log.getRecord(id)).build()));
   }
 }

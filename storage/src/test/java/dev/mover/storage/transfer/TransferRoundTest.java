@@ -2,8 +2,8 @@ package dev.mover.storage.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mover.protocol.CatchUpRequest;
-import dev.mover.protocol.CatchUpResponse;
+import dev.mover.protocol.TransferRoundRequest;
+import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.Digest;
@@ -26,7 +26,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-final class CatchUpRoundTest {
+final class TransferRoundTest {
   private static final long VERSION = 5;
   @TempDir Path directory;
 
@@ -37,13 +37,13 @@ final class CatchUpRoundTest {
 
     byte[] hash = new byte[32];
     hash[0] = 1;
-    CatchUpResponse mismatch = runRound(replica, Digest.fromHash(hash, 0));
+    TransferRoundResponse mismatch = runRound(replica, Digest.fromHash(hash, 0));
     assertThat(mismatch.getCaughtUp()).isFalse();
     assertThat(mismatch.getFailure()).contains("digest differs");
     assertThat(mismatch.getFailureIsPermanent()).isTrue();
   }
 
-  private static CatchUpResponse runRound(Replica replica, Digest sourceDigest) throws IOException {
+  private static TransferRoundResponse runRound(Replica replica, Digest sourceDigest) throws IOException {
     GetChangesResponse.Builder changes = GetChangesResponse.newBuilder().setVersion(VERSION);
     changes.getRangeBuilder().setBaseVersion(VERSION).setDigest(sourceDigest.toBytes());
     ClusterSecret secret = ClusterSecret.generate();
@@ -55,9 +55,9 @@ final class CatchUpRoundTest {
               replica.getRecord(),
               new GroupClient(client, () -> List.of(source.getAddress())),
               3,
-              CatchUpRequest.getDefaultInstance());
-      CatchUpRound round =
-          new CatchUpRound(
+              TransferRoundRequest.getDefaultInstance());
+      TransferRound round =
+          new TransferRound(
               new NamespaceGroup("node", client),
               (_, _) -> {
                 throw new AssertionError("no bulk copy is expected");

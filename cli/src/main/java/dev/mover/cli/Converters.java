@@ -1,7 +1,7 @@
 package dev.mover.cli;
 
-import dev.mover.runtime.text.Durations;
 import dev.mover.runtime.config.SettingParsers;
+import dev.mover.runtime.text.Durations;
 import dev.mover.runtime.text.Sizes;
 import java.time.Duration;
 import java.util.function.Function;

@@ -1,7 +1,6 @@
 package dev.mover.coordinator;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResult;
@@ -10,6 +9,7 @@ import dev.mover.protocol.ListCopiesRequest;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.ReconcileRequest;
+import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.directory.Drains;
 import dev.mover.protocol.plan.DrainScheduler;
 import dev.mover.protocol.plan.DrainScheduler.Candidate;

@@ -2,11 +2,11 @@ package dev.mover.coordinator;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.LiveMove;
 import dev.mover.protocol.MoveProgress;
 import dev.mover.protocol.MoveRecord;
+import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.plan.MovePolicy;
 import dev.mover.protocol.plan.MoveProcedure;

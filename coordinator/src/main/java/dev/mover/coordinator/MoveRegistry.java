@@ -2,10 +2,10 @@ package dev.mover.coordinator;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.LiveMovesRequest;
 import dev.mover.protocol.LiveMovesResponse;
 import dev.mover.protocol.MoveRecord;
+import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.plan.MovePolicy;
 import java.io.Closeable;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package dev.mover.coordinator;
 
-import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.MoveRecord;
+import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.runtime.failure.ThreadFailures;
 import java.io.Closeable;
 import java.io.IOException;

@@ -13,7 +13,6 @@ import dev.mover.protocol.StorageReport;
 import dev.mover.protocol.directory.Namespaces;
 import dev.mover.runtime.BuildVersion;
 import dev.mover.runtime.config.NodeRole;
-import dev.mover.runtime.config.NodeRole;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -5,12 +5,12 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
-import dev.mover.runtime.time.Deadline;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.runtime.memory.MemoryReservation;
+import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.CopyStore;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -2,9 +2,9 @@ package dev.mover.replication;
 
 import com.google.common.base.Preconditions;
 import dev.mover.protocol.NodeAddress;
-import dev.mover.runtime.failure.Fatal;
 import dev.mover.runtime.config.NodeConfig;
 import dev.mover.runtime.config.Settings;
+import dev.mover.runtime.failure.Fatal;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiConsumer;

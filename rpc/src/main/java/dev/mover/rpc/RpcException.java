@@ -121,7 +121,8 @@ public final class RpcException extends IOException {
   }
 
   /** Describes a call that may have been sent. */
-  public static RpcException createTransportError(String methodName, String address, IOException cause) {
+  public static RpcException createTransportError(
+      String methodName, String address, IOException cause) {
     return createClientError(
         cause instanceof SocketTimeoutException ? Status.TIMEOUT : Status.DISCONNECTED,
         methodName + " at " + address + ": " + cause.getMessage(),

@@ -1,7 +1,7 @@
 package dev.mover.rpc;
 
-import dev.mover.rpc.connection.Connection;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.mover.rpc.connection.Connection;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -1,10 +1,10 @@
 package dev.mover.rpc;
 
-import dev.mover.rpc.client.GroupClient;
-import dev.mover.rpc.server.RpcServer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.rpc.RpcException.Status;
+import dev.mover.rpc.client.GroupClient;
+import dev.mover.rpc.server.RpcServer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

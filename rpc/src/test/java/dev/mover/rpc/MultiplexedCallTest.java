@@ -1,8 +1,5 @@
 package dev.mover.rpc;
 
-import dev.mover.rpc.connection.ConnectionPool;
-import dev.mover.rpc.server.HandlerPool;
-import dev.mover.rpc.client.RpcClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +7,9 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.StringValue;
 import dev.mover.rpc.RpcException.Status;
+import dev.mover.rpc.client.RpcClient;
+import dev.mover.rpc.connection.ConnectionPool;
+import dev.mover.rpc.server.HandlerPool;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

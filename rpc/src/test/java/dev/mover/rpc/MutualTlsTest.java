@@ -1,13 +1,13 @@
 package dev.mover.rpc;
 
-import dev.mover.rpc.connection.ConnectionPool;
-import dev.mover.rpc.client.RpcCall;
-import dev.mover.rpc.client.RpcClient;
-import dev.mover.rpc.server.RpcServer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.StringValue;
+import dev.mover.rpc.client.RpcCall;
+import dev.mover.rpc.client.RpcClient;
+import dev.mover.rpc.connection.ConnectionPool;
+import dev.mover.rpc.server.RpcServer;
 import dev.mover.runtime.tls.CertificateAuthority;
 import dev.mover.runtime.tls.TlsDirectory;
 import dev.mover.runtime.tls.TlsTrust;

@@ -1,14 +1,14 @@
 package dev.mover.rpc;
 
-import dev.mover.rpc.connection.ConnectionPool;
-import dev.mover.rpc.connection.FrameFormat;
-import dev.mover.rpc.client.RpcCall;
-import dev.mover.rpc.client.RpcClient;
-import dev.mover.rpc.server.RpcServer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.StringValue;
 import dev.mover.rpc.RpcException.Status;
+import dev.mover.rpc.client.RpcCall;
+import dev.mover.rpc.client.RpcClient;
+import dev.mover.rpc.connection.ConnectionPool;
+import dev.mover.rpc.connection.FrameFormat;
+import dev.mover.rpc.server.RpcServer;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;

@@ -1,16 +1,16 @@
 package dev.mover.rpc;
 
-import dev.mover.rpc.connection.ConnectionPool;
-import dev.mover.rpc.connection.FrameType;
-import dev.mover.rpc.connection.FrameWriter;
-import dev.mover.rpc.connection.Handshake;
-import dev.mover.rpc.client.RpcCall;
-import dev.mover.rpc.client.RpcClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.StringValue;
 import dev.mover.rpc.RpcException.Status;
+import dev.mover.rpc.client.RpcCall;
+import dev.mover.rpc.client.RpcClient;
+import dev.mover.rpc.connection.ConnectionPool;
+import dev.mover.rpc.connection.FrameType;
+import dev.mover.rpc.connection.FrameWriter;
+import dev.mover.rpc.connection.Handshake;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -1,9 +1,9 @@
 package dev.mover.rpc;
 
-import dev.mover.rpc.server.RpcServer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.mover.rpc.server.RpcServer;
 import dev.mover.runtime.concurrent.WorkerThreads;
 import java.io.IOException;
 import java.util.concurrent.RejectedExecutionException;

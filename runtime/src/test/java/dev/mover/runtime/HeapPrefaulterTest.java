@@ -1,9 +1,9 @@
 package dev.mover.runtime;
 
-import dev.mover.runtime.file.SystemCalls;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.mover.runtime.file.SystemCalls;
 import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
 import javax.management.JMException;

@@ -9,19 +9,19 @@ import dev.mover.protocol.StorageReport;
 import dev.mover.replication.RaftOptions;
 import dev.mover.replication.group.RaftLog;
 import dev.mover.rpc.ClusterSecret;
+import dev.mover.rpc.RpcException;
+import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.server.HandlerPool;
+import dev.mover.rpc.server.RpcServer;
 import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.service.NodeMetrics;
-import dev.mover.rpc.client.RpcClient;
-import dev.mover.rpc.RpcException;
-import dev.mover.rpc.server.RpcServer;
 import dev.mover.rpc.service.StorageMethods;
-import dev.mover.runtime.file.DurableFiles;
-import dev.mover.runtime.time.IdleBackoff;
-import dev.mover.runtime.config.NodeConfig;
 import dev.mover.runtime.concurrent.PeriodicTask;
+import dev.mover.runtime.config.NodeConfig;
 import dev.mover.runtime.config.Settings;
+import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.time.IdleBackoff;
 import dev.mover.storage.access.ReadBatcher;
 import dev.mover.storage.access.ReadService;
 import dev.mover.storage.access.WriteService;
@@ -45,7 +45,6 @@ import dev.mover.storage.replica.StorageMetrics;
 import dev.mover.storage.spi.ResourceStore;
 import dev.mover.storage.state.NamespaceState;
 import dev.mover.storage.state.RetainedLog;
-import dev.mover.storage.transfer.TransferRoundService;
 import dev.mover.storage.transfer.ChangeFeed;
 import dev.mover.storage.transfer.DelayProbes;
 import dev.mover.storage.transfer.RelayService;
@@ -53,6 +52,7 @@ import dev.mover.storage.transfer.ReplicaRepairer;
 import dev.mover.storage.transfer.RestoreService;
 import dev.mover.storage.transfer.Scrubber;
 import dev.mover.storage.transfer.SnapshotService;
+import dev.mover.storage.transfer.TransferRoundService;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -140,7 +140,8 @@ public final class StorageNode implements Closeable {
         new IncarnationCheck(
             config.namespace(), dataDirectory, state::isEstablished, Ticker.systemTicker());
     reporter =
-        new StatusReporter(config.namespace(), group, incarnationCheck, state, replicas, repairer, diskSpace);
+        new StatusReporter(
+            config.namespace(), group, incarnationCheck, state, replicas, repairer, diskSpace);
   }
 
   /** Starts the node. The caller holds the lock on the data directory and owns the RPC objects. */
@@ -245,7 +246,8 @@ public final class StorageNode implements Closeable {
     server.register(StorageMethods.LIST_PENDING_DELETIONS, queries::listPendingDeletions);
     server.register(
         StorageMethods.TRANSFER_ROUND,
-        new TransferRoundService(group, state, replicas, relays, namespaces, diskSpace)::handleTransferRound);
+        new TransferRoundService(group, state, replicas, relays, namespaces, diskSpace)
+            ::handleTransferRound);
     server.register(StorageMethods.INSPECT, reports::inspectCopy);
     server.register(StorageMethods.RECONCILE, reconciliation::reconcileNamespace);
     server.register(

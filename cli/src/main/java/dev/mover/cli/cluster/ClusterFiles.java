@@ -1,8 +1,8 @@
 package dev.mover.cli.cluster;
 
-import dev.mover.runtime.file.JsonFiles;
 import dev.mover.runtime.config.NodeConfig;
 import dev.mover.runtime.config.NodeRole;
+import dev.mover.runtime.file.JsonFiles;
 import dev.mover.runtime.tls.TlsDirectory;
 import java.io.IOException;
 import java.net.URI;

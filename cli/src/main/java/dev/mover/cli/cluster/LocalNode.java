@@ -1,8 +1,8 @@
 package dev.mover.cli.cluster;
 
+import dev.mover.runtime.config.NodeConfig;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.file.JsonFiles;
-import dev.mover.runtime.config.NodeConfig;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;

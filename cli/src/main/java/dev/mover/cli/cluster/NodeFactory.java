@@ -1,9 +1,9 @@
 package dev.mover.cli.cluster;
 
-import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.config.NodeConfig;
 import dev.mover.runtime.config.NodeRole;
 import dev.mover.runtime.config.Settings;
+import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

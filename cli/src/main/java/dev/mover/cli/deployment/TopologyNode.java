@@ -4,9 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
 import com.google.common.net.HostAndPort;
-import dev.mover.runtime.text.Addresses;
 import dev.mover.runtime.config.NodeConfig;
 import dev.mover.runtime.config.NodeRole;
+import dev.mover.runtime.text.Addresses;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package dev.mover.cli.exporter;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.RandomIds;
+import dev.mover.runtime.file.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

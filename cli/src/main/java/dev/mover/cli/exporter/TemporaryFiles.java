@@ -1,7 +1,7 @@
 package dev.mover.cli.exporter;
 
-import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.RandomIds;
+import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

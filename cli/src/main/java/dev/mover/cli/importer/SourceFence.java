@@ -2,8 +2,8 @@ package dev.mover.cli.importer;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.RandomIds;
+import dev.mover.runtime.file.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;

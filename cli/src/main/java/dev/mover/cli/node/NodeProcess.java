@@ -2,10 +2,10 @@ package dev.mover.cli.node;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.cli.JGitEnvironment;
-import dev.mover.runtime.failure.Fatal;
 import dev.mover.runtime.HeapPrefaulter;
 import dev.mover.runtime.config.NodeConfig;
 import dev.mover.runtime.config.Settings;
+import dev.mover.runtime.failure.Fatal;
 import dev.mover.runtime.failure.ThreadFailures;
 import java.io.IOException;
 import java.time.Duration;

@@ -3,8 +3,8 @@ package dev.mover.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.mover.runtime.file.JsonFiles;
 import dev.mover.runtime.concurrent.ParallelTasks;
+import dev.mover.runtime.file.JsonFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

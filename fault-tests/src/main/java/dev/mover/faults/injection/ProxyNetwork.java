@@ -1,8 +1,8 @@
 package dev.mover.faults.injection;
 
 import dev.mover.cli.cluster.LocalNode;
-import dev.mover.runtime.text.Addresses;
 import dev.mover.runtime.config.NodeConfig;
+import dev.mover.runtime.text.Addresses;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;

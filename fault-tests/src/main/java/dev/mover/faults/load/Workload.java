@@ -8,7 +8,6 @@ import dev.mover.faults.history.Violation;
 import dev.mover.faults.injection.Polling;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.tls.TlsTrust;
-import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;

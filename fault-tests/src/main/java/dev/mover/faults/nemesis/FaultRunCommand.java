@@ -8,7 +8,6 @@ import dev.mover.cli.cluster.LocalNode;
 import dev.mover.faults.load.LoadSpec;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.tls.TlsTrust;
-import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

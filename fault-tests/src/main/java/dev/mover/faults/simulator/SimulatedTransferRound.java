@@ -1,17 +1,17 @@
 package dev.mover.faults.simulator;
 
-import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.GetChangesResponse;
 import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.plan.Reply;
-import dev.mover.protocol.transfer.TransferRoundProcedure;
-import dev.mover.protocol.transfer.TransferRoundProcedure.Action;
 import dev.mover.protocol.transfer.Convergence;
 import dev.mover.protocol.transfer.TransferFailure;
+import dev.mover.protocol.transfer.TransferRoundProcedure;
+import dev.mover.protocol.transfer.TransferRoundProcedure.Action;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;

@@ -13,7 +13,11 @@ class StatelessNodeCrashTest extends CrashTestBase {
   Stream<DynamicTest> operationsSurviveACrashOfTheCoordinator() {
     return Streams.concat(
         createCoordinatorTests(
-            Phase.COPY, "before.Pin", "before.Stage", "before.TransferRound", "after.TransferRound"),
+            Phase.COPY,
+            "before.Pin",
+            "before.Stage",
+            "before.TransferRound",
+            "after.TransferRound"),
         createCoordinatorTests(Phase.PAUSE, "after.Pause"),
         createCoordinatorTests(
             Phase.CUTOVER,

@@ -1,11 +1,5 @@
 package dev.mover.gateway.api;
 
-import dev.mover.gateway.api.request.ApiRequest;
-import dev.mover.gateway.api.request.ApiRoute;
-import dev.mover.gateway.api.cluster.DirectoryRoutes;
-import dev.mover.gateway.api.request.Page;
-import dev.mover.gateway.api.request.Parameters;
-import dev.mover.gateway.api.request.TextResponse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -14,6 +8,12 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.base.Splitter;
+import dev.mover.gateway.api.cluster.DirectoryRoutes;
+import dev.mover.gateway.api.request.ApiRequest;
+import dev.mover.gateway.api.request.ApiRoute;
+import dev.mover.gateway.api.request.Page;
+import dev.mover.gateway.api.request.Parameters;
+import dev.mover.gateway.api.request.TextResponse;
 import dev.mover.gateway.auth.Authenticator;
 import dev.mover.gateway.auth.Authorizer;
 import dev.mover.gateway.auth.Claims;

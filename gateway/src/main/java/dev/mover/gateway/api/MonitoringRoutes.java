@@ -1,12 +1,12 @@
 package dev.mover.gateway.api;
 
-import dev.mover.gateway.api.request.ApiRoute;
-import dev.mover.gateway.api.request.TextResponse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
+import dev.mover.gateway.api.request.ApiRoute;
+import dev.mover.gateway.api.request.TextResponse;
 import dev.mover.gateway.auth.Scope;
 import dev.mover.gateway.metrics.ClusterMetrics;
 import dev.mover.gateway.metrics.GatewayMetrics;

@@ -1,12 +1,12 @@
 package dev.mover.gateway.api;
 
-import dev.mover.gateway.api.client.DirectoryCalls;
-import dev.mover.gateway.api.request.ApiRoute;
-import dev.mover.gateway.api.cluster.NodeView;
-import dev.mover.gateway.api.request.ApiRequest;
-import dev.mover.gateway.api.resource.ResourceView;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.directory.DirectoryClient;
+import dev.mover.gateway.api.client.DirectoryCalls;
+import dev.mover.gateway.api.cluster.NodeView;
+import dev.mover.gateway.api.request.ApiRequest;
+import dev.mover.gateway.api.request.ApiRoute;
+import dev.mover.gateway.api.resource.ResourceView;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.routing.Router;
 import dev.mover.protocol.ClusterView;

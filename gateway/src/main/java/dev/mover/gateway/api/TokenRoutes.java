@@ -1,12 +1,12 @@
 package dev.mover.gateway.api;
 
-import dev.mover.gateway.api.request.ApiRequest;
-import dev.mover.gateway.api.request.ApiRoute;
-import dev.mover.gateway.api.client.DirectoryCalls;
-import dev.mover.gateway.api.request.Parameters;
 import com.google.common.base.Ascii;
 import dev.mover.directory.DirectoryCache;
 import dev.mover.directory.DirectoryClient;
+import dev.mover.gateway.api.client.DirectoryCalls;
+import dev.mover.gateway.api.request.ApiRequest;
+import dev.mover.gateway.api.request.ApiRoute;
+import dev.mover.gateway.api.request.Parameters;
 import dev.mover.gateway.auth.Claims;
 import dev.mover.gateway.auth.Scope;
 import dev.mover.gateway.auth.Tokens;

@@ -2,9 +2,9 @@ package dev.mover.gateway.routing;
 
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.mover.rpc.server.FairQueue;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcException.Status;
+import dev.mover.rpc.server.FairQueue;
 import dev.mover.runtime.failure.ThreadFailures;
 import java.time.Duration;
 import java.util.ArrayList;

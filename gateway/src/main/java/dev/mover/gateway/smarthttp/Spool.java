@@ -2,9 +2,9 @@ package dev.mover.gateway.smarthttp;
 
 import com.google.common.primitives.Bytes;
 import dev.mover.gateway.http.HttpError;
-import dev.mover.runtime.text.Sizes;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryReservation;
+import dev.mover.runtime.text.Sizes;
 import dev.mover.storage.spi.ResourceAccess;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;

@@ -2,10 +2,10 @@ package dev.mover.git.fetch;
 
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
-import dev.mover.git.pack.object.ObjectIdTable;
 import dev.mover.git.pack.ObjectLocation;
-import dev.mover.git.pack.object.ObjectParser;
 import dev.mover.git.pack.ObjectReader;
+import dev.mover.git.pack.object.ObjectIdTable;
+import dev.mover.git.pack.object.ObjectParser;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

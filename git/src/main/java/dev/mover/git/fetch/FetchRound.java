@@ -1,9 +1,9 @@
 package dev.mover.git.fetch;
 
 import com.google.protobuf.ByteString;
-import dev.mover.git.pack.io.DeviceReadException;
 import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.WorkingMemory;
+import dev.mover.git.pack.io.DeviceReadException;
 import dev.mover.git.refs.RefState;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.background.ProcessorPermit;

@@ -6,13 +6,13 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.mover.git.fetch.CommitGraph.Node;
-import dev.mover.git.pack.object.ObjectIdTable;
 import dev.mover.git.pack.ObjectLocation;
-import dev.mover.git.pack.object.ObjectParser;
 import dev.mover.git.pack.ObjectReader;
-import dev.mover.git.pack.write.PackSelection;
 import dev.mover.git.pack.ReachabilityBitmap;
 import dev.mover.git.pack.TreeWalker;
+import dev.mover.git.pack.object.ObjectIdTable;
+import dev.mover.git.pack.object.ObjectParser;
+import dev.mover.git.pack.write.PackSelection;
 import dev.mover.git.refs.RefRange;
 import dev.mover.git.refs.RefTable;
 import java.io.IOException;

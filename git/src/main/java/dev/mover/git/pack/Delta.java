@@ -73,7 +73,8 @@ public final class Delta {
   }
 
   /** Streams the result. {@code base} must be retained. */
-  public void applyTo(ByteSource base, ByteCursor baseCursor, OutputStream result) throws IOException {
+  public void applyTo(ByteSource base, ByteCursor baseCursor, OutputStream result)
+      throws IOException {
     checkBaseSize(base.getSizeBytes());
     while (readInstruction()) {
       if (copies) {

@@ -1,7 +1,5 @@
 package dev.mover.git.pack;
 
-import dev.mover.git.pack.io.ByteCursor;
-import dev.mover.git.pack.io.ByteSource;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_OFS_DELTA;
@@ -9,6 +7,8 @@ import static org.eclipse.jgit.lib.Constants.OBJ_REF_DELTA;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
+import dev.mover.git.pack.io.ByteCursor;
+import dev.mover.git.pack.io.ByteSource;
 import java.io.IOException;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,8 @@ public record EntryHeader(
   private static final int MAX_SHIFT = 56;
 
   /** Reads the header at {@code offset} and leaves {@code cursor} at the compressed data. */
-  public static EntryHeader read(ByteCursor cursor, ByteSource data, long offset) throws IOException {
+  public static EntryHeader read(ByteCursor cursor, ByteSource data, long offset)
+      throws IOException {
     cursor.seek(data, offset);
     int current = cursor.readByte();
     int type = (current >> 4) & 7;

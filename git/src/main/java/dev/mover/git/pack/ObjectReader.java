@@ -1,12 +1,12 @@
 package dev.mover.git.pack;
 
-import dev.mover.git.pack.io.ByteCursor;
-import dev.mover.git.pack.object.GitObject;
-import dev.mover.git.pack.object.ObjectParser;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.mover.git.pack.io.ByteCursor;
+import dev.mover.git.pack.object.GitObject;
+import dev.mover.git.pack.object.ObjectParser;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
@@ -287,7 +287,8 @@ public final class ObjectReader implements AutoCloseable {
   }
 
   /** Inflates an entry's data and leaves {@code cursor} at the end of the entry. */
-  public byte[] inflateEntry(PackData pack, EntryHeader header, ByteCursor cursor) throws IOException {
+  public byte[] inflateEntry(PackData pack, EntryHeader header, ByteCursor cursor)
+      throws IOException {
     reserveObject(pack, header.sizeBytes());
     byte[] content = new byte[(int) header.sizeBytes()];
     Inflater entryInflater = resetInflater();
@@ -297,7 +298,8 @@ public final class ObjectReader implements AutoCloseable {
   }
 
   /** Checks that the current zlib stream ends after exactly the size that the header declares. */
-  public void finishEntry(EntryHeader header, long inflatedBytes, ByteCursor cursor) throws IOException {
+  public void finishEntry(EntryHeader header, long inflatedBytes, ByteCursor cursor)
+      throws IOException {
     if (inflatedBytes != header.sizeBytes()
         || cursor.inflate(Objects.requireNonNull(inflater), excessByte, 1) != 0) {
       throw cursor.createFormatError("object size differs from the declared " + header.sizeBytes());

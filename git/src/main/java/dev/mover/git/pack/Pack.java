@@ -177,7 +177,8 @@ public final class Pack implements PackData {
   }
 
   /** Checks the entry at {@code offset} against the CRC-32 that the index records for it. */
-  public void verifyEntry(long offset, ReverseIndex order, ByteCursor dataCursor, ByteCursor indexCursor)
+  public void verifyEntry(
+      long offset, ReverseIndex order, ByteCursor dataCursor, ByteCursor indexCursor)
       throws IOException {
     int rank = order.findRank(offset);
     int expectedChecksum = getEntryChecksum(order.getPosition(rank), indexCursor);

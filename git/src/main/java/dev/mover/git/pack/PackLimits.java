@@ -27,7 +27,8 @@ public final class PackLimits {
     return EXPANSION_ALLOWANCE_BYTES + packBytes * MAX_EXPANSION_RATIO;
   }
 
-  public static void checkLimit(String quantity, long value, long limit) throws InvalidRequestException {
+  public static void checkLimit(String quantity, long value, long limit)
+      throws InvalidRequestException {
     if (value > limit) {
       throw new InvalidRequestException(quantity + " is " + value + "; the limit is " + limit);
     }

@@ -1,9 +1,9 @@
 package dev.mover.git.pack;
 
-import dev.mover.git.pack.object.GitObject;
-import dev.mover.git.pack.object.TreeDifference;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
+import dev.mover.git.pack.object.GitObject;
+import dev.mover.git.pack.object.TreeDifference;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -1,9 +1,9 @@
 package dev.mover.git.pack;
 
-import dev.mover.runtime.time.Deadline;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.runtime.memory.MemoryUnavailableException;
+import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.ProgressListener;
 import dev.mover.storage.spi.RetryableException;

@@ -1,7 +1,7 @@
 package dev.mover.git.refs;
 
-import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 

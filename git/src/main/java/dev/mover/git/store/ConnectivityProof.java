@@ -12,8 +12,8 @@ import java.util.zip.CRC32C;
  *
  * <p>The proof is by induction. An empty repository is connected. A change keeps it so if it is
  * exactly what the leader validated, and a merge if it passes {@link
- * dev.mover.git.pack.verify.MergeProof}. Any other state, such as one that version 0.1.0 wrote, has no
- * proof until a restore or the scrub has walked it.
+ * dev.mover.git.pack.verify.MergeProof}. Any other state, such as one that version 0.1.0 wrote, has
+ * no proof until a restore or the scrub has walked it.
  */
 final class ConnectivityProof {
   private static final int CHANGE_PROOF_BYTES = encodeChangeProof(ByteString.EMPTY).size();

@@ -2,8 +2,8 @@ package dev.mover.git.store;
 
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
-import dev.mover.git.pack.verify.EntryPatcher;
 import dev.mover.git.pack.Pack;
+import dev.mover.git.pack.verify.EntryPatcher;
 import dev.mover.git.pack.verify.StoredEntry;
 import dev.mover.git.proto.EntryList;
 import dev.mover.git.proto.SnapshotRequest;

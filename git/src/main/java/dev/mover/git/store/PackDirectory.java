@@ -1,13 +1,13 @@
 package dev.mover.git.store;
 
 import com.google.common.base.Preconditions;
+import dev.mover.git.pack.Pack;
 import dev.mover.git.pack.io.ByteSource;
 import dev.mover.git.pack.verify.MergeProof;
-import dev.mover.git.pack.Pack;
 import dev.mover.git.proto.PackRecord;
-import dev.mover.runtime.file.DurableFiles;
-import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.RandomIds;
+import dev.mover.runtime.concurrent.ParallelTasks;
+import dev.mover.runtime.file.DurableFiles;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

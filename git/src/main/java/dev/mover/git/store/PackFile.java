@@ -2,8 +2,8 @@ package dev.mover.git.store;
 
 import com.google.common.collect.Sets;
 import dev.mover.git.store.ChunkedFile.Chunk;
-import dev.mover.runtime.file.DirectIo;
 import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.file.DirectIo;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.Closeable;
 import java.io.EOFException;

@@ -1,9 +1,9 @@
 package dev.mover.git.store;
 
 import dev.mover.git.refs.RefTable;
-import dev.mover.runtime.time.Deadline;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryReservation;
+import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.RetryableException;
 import java.io.IOException;
 import java.time.Duration;

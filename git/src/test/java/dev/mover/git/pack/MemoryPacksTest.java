@@ -1,9 +1,9 @@
 package dev.mover.git.pack;
 
-import dev.mover.git.pack.io.ByteCursor;
-import dev.mover.git.pack.write.PackEncoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mover.git.pack.io.ByteCursor;
+import dev.mover.git.pack.write.PackEncoder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

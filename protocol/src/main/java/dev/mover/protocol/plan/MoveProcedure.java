@@ -1,6 +1,5 @@
 package dev.mover.protocol.plan;
 
-import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
@@ -8,6 +7,7 @@ import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.MoveProgress;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.directory.Moves;
 import dev.mover.protocol.namespace.Copies;
 

@@ -1,9 +1,9 @@
 package dev.mover.protocol.plan;
 
-import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.InspectResponse;
+import dev.mover.protocol.TransferRoundResponse;
 
 /** The outcome of a {@link Step}. The records in it may be stale when it arrives. */
 public sealed interface Reply {

@@ -20,7 +20,8 @@ public sealed interface Step {
    * 0, the source's leader may pause them in memory at its end, so that Seal succeeds without
    * Pause.
    */
-  record TransferRound(String namespace, CopyId copy, long gateTimeoutMillis) implements NamespaceStep {}
+  record TransferRound(String namespace, CopyId copy, long gateTimeoutMillis)
+      implements NamespaceStep {}
 
   /** The last round of the transfer, while the source is paused. */
   record AppendRemainder(String namespace, CopyId copy, long timeoutMillis)

@@ -163,7 +163,8 @@ public final class SweepProcedure {
       case Reply.DirectoryReply(DirectoryResult result) ->
           acceptDirectoryResult(((Step.UpdateDirectory) step).command(), result);
       case Reply.Failure(String message) -> previousFailure = message;
-      case Reply.TransferReply _ -> throw new IllegalArgumentException("a sweep sends no TransferRound");
+      case Reply.TransferReply _ ->
+          throw new IllegalArgumentException("a sweep sends no TransferRound");
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.mover.protocol.transfer;
 
 import com.google.protobuf.ByteString;
-import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.ChangeRange;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
@@ -10,6 +9,7 @@ import dev.mover.protocol.CopyState;
 import dev.mover.protocol.GetChangesResponse;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.RestoreProgress;
+import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.namespace.Copies;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -225,7 +225,8 @@ public final class TransferRoundProcedure {
   }
 
   private Action finishRound(boolean isCaughtUp, long nowNanos) {
-    TransferRoundResponse.Builder outcome = TransferRoundResponse.newBuilder().setCaughtUp(isCaughtUp);
+    TransferRoundResponse.Builder outcome =
+        TransferRoundResponse.newBuilder().setCaughtUp(isCaughtUp);
     gateClosedNanos.ifPresent(nanos -> outcome.setGateClosedMillis((nowNanos - nanos) / 1_000_000));
     return new Action.Finish(outcome.build());
   }

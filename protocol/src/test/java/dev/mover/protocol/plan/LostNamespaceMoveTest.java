@@ -50,7 +50,8 @@ class LostNamespaceMoveTest {
     cluster.runMove(procedure);
     if (wasSealed) {
       assertThat(cluster.runMove(cluster.createProcedure(beginRecovery())))
-          .containsExactly("READ", "STAGE", "TRANSFER_ROUND", "RECOVER", "COMMIT_MOVE", "RECORD_RETIRED");
+          .containsExactly(
+              "READ", "STAGE", "TRANSFER_ROUND", "RECOVER", "COMMIT_MOVE", "RECORD_RETIRED");
     }
     dropCopies("ns-2");
 

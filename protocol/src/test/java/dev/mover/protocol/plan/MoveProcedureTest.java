@@ -3,9 +3,9 @@ package dev.mover.protocol.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.MoveRecord;
+import dev.mover.protocol.TransferRoundResponse;
 import org.junit.jupiter.api.Test;
 
 final class MoveProcedureTest {
@@ -119,7 +119,9 @@ final class MoveProcedureTest {
         cluster
             .updateDirectory(command -> command.getReleaseMoveBuilder().setMoveId(heldMove.getId()))
             .getMove());
-    assertThat(cluster.runMove(held)).startsWith("TRANSFER_ROUND", "SEAL").endsWith("RECORD_RETIRED");
+    assertThat(cluster.runMove(held))
+        .startsWith("TRANSFER_ROUND", "SEAL")
+        .endsWith("RECORD_RETIRED");
   }
 
   @Test
@@ -134,7 +136,8 @@ final class MoveProcedureTest {
 
   @Test
   void countsTheCutoverFromThePauseInMemory() {
-    TransferRoundResponse response = TransferRoundResponse.newBuilder().setGateClosedMillis(30).build();
+    TransferRoundResponse response =
+        TransferRoundResponse.newBuilder().setGateClosedMillis(30).build();
     procedure.acceptReply(
         planFirstRound(procedure), new Reply.TransferReply(response), cluster.nowMillis);
     cluster.runMove(procedure);
@@ -145,7 +148,8 @@ final class MoveProcedureTest {
 
   private Step.TransferRound planFirstRound(MoveProcedure newProcedure) {
     cluster.runMove(newProcedure, 1);
-    return (Step.TransferRound) ((Plan.Run) newProcedure.planNext(cluster.nowMillis)).steps().getFirst();
+    return (Step.TransferRound)
+        ((Plan.Run) newProcedure.planNext(cluster.nowMillis)).steps().getFirst();
   }
 
   private void pauseSource() {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Attributes;
-import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
@@ -24,6 +23,7 @@ import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.Route;
+import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.directory.DirectoryStateMachine;
 import dev.mover.protocol.directory.InMemoryKeyValueStore;
 import dev.mover.protocol.namespace.Copies;

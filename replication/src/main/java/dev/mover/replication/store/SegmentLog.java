@@ -1,8 +1,8 @@
 package dev.mover.replication.store;
 
 import com.google.protobuf.ByteString;
-import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.failure.Failpoints;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,11 +1,11 @@
 package dev.mover.rpc.client;
 
-import dev.mover.rpc.connection.Connection;
-import dev.mover.rpc.RpcException;
-import dev.mover.rpc.RpcMethod;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.MessageLite;
+import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcException.Status;
+import dev.mover.rpc.RpcMethod;
+import dev.mover.rpc.connection.Connection;
 import dev.mover.runtime.time.Backoff;
 import java.net.SocketTimeoutException;
 import java.time.Duration;

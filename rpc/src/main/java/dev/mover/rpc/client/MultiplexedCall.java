@@ -1,12 +1,12 @@
 package dev.mover.rpc.client;
 
-import dev.mover.rpc.connection.MultiplexedFrames;
-import dev.mover.rpc.MultiplexedResponse;
-import dev.mover.rpc.RpcException;
-import dev.mover.rpc.RpcMethod;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.MessageLite;
+import dev.mover.rpc.MultiplexedResponse;
+import dev.mover.rpc.RpcException;
+import dev.mover.rpc.RpcMethod;
+import dev.mover.rpc.connection.MultiplexedFrames;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,5 +1,8 @@
 package dev.mover.rpc.client;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import dev.mover.rpc.RpcException;
 import dev.mover.rpc.connection.Connection;
 import dev.mover.rpc.connection.ConnectionPool;
 import dev.mover.rpc.connection.FrameFormat;
@@ -7,9 +10,6 @@ import dev.mover.rpc.connection.FrameQueue;
 import dev.mover.rpc.connection.FrameReader;
 import dev.mover.rpc.connection.FrameType;
 import dev.mover.rpc.connection.MultiplexedFrames;
-import dev.mover.rpc.RpcException;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
 import dev.mover.runtime.concurrent.WorkerThreads;
 import java.io.IOException;
 import java.net.ProtocolException;

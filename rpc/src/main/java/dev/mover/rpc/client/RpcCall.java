@@ -1,15 +1,15 @@
 package dev.mover.rpc.client;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.MessageLite;
+import dev.mover.rpc.RpcException;
+import dev.mover.rpc.RpcException.Status;
+import dev.mover.rpc.RpcMethod;
 import dev.mover.rpc.connection.BodyInputStream;
 import dev.mover.rpc.connection.BodyOutputStream;
 import dev.mover.rpc.connection.Connection;
 import dev.mover.rpc.connection.ConnectionPool;
 import dev.mover.rpc.connection.FrameType;
-import dev.mover.rpc.RpcException;
-import dev.mover.rpc.RpcMethod;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.protobuf.MessageLite;
-import dev.mover.rpc.RpcException.Status;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,17 +1,17 @@
 package dev.mover.rpc.client;
 
-import dev.mover.rpc.ClusterSecret;
-import dev.mover.rpc.connection.Connection;
-import dev.mover.rpc.connection.ConnectionPool;
-import dev.mover.rpc.connection.FrameType;
-import dev.mover.rpc.MultiplexedResponse;
-import dev.mover.rpc.RpcException;
-import dev.mover.rpc.RpcMethod;
 import com.google.common.base.Preconditions;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import dev.mover.rpc.ClusterSecret;
+import dev.mover.rpc.MultiplexedResponse;
+import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcException.Status;
+import dev.mover.rpc.RpcMethod;
+import dev.mover.rpc.connection.Connection;
+import dev.mover.rpc.connection.ConnectionPool;
+import dev.mover.rpc.connection.FrameType;
 import dev.mover.runtime.config.NodeConfig;
 import java.io.Closeable;
 import java.io.IOException;

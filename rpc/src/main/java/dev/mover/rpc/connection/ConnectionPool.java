@@ -1,8 +1,8 @@
 package dev.mover.rpc.connection;
 
-import dev.mover.rpc.ClusterSecret;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.mover.rpc.ClusterSecret;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -36,7 +36,8 @@ public final class FrameWriter {
   }
 
   /** Buffers a frame whose payload is the length-prefixed {@code strings}, then {@code message}. */
-  public void appendMessage(FrameType type, MessageLite message, String... strings) throws IOException {
+  public void appendMessage(FrameType type, MessageLite message, String... strings)
+      throws IOException {
     int payloadBytes = message.getSerializedSize();
     if (payloadBytes > FrameFormat.MAX_MESSAGE_BYTES) {
       throw new IOException(

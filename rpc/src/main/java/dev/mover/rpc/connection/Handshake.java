@@ -1,7 +1,7 @@
 package dev.mover.rpc.connection;
 
-import dev.mover.rpc.ClusterSecret;
 import com.google.common.primitives.Bytes;
+import dev.mover.rpc.ClusterSecret;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.ProtocolException;

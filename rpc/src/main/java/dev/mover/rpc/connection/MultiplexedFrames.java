@@ -1,12 +1,12 @@
 package dev.mover.rpc.connection;
 
-import dev.mover.rpc.MultiplexedResponse;
-import dev.mover.rpc.RpcException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import dev.mover.rpc.MultiplexedResponse;
+import dev.mover.rpc.RpcException;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.Arrays;
@@ -39,12 +39,14 @@ public final class MultiplexedFrames {
 
   private MultiplexedFrames() {}
 
-  public static byte[] encodeCall(Prefix prefix, String methodName, ByteString request, ByteString body) {
+  public static byte[] encodeCall(
+      Prefix prefix, String methodName, ByteString request, ByteString body) {
     return encodeFrame(
         FrameType.CALL, prefix, NO_RESULT, ByteString.copyFromUtf8(methodName), request, body);
   }
 
-  public static byte[] encodeResponse(Prefix prefix, MessageLite response, @Nullable ByteString body) {
+  public static byte[] encodeResponse(
+      Prefix prefix, MessageLite response, @Nullable ByteString body) {
     return body == null
         ? encodeFrame(
             FrameType.REPLY, prefix, NEEDS_STREAM, response.toByteString(), ByteString.EMPTY)

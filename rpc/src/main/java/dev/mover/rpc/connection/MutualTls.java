@@ -24,7 +24,8 @@ public final class MutualTls {
             TlsContexts.createClientSocket(context, socket, Addresses.parse(advertisedAddress)));
   }
 
-  public static Socket wrapServerSocket(@Nullable SSLContext context, Socket socket) throws IOException {
+  public static Socket wrapServerSocket(@Nullable SSLContext context, Socket socket)
+      throws IOException {
     if (context == null) {
       return socket;
     }

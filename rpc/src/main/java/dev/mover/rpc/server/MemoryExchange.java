@@ -1,11 +1,11 @@
 package dev.mover.rpc.server;
 
-import dev.mover.rpc.connection.BodyOutputStream;
-import dev.mover.rpc.MultiplexedResponse;
-import dev.mover.rpc.client.RpcClient;
 import com.google.common.base.Preconditions;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import dev.mover.rpc.MultiplexedResponse;
+import dev.mover.rpc.client.RpcClient;
+import dev.mover.rpc.connection.BodyOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -1,14 +1,14 @@
 package dev.mover.rpc.server;
 
-import dev.mover.rpc.connection.Connection;
-import dev.mover.rpc.connection.MultiplexedFrames;
-import dev.mover.rpc.RpcException;
-import dev.mover.rpc.RpcMethod;
 import com.google.common.base.Preconditions;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
+import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcException.Status;
+import dev.mover.rpc.RpcMethod;
+import dev.mover.rpc.connection.Connection;
+import dev.mover.rpc.connection.MultiplexedFrames;
 import dev.mover.rpc.server.RpcServer.StreamingHandler;
 import java.io.IOException;
 import java.util.Map;

@@ -1,11 +1,11 @@
 package dev.mover.rpc.server;
 
-import dev.mover.rpc.connection.MultiplexedFrames;
-import dev.mover.rpc.MultiplexedResponse;
-import dev.mover.rpc.client.RpcClient;
-import dev.mover.rpc.RpcException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import dev.mover.rpc.MultiplexedResponse;
+import dev.mover.rpc.RpcException;
+import dev.mover.rpc.client.RpcClient;
+import dev.mover.rpc.connection.MultiplexedFrames;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package dev.mover.rpc.server;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import dev.mover.rpc.connection.Connection;
 import dev.mover.rpc.connection.FrameFormat;
 import dev.mover.rpc.connection.FrameQueue;
 import dev.mover.rpc.connection.MultiplexedFrames;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;

@@ -1,18 +1,18 @@
 package dev.mover.rpc.server;
 
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.MessageLite;
 import dev.mover.rpc.ClusterSecret;
+import dev.mover.rpc.RpcException;
+import dev.mover.rpc.RpcMethod;
 import dev.mover.rpc.connection.Connection;
 import dev.mover.rpc.connection.ConnectionPool;
 import dev.mover.rpc.connection.ConnectionTimer;
 import dev.mover.rpc.connection.MutualTls;
-import dev.mover.rpc.RpcException;
-import dev.mover.rpc.RpcMethod;
-import com.google.common.net.HostAndPort;
-import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.protobuf.MessageLite;
-import dev.mover.runtime.time.Conditions;
-import dev.mover.runtime.failure.ThreadFailures;
 import dev.mover.runtime.concurrent.WorkerThreads;
+import dev.mover.runtime.failure.ThreadFailures;
+import dev.mover.runtime.time.Conditions;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.ServerSocket;

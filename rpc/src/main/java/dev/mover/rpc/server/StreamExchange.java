@@ -1,13 +1,13 @@
 package dev.mover.rpc.server;
 
+import com.google.common.base.Preconditions;
+import com.google.protobuf.MessageLite;
+import dev.mover.rpc.RpcException;
 import dev.mover.rpc.connection.BodyInputStream;
 import dev.mover.rpc.connection.BodyOutputStream;
 import dev.mover.rpc.connection.Connection;
 import dev.mover.rpc.connection.FrameType;
 import dev.mover.rpc.connection.FrameWriter;
-import dev.mover.rpc.RpcException;
-import com.google.common.base.Preconditions;
-import com.google.protobuf.MessageLite;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -1,12 +1,12 @@
 package dev.mover.rpc.service;
 
-import dev.mover.rpc.RpcMethod;
 import dev.mover.protocol.LiveMovesRequest;
 import dev.mover.protocol.LiveMovesResponse;
 import dev.mover.protocol.PlanDrainRequest;
 import dev.mover.protocol.PlanDrainResponse;
 import dev.mover.protocol.RunSweepRequest;
 import dev.mover.protocol.RunSweepResponse;
+import dev.mover.rpc.RpcMethod;
 
 /** The remote procedures of a coordinator. Each is safe to repeat. */
 public final class CoordinatorMethods {

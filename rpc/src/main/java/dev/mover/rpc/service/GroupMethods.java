@@ -1,12 +1,12 @@
 package dev.mover.rpc.service;
 
-import dev.mover.rpc.RpcMethod;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.MissingData;
 import dev.mover.protocol.RemoveMemberRequest;
 import dev.mover.protocol.ReplaceMemberRequest;
+import dev.mover.rpc.RpcMethod;
 
 /** The administrative calls that every storage and directory node serves. All are idempotent. */
 public final class GroupMethods {

@@ -1,7 +1,7 @@
 package dev.mover.rpc.service;
 
-import dev.mover.rpc.client.GroupClient;
 import dev.mover.protocol.NodeAddress;
+import dev.mover.rpc.client.GroupClient;
 import java.util.List;
 
 /** Resolves a namespace name to its storage nodes. */

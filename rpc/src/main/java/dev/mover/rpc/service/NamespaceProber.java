@@ -1,12 +1,12 @@
 package dev.mover.rpc.service;
 
-import dev.mover.rpc.client.RpcClient;
-import dev.mover.rpc.RpcException;
 import com.google.protobuf.Empty;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.StorageReport;
 import dev.mover.protocol.directory.Namespaces;
+import dev.mover.rpc.RpcException;
+import dev.mover.rpc.client.RpcClient;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,11 +1,11 @@
 package dev.mover.rpc.service;
 
-import dev.mover.rpc.RpcMethod;
-import dev.mover.rpc.server.RpcServer;
 import com.google.common.base.Ascii;
 import com.google.protobuf.Empty;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.mover.protocol.MetricSamples;
+import dev.mover.rpc.RpcMethod;
+import dev.mover.rpc.server.RpcServer;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import java.io.IOException;

@@ -1,11 +1,8 @@
 package dev.mover.rpc.service;
 
-import dev.mover.rpc.RpcMethod;
 import com.google.protobuf.Empty;
 import com.google.protobuf.StringValue;
 import dev.mover.protocol.AccessResponse;
-import dev.mover.protocol.TransferRoundRequest;
-import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyIds;
@@ -22,7 +19,10 @@ import dev.mover.protocol.ReadRequest;
 import dev.mover.protocol.ReconcileRequest;
 import dev.mover.protocol.ReconcileResponse;
 import dev.mover.protocol.StorageReport;
+import dev.mover.protocol.TransferRoundRequest;
+import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.WriteRequest;
+import dev.mover.rpc.RpcMethod;
 
 /** The calls that a namespace's leader serves; storage_service.proto describes each request. */
 public final class StorageMethods {
@@ -50,7 +50,8 @@ public final class StorageMethods {
           "storage.readBackup", ReadBackupRequest.parser(), ReadBackupResponse.parser());
 
   public static final RpcMethod<TransferRoundRequest, TransferRoundResponse> TRANSFER_ROUND =
-      new RpcMethod<>("storage.catchUp", TransferRoundRequest.parser(), TransferRoundResponse.parser());
+      new RpcMethod<>(
+          "storage.catchUp", TransferRoundRequest.parser(), TransferRoundResponse.parser());
   public static final RpcMethod<InspectRequest, InspectResponse> INSPECT =
       new RpcMethod<>("storage.inspect", InspectRequest.parser(), InspectResponse.parser());
   public static final RpcMethod<ReconcileRequest, ReconcileResponse> RECONCILE =

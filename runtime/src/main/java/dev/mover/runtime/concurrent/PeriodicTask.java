@@ -1,8 +1,8 @@
 package dev.mover.runtime.concurrent;
 
-import dev.mover.runtime.failure.ThreadFailures;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.mover.runtime.failure.ThreadFailures;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,9 +1,9 @@
 package dev.mover.runtime.config;
 
-import dev.mover.runtime.text.Addresses;
-import dev.mover.runtime.file.JsonFiles;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.mover.runtime.file.JsonFiles;
+import dev.mover.runtime.text.Addresses;
 import dev.mover.runtime.tls.TlsDirectory;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package dev.mover.runtime.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.file.JsonFiles;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.mover.runtime.tls.TlsDirectory;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package dev.mover.runtime.config;
 
-import dev.mover.runtime.text.Addresses;
 import com.google.common.net.InetAddresses;
+import dev.mover.runtime.text.Addresses;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

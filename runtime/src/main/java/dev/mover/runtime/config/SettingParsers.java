@@ -1,9 +1,9 @@
 package dev.mover.runtime.config;
 
-import dev.mover.runtime.text.Durations;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Ints;
+import dev.mover.runtime.text.Durations;
 import java.time.Duration;
 
 /** Value parsers for {@link Setting} definitions. */

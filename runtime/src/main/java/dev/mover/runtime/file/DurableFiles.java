@@ -1,7 +1,7 @@
 package dev.mover.runtime.file;
 
-import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

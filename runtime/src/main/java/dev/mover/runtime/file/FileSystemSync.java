@@ -1,10 +1,10 @@
 package dev.mover.runtime.file;
 
-import dev.mover.runtime.failure.ThreadFailures;
-import dev.mover.runtime.concurrent.WorkerThreads;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.mover.runtime.concurrent.WorkerThreads;
+import dev.mover.runtime.failure.ThreadFailures;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -2,8 +2,8 @@ package dev.mover.runtime.memory;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.mover.runtime.time.Deadline;
 import dev.mover.runtime.text.Sizes;
+import dev.mover.runtime.time.Deadline;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

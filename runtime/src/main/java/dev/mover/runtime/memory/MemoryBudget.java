@@ -2,8 +2,8 @@ package dev.mover.runtime.memory;
 
 import com.google.common.base.Preconditions;
 import com.google.common.collect.ImmutableList;
-import dev.mover.runtime.text.Sizes;
 import dev.mover.runtime.memory.OwnerNode.Waiter;
+import dev.mover.runtime.text.Sizes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

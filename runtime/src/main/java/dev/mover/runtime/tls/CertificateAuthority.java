@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.net.InetAddresses;
-import dev.mover.runtime.text.Addresses;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.runtime.text.Addresses;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;

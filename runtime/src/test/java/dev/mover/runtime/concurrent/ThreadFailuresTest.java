@@ -1,10 +1,10 @@
 package dev.mover.runtime.concurrent;
 
-import dev.mover.runtime.failure.ThreadFailures;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Throwables;
+import dev.mover.runtime.failure.ThreadFailures;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;

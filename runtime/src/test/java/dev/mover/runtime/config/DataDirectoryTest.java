@@ -1,9 +1,9 @@
 package dev.mover.runtime.config;
 
-import dev.mover.runtime.file.JsonFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mover.runtime.file.JsonFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,8 +2,8 @@ package dev.mover.runtime.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mover.runtime.time.Deadline;
 import dev.mover.runtime.concurrent.ParallelTasks;
+import dev.mover.runtime.time.Deadline;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

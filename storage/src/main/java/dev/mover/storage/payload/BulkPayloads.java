@@ -1,8 +1,8 @@
 package dev.mover.storage.payload;
 
 import dev.mover.protocol.Payload;
-import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.file.DurableFiles;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

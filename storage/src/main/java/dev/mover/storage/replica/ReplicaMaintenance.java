@@ -2,9 +2,9 @@ package dev.mover.storage.replica;
 
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.namespace.Copies;
-import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.concurrent.WorkerThreads;
+import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.memory.MeasuredUsage;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;

@@ -1,14 +1,14 @@
 package dev.mover.storage.transfer;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.mover.protocol.TransferRoundRequest;
-import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.GetChangesResponse;
+import dev.mover.protocol.TransferRoundRequest;
+import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.transfer.Convergence;
-import dev.mover.rpc.client.GroupClient;
 import dev.mover.rpc.RpcException;
+import dev.mover.rpc.client.GroupClient;
 import dev.mover.storage.peer.BandwidthLimit;
 import dev.mover.storage.peer.GetChangesRequest;
 import dev.mover.storage.peer.NamespaceGroup;
@@ -27,7 +27,10 @@ final class InboundMove {
   private volatile long totalBytes;
 
   InboundMove(
-      CopyRecord record, GroupClient sourceClient, int receiverCount, TransferRoundRequest request) {
+      CopyRecord record,
+      GroupClient sourceClient,
+      int receiverCount,
+      TransferRoundRequest request) {
     sourceNamespace = record.getPredecessor().getNamespace();
     this.receiverCount = receiverCount;
     this.sourceClient = sourceClient;

@@ -2,11 +2,11 @@ package dev.mover.storage.transfer;
 
 import com.google.protobuf.BoolValue;
 import dev.mover.protocol.transfer.SenderSelector;
-import dev.mover.rpc.service.NamespaceLocator;
-import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.RpcException;
+import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.server.RpcExchange;
 import dev.mover.rpc.server.RpcServer;
+import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.storage.peer.PeerMethods;

@@ -2,10 +2,10 @@ package dev.mover.storage.transfer;
 
 import com.google.protobuf.ByteString;
 import dev.mover.rpc.RpcException;
-import dev.mover.runtime.time.Deadline;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.peer.InlineFetch;
 import dev.mover.storage.peer.OpenSnapshotResponse;
 import dev.mover.storage.peer.TransferPlan;

@@ -1,10 +1,10 @@
 package dev.mover.storage.transfer;
 
 import dev.mover.protocol.FeatureLevel;
-import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.RpcException;
-import dev.mover.runtime.concurrent.PeriodicTask;
+import dev.mover.rpc.client.RpcClient;
 import dev.mover.runtime.RandomIds;
+import dev.mover.runtime.concurrent.PeriodicTask;
 import dev.mover.runtime.concurrent.WorkerThreads;
 import dev.mover.storage.peer.CloseSnapshotRequest;
 import dev.mover.storage.peer.NamespaceGroup;

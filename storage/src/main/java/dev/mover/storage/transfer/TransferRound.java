@@ -1,12 +1,12 @@
 package dev.mover.storage.transfer;
 
 import com.google.protobuf.ByteString;
-import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.transfer.BulkCopyOutcome;
+import dev.mover.protocol.transfer.TransferFailure;
 import dev.mover.protocol.transfer.TransferRoundProcedure;
 import dev.mover.protocol.transfer.TransferRoundProcedure.Action;
-import dev.mover.protocol.transfer.TransferFailure;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaHandle;

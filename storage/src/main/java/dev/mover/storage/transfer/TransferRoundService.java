@@ -2,11 +2,11 @@ package dev.mover.storage.transfer;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import dev.mover.protocol.TransferRoundRequest;
-import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.TransferRoundRequest;
+import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.storage.peer.NamespaceGroup;

@@ -2,14 +2,14 @@ package dev.mover.storage.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mover.protocol.TransferRoundRequest;
-import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.Digest;
 import dev.mover.protocol.GetChangesResponse;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
+import dev.mover.protocol.TransferRoundRequest;
+import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.ClusterSecret;
 import dev.mover.rpc.client.GroupClient;
@@ -43,7 +43,8 @@ final class TransferRoundTest {
     assertThat(mismatch.getFailureIsPermanent()).isTrue();
   }
 
-  private static TransferRoundResponse runRound(Replica replica, Digest sourceDigest) throws IOException {
+  private static TransferRoundResponse runRound(Replica replica, Digest sourceDigest)
+      throws IOException {
     GetChangesResponse.Builder changes = GetChangesResponse.newBuilder().setVersion(VERSION);
     changes.getRangeBuilder().setBaseVersion(VERSION).setDigest(sourceDigest.toBytes());
     ClusterSecret secret = ClusterSecret.generate();

@@ -1,10 +1,10 @@
 package dev.mover.volume.nbd;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.mover.runtime.time.Conditions;
 import dev.mover.runtime.failure.ThreadFailures;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.runtime.time.Conditions;
 import dev.mover.storage.spi.ResourceAccess;
 import java.io.Closeable;
 import java.io.IOException;

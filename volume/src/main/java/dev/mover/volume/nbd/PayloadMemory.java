@@ -1,10 +1,10 @@
 package dev.mover.volume.nbd;
 
-import dev.mover.runtime.time.Deadline;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.runtime.memory.MemoryReservation;
+import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.ResourceAccess;
 import java.io.IOException;
 import java.net.SocketException;

@@ -1,12 +1,12 @@
 package dev.mover.volume.store;
 
 import com.google.common.base.Throwables;
-import dev.mover.runtime.time.Deadline;
 import dev.mover.runtime.concurrent.WorkerThreads;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.runtime.memory.MemoryReservation;
+import dev.mover.runtime.time.Deadline;
 import dev.mover.volume.VolumeGeometry;
 import dev.mover.volume.file.SparseFile;
 import java.io.IOException;

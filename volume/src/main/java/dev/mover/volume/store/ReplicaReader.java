@@ -5,11 +5,11 @@ import static dev.mover.volume.VolumeGeometry.GROUP_BYTES;
 import static dev.mover.volume.VolumeGeometry.GROUP_CHUNKS;
 
 import com.google.protobuf.ByteString;
-import dev.mover.runtime.time.Deadline;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.runtime.memory.MemoryReservation;
+import dev.mover.runtime.time.Deadline;
 import dev.mover.volume.BlockRead;
 import dev.mover.volume.ByteStrings;
 import dev.mover.volume.Extent;

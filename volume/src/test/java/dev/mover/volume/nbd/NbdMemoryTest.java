@@ -6,8 +6,8 @@ import static dev.mover.volume.nbd.NbdProtocol.CMD_WRITE;
 import static dev.mover.volume.nbd.NbdProtocol.MAX_PAYLOAD_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mover.runtime.time.Conditions;
 import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.runtime.time.Conditions;
 import dev.mover.volume.TestVolume;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;

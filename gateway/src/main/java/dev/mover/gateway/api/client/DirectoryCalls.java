@@ -1,9 +1,9 @@
 package dev.mover.gateway.api.client;
 
-import dev.mover.gateway.api.request.ApiRequest;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
+import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.AuditEvent;
 import dev.mover.protocol.ClusterView;
@@ -21,8 +21,8 @@ public final class DirectoryCalls {
   private DirectoryCalls() {}
 
   @CanIgnoreReturnValue
-  public static DirectoryResult executeOrThrow(DirectoryClient directory, DirectoryCommand.Builder command)
-      throws IOException {
+  public static DirectoryResult executeOrThrow(
+      DirectoryClient directory, DirectoryCommand.Builder command) throws IOException {
     DirectoryResult result = directory.execute(command.build());
     checkAccepted(result);
     return result;
@@ -36,7 +36,8 @@ public final class DirectoryCalls {
     return cluster;
   }
 
-  public static ResourceRecord getResource(DirectoryClient directory, String name) throws IOException {
+  public static ResourceRecord getResource(DirectoryClient directory, String name)
+      throws IOException {
     return directory.findResourceByName(name).orElseThrow(() -> createNotFound(name));
   }
 

@@ -1,11 +1,11 @@
 package dev.mover.gateway.api.cluster;
 
+import dev.mover.directory.DirectoryCache;
+import dev.mover.directory.DirectoryClient;
 import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.api.request.ApiRoute;
 import dev.mover.gateway.api.request.LongPoll;
 import dev.mover.gateway.api.request.Parameters;
-import dev.mover.directory.DirectoryCache;
-import dev.mover.directory.DirectoryClient;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.BackupReport;
 import dev.mover.protocol.FeatureLevel;

@@ -1,13 +1,13 @@
 package dev.mover.gateway.api.cluster;
 
-import dev.mover.gateway.api.request.ApiRequest;
+import dev.mover.directory.DirectoryClient;
 import dev.mover.gateway.api.client.Coordinators;
 import dev.mover.gateway.api.client.DirectoryCalls;
-import dev.mover.gateway.api.request.LongPoll;
-import dev.mover.gateway.api.move.MoveView;
-import dev.mover.directory.DirectoryClient;
 import dev.mover.gateway.api.cluster.LossView.Outcome;
 import dev.mover.gateway.api.cluster.LossView.ResourceLoss;
+import dev.mover.gateway.api.move.MoveView;
+import dev.mover.gateway.api.request.ApiRequest;
+import dev.mover.gateway.api.request.LongPoll;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.ClusterView;
 import dev.mover.protocol.CopyIds;

@@ -1,9 +1,9 @@
 package dev.mover.gateway.api.cluster;
 
-import dev.mover.gateway.api.request.ApiRequest;
-import dev.mover.gateway.api.client.DirectoryCalls;
 import com.google.protobuf.StringValue;
 import dev.mover.directory.DirectoryClient;
+import dev.mover.gateway.api.client.DirectoryCalls;
+import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.ListCopiesRequest;
@@ -13,9 +13,9 @@ import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.ReconcileRequest;
 import dev.mover.protocol.directory.Namespaces;
 import dev.mover.protocol.plan.NamespaceContents;
+import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.GroupClient;
 import dev.mover.rpc.service.NamespaceLocator;
-import dev.mover.rpc.RpcException;
 import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;

@@ -7,15 +7,15 @@ import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.NodeBuild;
 import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.protocol.StorageReport;
-import dev.mover.runtime.text.Addresses;
 import dev.mover.runtime.config.NodeRole;
+import dev.mover.runtime.text.Addresses;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON form of a node, from the heartbeats that the directory's leader has received. */
-record NodeView(
+public record NodeView(
     String id,
     String role,
     @Nullable String namespace,
@@ -56,7 +56,7 @@ record NodeView(
         id, role, namespace, address, isLeader, isReady, repairBacklog, version, featureLevel);
   }
 
-  static List<NodeView> listNodes(ClusterView cluster) {
+  public static List<NodeView> listNodes(ClusterView cluster) {
     List<NodeView> nodes = new ArrayList<>();
     for (NodeAddress member : cluster.getDirectoryMembersList()) {
       String id = member.getNodeId();

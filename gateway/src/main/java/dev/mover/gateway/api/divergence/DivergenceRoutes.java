@@ -1,11 +1,11 @@
 package dev.mover.gateway.api.divergence;
 
-import dev.mover.gateway.api.request.ApiRequest;
-import dev.mover.gateway.api.request.ApiRoute;
-import dev.mover.gateway.api.client.DirectoryCalls;
-import dev.mover.gateway.api.resource.ResourceCreator;
 import com.google.common.base.Ascii;
 import dev.mover.directory.DirectoryClient;
+import dev.mover.gateway.api.client.DirectoryCalls;
+import dev.mover.gateway.api.request.ApiRequest;
+import dev.mover.gateway.api.request.ApiRoute;
+import dev.mover.gateway.api.resource.ResourceCreator;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.routing.Router;
 import dev.mover.protocol.CopyState;
@@ -14,8 +14,8 @@ import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.namespace.ReclaimRules;
-import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.RpcException;
+import dev.mover.rpc.service.NamespaceLocator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.mover.gateway.api.divergence;
 
-import dev.mover.gateway.api.request.ApiRequest;
-import dev.mover.gateway.api.resource.ResourceCreator;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import dev.mover.gateway.api.request.ApiRequest;
+import dev.mover.gateway.api.resource.ResourceCreator;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.routing.Router;
 import dev.mover.protocol.DirectoryCommand;

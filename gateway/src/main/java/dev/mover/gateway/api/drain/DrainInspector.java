@@ -1,9 +1,9 @@
 package dev.mover.gateway.api.drain;
 
-import dev.mover.gateway.api.client.Coordinators;
-import dev.mover.gateway.api.client.DirectoryCalls;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
+import dev.mover.gateway.api.client.Coordinators;
+import dev.mover.gateway.api.client.DirectoryCalls;
 import dev.mover.protocol.ClusterView;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DrainFailure;

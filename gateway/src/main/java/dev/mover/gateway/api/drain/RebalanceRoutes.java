@@ -1,11 +1,11 @@
 package dev.mover.gateway.api.drain;
 
-import dev.mover.gateway.api.request.ApiRequest;
-import dev.mover.gateway.api.request.ApiRoute;
-import dev.mover.gateway.api.client.DirectoryCalls;
-import dev.mover.gateway.api.request.Parameters;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.directory.DirectoryClient;
+import dev.mover.gateway.api.client.DirectoryCalls;
+import dev.mover.gateway.api.request.ApiRequest;
+import dev.mover.gateway.api.request.ApiRoute;
+import dev.mover.gateway.api.request.Parameters;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryCommand;

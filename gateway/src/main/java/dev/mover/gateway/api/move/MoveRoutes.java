@@ -1,14 +1,14 @@
 package dev.mover.gateway.api.move;
 
-import dev.mover.gateway.api.request.ApiRequest;
-import dev.mover.gateway.api.request.ApiRoute;
+import dev.mover.directory.DirectoryClient;
+import dev.mover.directory.Topology;
 import dev.mover.gateway.api.client.Coordinators;
 import dev.mover.gateway.api.client.DirectoryCalls;
+import dev.mover.gateway.api.request.ApiRequest;
+import dev.mover.gateway.api.request.ApiRoute;
 import dev.mover.gateway.api.request.LongPoll;
 import dev.mover.gateway.api.request.Page;
 import dev.mover.gateway.api.request.Parameters;
-import dev.mover.directory.DirectoryClient;
-import dev.mover.directory.Topology;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryPage;

@@ -11,7 +11,8 @@ import dev.mover.protocol.DirectoryQuery;
  * @param pathVariable the segment that matched the route's {variable}, or ""
  * @param serverName the host name under which the client reached this gateway
  */
-public record ApiRequest(Claims claims, String pathVariable, Parameters parameters, String serverName) {
+public record ApiRequest(
+    Claims claims, String pathVariable, Parameters parameters, String serverName) {
   private static final int MAX_PAGE_SIZE = 10_000;
 
   /** Starts a command that the audit log attributes to this request's token. */

@@ -54,7 +54,8 @@ public final class Parameters {
     return number;
   }
 
-  public long getLongOrDefault(String name, long min, long max, long defaultValue) throws HttpError {
+  public long getLongOrDefault(String name, long min, long max, long defaultValue)
+      throws HttpError {
     return hasField(name) ? getLong(name, min, max) : defaultValue;
   }
 

@@ -1,11 +1,11 @@
 package dev.mover.gateway.api.resource;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
 import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.api.request.ApiRoute;
 import dev.mover.gateway.api.request.Page;
 import dev.mover.gateway.api.request.Parameters;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.google.protobuf.ByteString;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.Digest;
 import dev.mover.protocol.DirectoryCommand.ReserveName;

@@ -1,11 +1,11 @@
 package dev.mover.gateway.api.resource;
 
-import dev.mover.gateway.api.request.ApiRequest;
-import dev.mover.gateway.api.request.ApiRoute;
-import dev.mover.gateway.api.client.DirectoryCalls;
-import dev.mover.gateway.api.request.Page;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
+import dev.mover.gateway.api.client.DirectoryCalls;
+import dev.mover.gateway.api.request.ApiRequest;
+import dev.mover.gateway.api.request.ApiRoute;
+import dev.mover.gateway.api.request.Page;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;

@@ -1,8 +1,8 @@
 package dev.mover.gateway.api.resource;
 
-import dev.mover.gateway.api.request.ApiRequest;
-import dev.mover.gateway.api.client.DirectoryCalls;
 import dev.mover.directory.DirectoryClient;
+import dev.mover.gateway.api.client.DirectoryCalls;
+import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
@@ -12,11 +12,11 @@ import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.namespace.Copies;
-import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.RpcException;
+import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.service.StorageMethods;
-import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.concurrent.ParallelTasks;
+import dev.mover.runtime.failure.Failpoints;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -36,7 +36,7 @@ public record ResourceView(
     }
   }
 
-  static ResourceView from(ResourceRecord resource) {
+  public static ResourceView from(ResourceRecord resource) {
     return from(resource, resource.getClosed(), null);
   }
 

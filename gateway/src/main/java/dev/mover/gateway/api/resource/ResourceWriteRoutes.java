@@ -1,9 +1,9 @@
 package dev.mover.gateway.api.resource;
 
+import dev.mover.directory.DirectoryClient;
+import dev.mover.gateway.api.client.DirectoryCalls;
 import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.api.request.ApiRoute;
-import dev.mover.gateway.api.client.DirectoryCalls;
-import dev.mover.directory.DirectoryClient;
 import dev.mover.gateway.auth.Authorizer;
 import dev.mover.gateway.auth.Scope;
 import dev.mover.gateway.auth.Tokens;

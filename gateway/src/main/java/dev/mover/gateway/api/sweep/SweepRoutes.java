@@ -1,10 +1,10 @@
 package dev.mover.gateway.api.sweep;
 
+import dev.mover.directory.DirectoryClient;
+import dev.mover.gateway.api.client.Coordinators;
 import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.api.request.ApiRoute;
-import dev.mover.gateway.api.client.Coordinators;
 import dev.mover.gateway.api.request.Page;
-import dev.mover.directory.DirectoryClient;
 import dev.mover.protocol.AuditEvent;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;

@@ -1,8 +1,8 @@
 package dev.mover.git.pack.receive;
 
-import dev.mover.git.pack.io.ByteCursor;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
+import dev.mover.git.pack.io.ByteCursor;
 import java.io.IOException;
 import java.io.OutputStream;
 import org.eclipse.jgit.lib.ObjectId;

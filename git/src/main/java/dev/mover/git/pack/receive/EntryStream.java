@@ -1,9 +1,9 @@
 package dev.mover.git.pack.receive;
 
-import dev.mover.git.pack.io.ByteCursor;
-import dev.mover.git.pack.io.ByteSource;
 import dev.mover.git.pack.EntryHeader;
 import dev.mover.git.pack.ObjectReader;
+import dev.mover.git.pack.io.ByteCursor;
+import dev.mover.git.pack.io.ByteSource;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.zip.Inflater;

@@ -1,9 +1,9 @@
 package dev.mover.git.pack.receive;
 
-import dev.mover.git.pack.object.GitObject;
-import dev.mover.git.pack.WorkingMemory;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.mover.git.pack.WorkingMemory;
+import dev.mover.git.pack.object.GitObject;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;

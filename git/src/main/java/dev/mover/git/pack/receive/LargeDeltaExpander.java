@@ -1,16 +1,16 @@
 package dev.mover.git.pack.receive;
 
-import dev.mover.git.pack.io.ByteCursor;
-import dev.mover.git.pack.io.ByteSource;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+import static org.eclipse.jgit.lib.Constants.OBJ_OFS_DELTA;
+
 import dev.mover.git.pack.Delta;
 import dev.mover.git.pack.EntryHeader;
 import dev.mover.git.pack.ObjectLocation;
 import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.PackData;
+import dev.mover.git.pack.io.ByteCursor;
+import dev.mover.git.pack.io.ByteSource;
 import dev.mover.git.pack.write.PackEncoder;
-import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
-import static org.eclipse.jgit.lib.Constants.OBJ_OFS_DELTA;
-
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,19 +1,19 @@
 package dev.mover.git.pack.receive;
 
-import dev.mover.git.pack.io.ByteCursor;
-import dev.mover.git.pack.io.ByteSource;
-import dev.mover.git.pack.Delta;
-import dev.mover.git.pack.EntryHeader;
-import dev.mover.git.pack.object.GitObject;
-import dev.mover.git.pack.ObjectLocation;
-import dev.mover.git.pack.ObjectReader;
-import dev.mover.git.pack.PackData;
-import dev.mover.git.pack.PackLimits;
-import dev.mover.git.pack.object.TreeDifference;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import com.google.common.primitives.Longs;
+import dev.mover.git.pack.Delta;
+import dev.mover.git.pack.EntryHeader;
+import dev.mover.git.pack.ObjectLocation;
+import dev.mover.git.pack.ObjectReader;
+import dev.mover.git.pack.PackData;
+import dev.mover.git.pack.PackLimits;
+import dev.mover.git.pack.io.ByteCursor;
+import dev.mover.git.pack.io.ByteSource;
+import dev.mover.git.pack.object.GitObject;
+import dev.mover.git.pack.object.TreeDifference;
 import dev.mover.storage.spi.InvalidRequestException;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,17 +1,17 @@
 package dev.mover.git.pack.receive;
 
-import dev.mover.git.pack.io.ByteCursor;
-import dev.mover.git.pack.io.ByteSource;
-import dev.mover.git.pack.object.GitObject;
-import dev.mover.git.pack.ObjectLocation;
-import dev.mover.git.pack.ObjectReader;
-import dev.mover.git.pack.PackData;
-import dev.mover.git.pack.write.PackEncoder;
-import dev.mover.git.pack.PackLimits;
-import dev.mover.git.pack.object.TreeDifference;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.mover.git.pack.ObjectLocation;
+import dev.mover.git.pack.ObjectReader;
+import dev.mover.git.pack.PackData;
+import dev.mover.git.pack.PackLimits;
+import dev.mover.git.pack.io.ByteCursor;
+import dev.mover.git.pack.io.ByteSource;
+import dev.mover.git.pack.object.GitObject;
+import dev.mover.git.pack.object.TreeDifference;
+import dev.mover.git.pack.write.PackEncoder;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
 import java.io.Closeable;

@@ -1,9 +1,9 @@
 package dev.mover.git.pack.receive;
 
-import dev.mover.git.pack.io.ByteSource;
-import dev.mover.git.pack.PackLimits;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.mover.git.pack.PackLimits;
+import dev.mover.git.pack.io.ByteSource;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

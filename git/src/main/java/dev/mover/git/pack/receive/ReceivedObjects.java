@@ -1,12 +1,12 @@
 package dev.mover.git.pack.receive;
 
-import dev.mover.git.pack.object.GitObject;
-import dev.mover.git.pack.object.ObjectIdTable;
-import dev.mover.git.pack.ObjectLocation;
-import dev.mover.git.pack.object.ObjectParser;
-import dev.mover.git.pack.ObjectReader;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
+import dev.mover.git.pack.ObjectLocation;
+import dev.mover.git.pack.ObjectReader;
+import dev.mover.git.pack.object.GitObject;
+import dev.mover.git.pack.object.ObjectIdTable;
+import dev.mover.git.pack.object.ObjectParser;
 import dev.mover.storage.spi.InvalidRequestException;
 import java.io.IOException;
 import java.util.ArrayList;

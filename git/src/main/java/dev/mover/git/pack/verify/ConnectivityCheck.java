@@ -1,17 +1,17 @@
 package dev.mover.git.pack.verify;
 
-import dev.mover.git.pack.io.ByteCursor;
-import dev.mover.git.pack.EntryHeader;
-import dev.mover.git.pack.object.GitObject;
-import dev.mover.git.pack.ObjectLocation;
-import dev.mover.git.pack.object.ObjectParser;
-import dev.mover.git.pack.ObjectReader;
-import dev.mover.git.pack.Pack;
-import dev.mover.git.pack.object.TreeDifference;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import com.google.common.collect.Iterables;
+import dev.mover.git.pack.EntryHeader;
+import dev.mover.git.pack.ObjectLocation;
+import dev.mover.git.pack.ObjectReader;
+import dev.mover.git.pack.Pack;
+import dev.mover.git.pack.io.ByteCursor;
+import dev.mover.git.pack.object.GitObject;
+import dev.mover.git.pack.object.ObjectParser;
+import dev.mover.git.pack.object.TreeDifference;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;

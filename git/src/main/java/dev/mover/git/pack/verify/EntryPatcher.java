@@ -1,12 +1,12 @@
 package dev.mover.git.pack.verify;
 
-import dev.mover.git.pack.io.ByteCursor;
-import dev.mover.git.pack.Pack;
-import dev.mover.git.pack.PackData;
-import dev.mover.git.pack.write.PackEncoder;
 import static org.eclipse.jgit.lib.Constants.OBJ_OFS_DELTA;
 import static org.eclipse.jgit.lib.Constants.OBJ_REF_DELTA;
 
+import dev.mover.git.pack.Pack;
+import dev.mover.git.pack.PackData;
+import dev.mover.git.pack.io.ByteCursor;
+import dev.mover.git.pack.write.PackEncoder;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

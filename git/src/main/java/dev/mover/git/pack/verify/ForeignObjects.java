@@ -1,17 +1,17 @@
 package dev.mover.git.pack.verify;
 
-import dev.mover.git.pack.io.ByteCursor;
-import dev.mover.git.pack.object.GitObject;
-import dev.mover.git.pack.object.ObjectParser;
-import dev.mover.git.pack.ObjectReader;
-import dev.mover.git.pack.Pack;
-import dev.mover.git.pack.write.PackEncoder;
-import dev.mover.git.pack.PackLimits;
-import dev.mover.git.pack.object.TreeDifference;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.io.MoreFiles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.mover.git.pack.ObjectReader;
+import dev.mover.git.pack.Pack;
+import dev.mover.git.pack.PackLimits;
+import dev.mover.git.pack.io.ByteCursor;
+import dev.mover.git.pack.object.GitObject;
+import dev.mover.git.pack.object.ObjectParser;
+import dev.mover.git.pack.object.TreeDifference;
+import dev.mover.git.pack.write.PackEncoder;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;

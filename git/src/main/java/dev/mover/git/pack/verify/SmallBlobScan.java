@@ -1,10 +1,10 @@
 package dev.mover.git.pack.verify;
 
-import dev.mover.git.pack.io.ByteCursor;
-import dev.mover.git.pack.io.ByteSource;
-import dev.mover.git.pack.EntryHeader;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
+import dev.mover.git.pack.EntryHeader;
+import dev.mover.git.pack.io.ByteCursor;
+import dev.mover.git.pack.io.ByteSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Predicate;

@@ -1,8 +1,8 @@
 package dev.mover.git.pack.verify;
 
-import dev.mover.git.pack.io.ByteCursor;
 import dev.mover.git.pack.EntryHeader;
 import dev.mover.git.pack.Pack;
+import dev.mover.git.pack.io.ByteCursor;
 import dev.mover.storage.spi.InvalidRequestException;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,7 +1,7 @@
 package dev.mover.git.pack.write;
 
-import dev.mover.git.pack.object.GitObject;
 import dev.mover.git.pack.PackData;
+import dev.mover.git.pack.object.GitObject;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;

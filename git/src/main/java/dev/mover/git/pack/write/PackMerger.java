@@ -1,11 +1,11 @@
 package dev.mover.git.pack.write;
 
-import dev.mover.git.pack.io.ByteCursor;
 import dev.mover.git.pack.EntryHeader;
-import dev.mover.git.pack.object.ObjectIdTable;
 import dev.mover.git.pack.ObjectLocation;
 import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.Pack;
+import dev.mover.git.pack.io.ByteCursor;
+import dev.mover.git.pack.object.ObjectIdTable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;

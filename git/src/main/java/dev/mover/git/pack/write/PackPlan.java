@@ -1,10 +1,10 @@
 package dev.mover.git.pack.write;
 
-import dev.mover.git.pack.io.ByteCursor;
-import dev.mover.git.pack.ObjectReader;
-import dev.mover.git.pack.Pack;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.ImmutableLongArray;
+import dev.mover.git.pack.ObjectReader;
+import dev.mover.git.pack.Pack;
+import dev.mover.git.pack.io.ByteCursor;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,10 +1,10 @@
 package dev.mover.git.pack.write;
 
-import dev.mover.git.pack.io.ByteCursor;
 import dev.mover.git.pack.ObjectLocation;
 import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.Pack;
 import dev.mover.git.pack.ReachabilityBitmap;
+import dev.mover.git.pack.io.ByteCursor;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,16 +1,16 @@
 package dev.mover.git.pack.write;
 
-import dev.mover.git.pack.io.ByteCursor;
-import dev.mover.git.pack.io.DeviceReadException;
+import static org.eclipse.jgit.lib.Constants.OBJ_OFS_DELTA;
+import static org.eclipse.jgit.lib.Constants.OBJ_REF_DELTA;
+
 import dev.mover.git.pack.EntryHeader;
-import dev.mover.git.pack.object.GitObject;
 import dev.mover.git.pack.ObjectLocation;
 import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.Pack;
 import dev.mover.git.pack.PackData;
-import static org.eclipse.jgit.lib.Constants.OBJ_OFS_DELTA;
-import static org.eclipse.jgit.lib.Constants.OBJ_REF_DELTA;
-
+import dev.mover.git.pack.io.ByteCursor;
+import dev.mover.git.pack.io.DeviceReadException;
+import dev.mover.git.pack.object.GitObject;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,15 +1,15 @@
 package dev.mover.git.pack.verify;
 
-import dev.mover.git.pack.io.ByteSource;
-import dev.mover.git.pack.object.GitObject;
-import dev.mover.git.pack.Pack;
-import dev.mover.git.pack.PackData;
-import dev.mover.git.pack.write.PackEncoder;
-import dev.mover.git.pack.write.PackMerger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mover.git.pack.Pack;
+import dev.mover.git.pack.PackData;
+import dev.mover.git.pack.io.ByteSource;
+import dev.mover.git.pack.object.GitObject;
+import dev.mover.git.pack.write.PackEncoder;
+import dev.mover.git.pack.write.PackMerger;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

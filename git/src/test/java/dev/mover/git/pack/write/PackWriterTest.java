@@ -1,11 +1,11 @@
 package dev.mover.git.pack.write;
 
-import dev.mover.git.pack.io.ByteSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.Pack;
 import dev.mover.git.pack.PackData;
-import static org.assertj.core.api.Assertions.assertThat;
-
+import dev.mover.git.pack.io.ByteSource;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,6 +1,7 @@
 package dev.mover.faults.nemesis;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.api.ApiException;
 import dev.mover.cli.cluster.LocalNode;
@@ -62,8 +63,12 @@ final class FaultInjector {
     this.corruptor = corruptor;
   }
 
-  /** Injects and records one fault. Nodes that it has stopped remain stopped. */
-  void injectFault(FaultKind kind) throws IOException {
+  /**
+   * Injects and records one fault, and returns whether it had an effect. Nodes that it has stopped
+   * remain stopped.
+   */
+  @CanIgnoreReturnValue
+  boolean injectFault(FaultKind kind) throws IOException {
     Duration duration =
         random.nextInt(25) == 0 ? LONG_FAULT : Duration.ofMillis(random.nextLong(200, 6000));
     List<String> nodeIds = selectNodes(kind);
@@ -73,6 +78,7 @@ final class FaultInjector {
         text ->
             history.recordCall(
                 startMicros, "", "", new Operation.Fault(kind.name(), nodeIds), Outcome.OK, text));
+    return detail.isPresent();
   }
 
   private List<String> selectNodes(FaultKind kind) {

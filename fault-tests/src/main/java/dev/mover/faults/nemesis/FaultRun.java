@@ -34,7 +34,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 
@@ -107,8 +109,12 @@ final class FaultRun {
     }
   }
 
-  /** Loads and checks a running cluster, into which the caller injects faults by other means. */
-  RunReport runRemotely(List<URI> gatewayUrls, String token, TlsTrust trust) throws IOException {
+  /**
+   * Loads and checks a running cluster, into which the caller injects faults by other means. {@code
+   * loadMarker} exists from the start of the load until the final checks.
+   */
+  RunReport runRemotely(List<URI> gatewayUrls, String token, TlsTrust trust, Path loadMarker)
+      throws IOException {
     try (History history = createHistory();
         Workload workload =
             new Workload(
@@ -121,7 +127,9 @@ final class FaultRun {
                 violations::add)) {
       workload.startClients(getNamePrefix(), _ -> List.of());
       workload.startImportClients(getNamePrefix(), outputDirectory);
+      Files.writeString(loadMarker, "");
       Uninterruptibles.sleepUninterruptibly(duration);
+      Files.delete(loadMarker);
       return createReport(history, finishWorkload(workload, List.of()));
     }
   }
@@ -172,6 +180,7 @@ final class FaultRun {
       throws IOException {
     SplittableRandom seeds = new SplittableRandom(seed);
     List<FaultLoop> loops = new ArrayList<>();
+    Set<FaultKind> injectedKinds = ConcurrentHashMap.newKeySet();
     for (NodeGroup group : groups) {
       Nemesis nemesis =
           new Nemesis(
@@ -180,6 +189,7 @@ final class FaultRun {
               new Random(seeds.nextLong()),
               history,
               faults.haltedFailpoints(),
+              injectedKinds,
               corruptor);
       loops.add(() -> nemesis.injectFaults(faults.kinds(), duration));
     }

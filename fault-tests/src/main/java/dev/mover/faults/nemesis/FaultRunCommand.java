@@ -17,6 +17,7 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -113,6 +114,12 @@ public final class FaultRunCommand implements Callable<Integer> {
 
     @Option(names = "--ca-file", description = "CA certificate of that cluster, if it uses TLS.")
     @Nullable Path caFile;
+
+    @Option(
+        names = "--load-marker",
+        description =
+            "A file that exists while the clients run, and so while faults may be injected.")
+    @Nullable Path loadMarker;
   }
 
   public static void main(String[] arguments) {
@@ -142,7 +149,8 @@ public final class FaultRunCommand implements Callable<Integer> {
             : run.runRemotely(
                 remote.urls.stream().map(ApiClient::parseGatewayUrl).toList(),
                 Files.readString(remote.tokenFile).strip(),
-                remote.caFile == null ? TlsTrust.SYSTEM : TlsTrust.fromCaFile(remote.caFile));
+                remote.caFile == null ? TlsTrust.SYSTEM : TlsTrust.fromCaFile(remote.caFile),
+                Objects.requireNonNullElse(remote.loadMarker, directory.resolve("under-load")));
     System.out.printf(
         "faults: %d %s%nfailpoints halted at: %d%ncalls: %s%ncutovers: %s%nmoves: %s%nviolations: %d%n",
         report.faultCount(),
@@ -152,6 +160,13 @@ public final class FaultRunCommand implements Callable<Integer> {
         report.cutoverCounts(),
         report.moveCounts(),
         report.violations().size());
+    if (remote == null) {
+      System.out.println(
+          "kinds not injected: "
+              + faultKinds.stream()
+                  .filter(kind -> !report.faultCounts().containsKey(kind.name()))
+                  .toList());
+    }
     report.violations().stream()
         .limit(MAX_PRINTED_VIOLATIONS)
         .map(violation -> violation.promise() + ": " + violation.evidence().replaceAll("\\s+", " "))

@@ -1,5 +1,6 @@
 package dev.mover.faults.nemesis;
 
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.faults.history.History;
 import dev.mover.faults.injection.FaultCluster;
@@ -34,20 +35,24 @@ final class Nemesis {
   private final Random random;
   private final History history;
   private final Set<String> haltedFailpoints;
+  private final Set<FaultKind> injectedKinds;
   private final ReplicaCorruptor corruptor;
 
+  /** {@code injectedKinds} is shared by all groups, which prefer the kinds not yet in it. */
   Nemesis(
       FaultCluster cluster,
       NodeGroup group,
       Random random,
       History history,
       Set<String> haltedFailpoints,
+      Set<FaultKind> injectedKinds,
       ReplicaCorruptor corruptor) {
     this.cluster = cluster;
     this.group = group;
     this.random = random;
     this.history = history;
     this.haltedFailpoints = haltedFailpoints;
+    this.injectedKinds = injectedKinds;
     this.corruptor = corruptor;
   }
 
@@ -60,7 +65,10 @@ final class Nemesis {
       // A gateway's fault delays every client, which would leave the other faults without load.
       int gapMillis = random.nextInt(MAX_GAP_MILLIS) * (group.role() == NodeRole.GATEWAY ? 3 : 1);
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(gapMillis));
-      runRound(drawFault(kinds::contains));
+      Set<FaultKind> missingKinds = Sets.difference(kinds, Set.copyOf(injectedKinds));
+      boolean prefersMissingKind =
+          random.nextInt(3) == 0 && missingKinds.stream().anyMatch(this::isApplicable);
+      runRound(drawFault((prefersMissingKind ? missingKinds : kinds)::contains));
     }
   }
 
@@ -91,7 +99,9 @@ final class Nemesis {
   }
 
   private void injectAndRestart(FaultInjector injector, FaultKind kind) throws IOException {
-    injector.injectFault(kind);
+    if (injector.injectFault(kind)) {
+      injectedKinds.add(kind);
+    }
     if (kind == FaultKind.REPLACE_NODE) {
       group = new NodeGroup(group.name(), group.role(), cluster.getMemberIds(group.name()));
     }

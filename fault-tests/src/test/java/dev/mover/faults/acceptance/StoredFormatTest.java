@@ -24,7 +24,7 @@ import java.util.Map;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Starts a cluster on the data directories that {@code create-data-fixture} saved for a release.
@@ -38,11 +38,15 @@ final class StoredFormatTest {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
+  static List<Path> listArchives() throws IOException {
+    return MoreFiles.listFiles(Path.of("src/test/resources/data-fixtures"));
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = "0.1.0")
-  void opensEverythingThatAReleaseStored(String release) throws IOException {
-    String archive = "src/test/resources/data-fixtures/" + release + ".tar.gz";
-    Processes.runCommand(List.of("tar", "-xzf", archive, "-C", directory.toString()), Map.of())
+  @MethodSource("listArchives")
+  void opensEverythingThatAReleaseStored(Path archive) throws IOException {
+    Processes.runCommand(
+            List.of("tar", "-xzf", archive.toString(), "-C", directory.toString()), Map.of())
         .assertSuccess();
     LocalCluster cluster = createCluster();
     try {

@@ -141,7 +141,7 @@ abstract class CrashTestBase extends ScheduleTestBase {
       moves.add(new ScriptedMove(cluster, resource));
       long copiedVersion = cluster.readCopy(resource, DESTINATION, 2).getVersion();
       ScheduleCluster.waitUntil(
-          "a write follows the catch-up",
+          "a write follows the last transfer round",
           () -> cluster.readCopy(resource, SOURCE, 1).getVersion() > copiedVersion);
     }
     if (phase != Phase.PAUSE) {

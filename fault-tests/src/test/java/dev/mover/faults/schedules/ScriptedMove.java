@@ -19,7 +19,7 @@ final class ScriptedMove {
   private final Stopwatch sincePauseRequest = Stopwatch.createUnstarted();
   private Breakpoint breakpoint;
 
-  /** Starts the move, and returns with its coordinator between the last catch-up and Seal. */
+  /** Starts the move, and returns with its coordinator between the last transfer round and Seal. */
   ScriptedMove(ScheduleCluster cluster, TestResource resource) throws IOException {
     this.cluster = cluster;
     this.resource = resource;
@@ -30,7 +30,7 @@ final class ScriptedMove {
 
   /**
    * Returns with the source PAUSED and the coordinator blocked. A write must have followed the
-   * catch-up, or the source is sealed without a pause.
+   * transfer round, or the source is sealed without a pause.
    */
   void pauseSource() throws IOException {
     sincePauseRequest.start();

@@ -73,7 +73,7 @@ public final class ReadService {
     }
     streamCount.incrementAndGet();
     try {
-      replica.serveRead(
+      replica.getReader().serveRead(
           exchange.getRequestBody(),
           new ResponseBody<>(Empty.getDefaultInstance(), exchange),
           new PeerReads(group, request));
@@ -147,7 +147,7 @@ public final class ReadService {
       }
       request = new SequenceInputStream(prefix.newInput(), request);
     }
-    replica.serveRead(request, body, peers);
+    replica.getReader().serveRead(request, body, peers);
   }
 
   /** Sends the response with the first byte of its body, so that a read can still be refused. */

@@ -77,7 +77,7 @@ public final class InspectionService {
       return checked;
     }
     // It awaits a repair, but the other members may have unlinked their replicas.
-    replica.verifyFlushedVersion();
+    replica.getRewriter().verifyFlushedVersion();
     boolean isCorrupt = replica.getState().isCorrupt();
     return new StampedReport(
         checked.report().toBuilder()

@@ -39,9 +39,10 @@ import org.slf4j.LoggerFactory;
 /**
  * This member's files for one copy, which follow the copy's record.
  *
- * <p>{@link ReplicaState} makes every decision; this class takes the locks and runs the I/O. {@link
- * ChangeApplier} brings the files up to the record, and {@link ReplicaFiles} opens, flushes and
- * replaces them.
+ * <p>{@link ReplicaState} makes every decision; this class owns the locks and hands out the store.
+ * {@link ChangeApplier} brings the files up to the record, and {@link ReplicaFiles} opens, flushes
+ * and replaces them. {@link ReplicaReader} serves clients' reads, and {@link ReplicaRewriter} runs
+ * restores and repairs.
  */
 public final class Replica {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
@@ -51,18 +52,6 @@ public final class Replica {
       WorkerThreads.createBoundedExecutor("optional-flush", 1);
   private static final Executor DEFERRED_APPLIES =
       WorkerThreads.createBoundedExecutor("replica-apply", 64);
-
-  /** Brings a closed replica's directory up to date. */
-  @FunctionalInterface
-  public interface Restore {
-    CopyStore run(ResourceStore format, Path directory, boolean recheckExisting) throws IOException;
-  }
-
-  /** Rewrites damaged data of an open store. */
-  @FunctionalInterface
-  public interface Patch {
-    void run(CopyStore store) throws IOException;
-  }
 
   /** Shared by each {@link ReplicaHandle}, and held exclusively to close or restore the store. */
   private final ReplicaLock storeLock;
@@ -76,6 +65,8 @@ public final class Replica {
   private final ReplicaStateHolder state;
   private final ReplicaFiles files;
   private final ChangeApplier applier;
+  private final ReplicaReader reader;
+  private final ReplicaRewriter rewriter;
 
   private final WriteGate writeGate = new WriteGate();
   private volatile @Nullable CopyRecord pendingActivation;
@@ -89,6 +80,16 @@ public final class Replica {
     state = new ReplicaStateHolder(context, this, record);
     files = new ReplicaFiles(context, this, state);
     applier = new ChangeApplier(context, files, state);
+    reader = new ReplicaReader(this, files, storeLock, directoryLock);
+    rewriter = new ReplicaRewriter(this, files, state, applier, storeLock);
+  }
+
+  public ReplicaReader getReader() {
+    return reader;
+  }
+
+  public ReplicaRewriter getRewriter() {
+    return rewriter;
   }
 
   public ReplicaState getState() {
@@ -164,49 +165,11 @@ public final class Replica {
   public ReplicaHandle acquireHandle() throws ReplicaUnavailableException {
     storeLock.acquireShared();
     try {
-      lastUseNanos = System.nanoTime();
+      recordUse();
       return new ReplicaHandle(applier.catchUpStore(), storeLock::releaseShared);
     } catch (ReplicaUnavailableException e) {
       storeLock.releaseShared();
       throw e;
-    }
-  }
-
-  /**
-   * Serves a client's read, and records any damage that it meets. The read holds off the deletion
-   * of the replica, but not its repair.
-   */
-  public void serveRead(InputStream request, OutputStream response, ReadFallback fallback)
-      throws IOException {
-    directoryLock.acquireShared();
-    try (ReplicaRead read = new ReplicaRead(this, files, storeLock)) {
-      try {
-        Failpoints.reach("storage.read");
-      } catch (IOException e) {
-        throw reportReadFailure(e);
-      }
-      read.serveRequest(request, response, fallback);
-    } finally {
-      directoryLock.releaseShared();
-    }
-  }
-
-  /**
-   * Serves a read without blocking, if the store is open, has no fault and has reached {@code
-   * version}.
-   */
-  public Optional<ByteString> tryReadFromMemory(long version, ByteString request) {
-    if (storeLock.hasQueuedThreads() || !storeLock.tryAcquireShared()) {
-      return Optional.empty();
-    }
-    try {
-      lastUseNanos = System.nanoTime();
-      CopyStore store = files.findOpenStore();
-      return store != null && getState().fault() == null
-          ? store.tryReadFromMemory(version, request)
-          : Optional.empty();
-    } finally {
-      storeLock.releaseShared();
     }
   }
 
@@ -262,70 +225,6 @@ public final class Replica {
     return classified;
   }
 
-  /** Names changes that a crash may have interrupted, for {@link #verifyFlushedVersion}. */
-  public void addUncommittedChanges(List<Change> changes) {
-    files.addUncommittedChanges(changes);
-  }
-
-  /**
-   * Verifies a lagging replica of an old copy at its own flushed version, and records a fault if
-   * the files differ. What a crash left ahead of that version cannot be checked.
-   */
-  public void verifyFlushedVersion() throws IOException {
-    storeLock.runExclusively("it is in use", files::verifyFlushedVersion);
-  }
-
-  /**
-   * Runs {@code restore} and clears the fault, if {@link ReplicaState#decideRestore} allows it.
-   * That is decided under the lock, because another restore may have run since the caller's
-   * decision.
-   *
-   * @param sourceVersion the lowest version that {@code restore} can produce
-   */
-  public void restore(LongPredicate isSufficient, long sourceVersion, Restore restore)
-      throws IOException {
-    storeLock.runExclusively(
-        "it is in use",
-        () -> {
-          files.restore(
-              isSufficient, sourceVersion, applier.findRedoBaseVersion(sourceVersion), restore);
-          lastUseNanos = System.nanoTime();
-        });
-    applyPendingChanges();
-  }
-
-  /** Runs {@code patch} while the store serves requests, and clears the damage if none remains. */
-  public void patchStore(Patch patch) throws IOException {
-    try (ReplicaHandle handle = acquireHandle()) {
-      patch.run(handle.getStore());
-      files.flushStore(handle.getStore());
-      Failpoints.reach("storage.verifyReplica");
-      handle.getStore().verify(true);
-      state.applyTransition(ReplicaState::recordPatch);
-    }
-  }
-
-  /** Reopens the files and applies the log again, if {@link ReplicaState#mayRedo}. */
-  public void redoFromLog() throws IOException {
-    storeLock.runExclusively("it is in use", applier::redoChanges);
-    applyPendingChanges();
-  }
-
-  /**
-   * Deletes the files, so that the next restore uses none of them, if {@link
-   * ReplicaState#mayDiscardFiles}.
-   */
-  public void discardFiles(ReplicaReport source) throws IOException {
-    storeLock.runExclusively(
-        "it is in use",
-        () -> {
-          long redoBaseVersion = applier.findRedoBaseVersion(source.getVersion());
-          if (hasDirectory() && getState().mayDiscardFiles(source, redoBaseVersion)) {
-            files.discardFiles("node " + source.getNodeId() + " has an intact replica");
-          }
-        });
-  }
-
   /** Takes the next record and the changes that led to it. Called by the apply thread. */
   void advance(CopyRecord nextRecord, List<Change> changes) {
     applier.addChanges(changes);
@@ -374,6 +273,10 @@ public final class Replica {
   long getHeapBytes() {
     CopyStore store = files.findOpenStore();
     return store == null ? 0 : store.getHeapBytes();
+  }
+
+  void recordUse() {
+    lastUseNanos = System.nanoTime();
   }
 
   long getLastUseNanos() {
@@ -430,7 +333,7 @@ public final class Replica {
   public void applyPendingChanges() {
     if (storeLock.tryAcquireShared()) {
       try {
-        lastUseNanos = System.nanoTime();
+        recordUse();
         applier.catchUpStore();
       } catch (ReplicaUnavailableException e) {
         LOG.trace("Changes stay pending", e);

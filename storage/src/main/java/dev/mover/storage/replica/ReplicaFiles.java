@@ -196,7 +196,7 @@ final class ReplicaFiles {
 
   /** See {@link Replica#restore}. */
   void restore(
-      LongPredicate isSufficient, long sourceVersion, long redoBaseVersion, Replica.Restore restore)
+      LongPredicate isSufficient, long sourceVersion, long redoBaseVersion, ReplicaRewriter.Restore restore)
       throws IOException {
     closeStore();
     ReplicaState before = state.getState();
@@ -263,7 +263,7 @@ final class ReplicaFiles {
   }
 
   /** The damaged files are not modified until their replacement is verified and durable. */
-  private CopyStore rebaseFiles(long sourceVersion, Replica.Restore restore) throws IOException {
+  private CopyStore rebaseFiles(long sourceVersion, ReplicaRewriter.Restore restore) throws IOException {
     RebaseDirectory rebases = context.rebaseDirectory();
     Path basePath = rebases.preparePath(replica.getId());
     try {

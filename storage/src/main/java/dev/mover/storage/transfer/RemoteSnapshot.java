@@ -82,7 +82,7 @@ final class RemoteSnapshot {
     }
     Failpoints.reach("storage.beforeRestore");
     try {
-      replica.restore(
+      replica.getRewriter().restore(
           isSufficient,
           snapshot.getVersion(),
           (format, directory, recheckExisting) ->
@@ -144,7 +144,7 @@ final class RemoteSnapshot {
       throws IOException {
     CopyRecord record = peerRecord.hasSuccessor() ? peerRecord : replica.getRecord();
     if (record.hasSuccessor()) {
-      replica.verifyFlushedVersion();
+      replica.getRewriter().verifyFlushedVersion();
     }
     return replica.getState().isDiverged(record);
   }

@@ -192,7 +192,7 @@ public final class ReplicaRepairer {
               "the other members",
               () -> patchReplica(replica, group.getPeers(), record.getId()));
       case PEERS -> restoreFromAny(replica, group.getPeers(), record.getId());
-      case LOG -> runRepair(replica, "the log", replica::redoFromLog);
+      case LOG -> runRepair(replica, "the log", replica.getRewriter()::redoFromLog);
       case OLD_COPY -> repairFromOldCopy(replica, record);
     };
   }
@@ -224,7 +224,7 @@ public final class ReplicaRepairer {
   private void patchReplica(Replica replica, List<NodeAddress> members, CopyId sourceCopy)
       throws IOException {
     boolean isPeer = sourceCopy.equals(replica.getId());
-    replica.patchStore(
+    replica.getRewriter().patchStore(
         store ->
             RemoteSnapshot.patchStore(
                 relays,
@@ -277,7 +277,7 @@ public final class ReplicaRepairer {
   /** A restore reuses files, so it cannot repair an unreadable sector or a path of another type. */
   private void discardIfIntactElsewhere(Replica replica, NodeAddress member, CopyId sourceCopy) {
     try {
-      replica.discardFiles(verifySource(member, sourceCopy));
+      replica.getRewriter().discardFiles(verifySource(member, sourceCopy));
     } catch (IOException e) {
       LOG.warn("Cannot discard {}: {}", replica.getPath(), e.getMessage());
     }

@@ -1,0 +1,91 @@
+package dev.mover.storage.replica;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import dev.mover.protocol.Change;
+import dev.mover.protocol.CopyId;
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.CopyState;
+import dev.mover.protocol.ReplicaReport;
+import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.replica.ReplicaFault;
+import dev.mover.protocol.replica.ReplicaState;
+import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.concurrent.WorkerThreads;
+import dev.mover.runtime.failure.Failpoints;
+import dev.mover.storage.spi.BufferingCopyStore;
+import dev.mover.storage.spi.CopyStore;
+import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.DivergedReplica;
+import dev.mover.storage.spi.PreparedWrite;
+import dev.mover.storage.spi.ReadFallback;
+import dev.mover.storage.spi.ResourceStore;
+import dev.mover.storage.spi.WriteDecision;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves clients' reads of one {@link Replica}. Thread-safe. */
+public final class ReplicaReader {
+  private final Replica replica;
+  private final ReplicaFiles files;
+  private final ReplicaLock storeLock;
+  private final ReplicaLock directoryLock;
+
+  ReplicaReader(Replica replica, ReplicaFiles files, ReplicaLock storeLock, ReplicaLock directoryLock) {
+this.replica = replica;
+this.files = files;
+this.storeLock = storeLock;
+this.directoryLock = directoryLock;
+  }
+
+  /**
+   * Serves a client's read, and records any damage that it meets. The read holds off the deletion
+   * of the replica, but not its repair.
+   */
+  public void serveRead(InputStream request, OutputStream response, ReadFallback fallback)
+      throws IOException {
+    directoryLock.acquireShared();
+    try (ReplicaRead read = new ReplicaRead(replica, files, storeLock)) {
+      try {
+        Failpoints.reach("storage.read");
+      } catch (IOException e) {
+        throw replica.reportReadFailure(e);
+      }
+      read.serveRequest(request, response, fallback);
+    } finally {
+      directoryLock.releaseShared();
+    }
+  }
+
+  /**
+   * Serves a read without blocking, if the store is open, has no fault and has reached {@code
+   * version}.
+   */
+  public Optional<ByteString> tryReadFromMemory(long version, ByteString request) {
+    if (storeLock.hasQueuedThreads() || !storeLock.tryAcquireShared()) {
+      return Optional.empty();
+    }
+    try {
+      replica.recordUse();
+      CopyStore store = files.findOpenStore();
+      return store != null && replica.getState().fault() == null
+          ? store.tryReadFromMemory(version, request)
+          : Optional.empty();
+    } finally {
+      storeLock.releaseShared();
+    }
+  }
+
+}

@@ -1,0 +1,131 @@
+package dev.mover.storage.replica;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import dev.mover.protocol.Change;
+import dev.mover.protocol.CopyId;
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.CopyState;
+import dev.mover.protocol.ReplicaReport;
+import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.replica.ReplicaFault;
+import dev.mover.protocol.replica.ReplicaState;
+import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.concurrent.WorkerThreads;
+import dev.mover.runtime.failure.Failpoints;
+import dev.mover.storage.spi.BufferingCopyStore;
+import dev.mover.storage.spi.CopyStore;
+import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.DivergedReplica;
+import dev.mover.storage.spi.PreparedWrite;
+import dev.mover.storage.spi.ReadFallback;
+import dev.mover.storage.spi.ResourceStore;
+import dev.mover.storage.spi.WriteDecision;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Restores and repairs the files of one {@link Replica}, and checks an old copy's files before they are rewritten. Thread-safe. */
+public final class ReplicaRewriter {
+  /** Brings a closed replica's directory up to date. */
+  @FunctionalInterface
+  public interface Restore {
+    CopyStore run(ResourceStore format, Path directory, boolean recheckExisting) throws IOException;
+  }
+
+  /** Rewrites damaged data of an open store. */
+  @FunctionalInterface
+  public interface Patch {
+    void run(CopyStore store) throws IOException;
+  }
+
+  private final Replica replica;
+  private final ReplicaFiles files;
+  private final ReplicaStateHolder state;
+  private final ChangeApplier applier;
+  private final ReplicaLock storeLock;
+
+  ReplicaRewriter(Replica replica, ReplicaFiles files, ReplicaStateHolder state, ChangeApplier applier, ReplicaLock storeLock) {
+this.replica = replica;
+this.files = files;
+this.state = state;
+this.applier = applier;
+this.storeLock = storeLock;
+  }
+
+  /** Names changes that a crash may have interrupted, for {@link #verifyFlushedVersion}. */
+  public void addUncommittedChanges(List<Change> changes) {
+    files.addUncommittedChanges(changes);
+  }
+
+  /**
+   * Verifies a lagging replica of an old copy at its own flushed version, and records a fault if
+   * the files differ. What a crash left ahead of that version cannot be checked.
+   */
+  public void verifyFlushedVersion() throws IOException {
+    storeLock.runExclusively("it is in use", files::verifyFlushedVersion);
+  }
+
+  /**
+   * Runs {@code restore} and clears the fault, if {@link ReplicaState#decideRestore} allows it.
+   * That is decided under the lock, because another restore may have run since the caller's
+   * decision.
+   *
+   * @param sourceVersion the lowest version that {@code restore} can produce
+   */
+  public void restore(LongPredicate isSufficient, long sourceVersion, Restore restore)
+      throws IOException {
+    storeLock.runExclusively(
+        "it is in use",
+        () -> {
+          files.restore(
+              isSufficient, sourceVersion, applier.findRedoBaseVersion(sourceVersion), restore);
+          replica.recordUse();
+        });
+    replica.applyPendingChanges();
+  }
+
+  /** Runs {@code patch} while the store serves requests, and clears the damage if none remains. */
+  public void patchStore(Patch patch) throws IOException {
+    try (ReplicaHandle handle = replica.acquireHandle()) {
+      patch.run(handle.getStore());
+      files.flushStore(handle.getStore());
+      Failpoints.reach("storage.verifyReplica");
+      handle.getStore().verify(true);
+      state.applyTransition(ReplicaState::recordPatch);
+    }
+  }
+
+  /** Reopens the files and applies the log again, if {@link ReplicaState#mayRedo}. */
+  public void redoFromLog() throws IOException {
+    storeLock.runExclusively("it is in use", applier::redoChanges);
+    replica.applyPendingChanges();
+  }
+
+  /**
+   * Deletes the files, so that the next restore uses none of them, if {@link
+   * ReplicaState#mayDiscardFiles}.
+   */
+  public void discardFiles(ReplicaReport source) throws IOException {
+    storeLock.runExclusively(
+        "it is in use",
+        () -> {
+          long redoBaseVersion = applier.findRedoBaseVersion(source.getVersion());
+          if (replica.hasDirectory() && replica.getState().mayDiscardFiles(source, redoBaseVersion)) {
+            files.discardFiles("node " + source.getNodeId() + " has an intact replica");
+          }
+        });
+  }
+
+}

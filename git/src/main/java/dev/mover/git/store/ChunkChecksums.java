@@ -1,5 +1,6 @@
 package dev.mover.git.store;
 
+import dev.mover.runtime.BulkOutputStream;
 import dev.mover.git.proto.FileChecksums;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -8,7 +9,7 @@ import java.nio.file.Path;
 import java.util.zip.CRC32C;
 
 /** Computes the {@link FileChecksums} of the bytes that pass through it. */
-final class ChunkChecksums extends OutputStream {
+final class ChunkChecksums extends BulkOutputStream {
   private final OutputStream output;
   private final FileChecksums.Builder checksums = FileChecksums.newBuilder();
   private final CRC32C chunkChecksum = new CRC32C();
@@ -29,11 +30,6 @@ final class ChunkChecksums extends OutputStream {
       endChunk();
     }
     return checksums.build();
-  }
-
-  @Override
-  public void write(int value) throws IOException {
-    write(new byte[] {(byte) value}, 0, 1);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.mover.rpc.connection;
 
+import dev.mover.runtime.BulkOutputStream;
 import java.io.Flushable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -9,18 +10,13 @@ import java.util.Objects;
  * The sending side of a body. {@code close} does nothing, so that a try-with-resources block that
  * exits with an exception cannot mark a truncated body as complete.
  */
-public final class BodyOutputStream extends OutputStream {
+public final class BodyOutputStream extends BulkOutputStream {
   private final FrameWriter.Sink sink;
   private final Flushable flusher;
 
   public BodyOutputStream(FrameWriter.Sink sink, Flushable flusher) {
     this.sink = sink;
     this.flusher = flusher;
-  }
-
-  @Override
-  public void write(int value) throws IOException {
-    write(new byte[] {(byte) value}, 0, 1);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.mover.storage.access;
 
+import dev.mover.runtime.BulkOutputStream;
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
@@ -151,7 +152,7 @@ public final class ReadService {
   }
 
   /** Sends the response with the first byte of its body, so that a read can still be refused. */
-  private static final class ResponseBody<R extends MessageLite> extends OutputStream {
+  private static final class ResponseBody<R extends MessageLite> extends BulkOutputStream {
     private final R response;
     private final RpcExchange<R> exchange;
     private final OutputStream body;
@@ -160,11 +161,6 @@ public final class ReadService {
       this.response = response;
       this.exchange = exchange;
       this.body = exchange.getResponseBody();
-    }
-
-    @Override
-    public void write(int value) throws IOException {
-      write(new byte[] {(byte) value}, 0, 1);
     }
 
     @Override

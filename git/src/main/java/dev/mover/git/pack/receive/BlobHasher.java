@@ -1,5 +1,6 @@
 package dev.mover.git.pack.receive;
 
+import dev.mover.runtime.BulkOutputStream;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import dev.mover.git.pack.io.ByteCursor;
@@ -9,7 +10,7 @@ import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.util.sha1.SHA1;
 
 /** Computes the id, with SHA-1 collision detection, of a blob that passes through it. */
-final class BlobHasher extends OutputStream {
+final class BlobHasher extends BulkOutputStream {
   private final SHA1 hasher = SHA1.newInstance();
   private final OutputStream output;
   private final ByteCursor cursor;
@@ -23,11 +24,6 @@ final class BlobHasher extends OutputStream {
 
   ObjectId computeId() {
     return hasher.toObjectId();
-  }
-
-  @Override
-  public void write(int value) throws IOException {
-    write(new byte[] {(byte) value}, 0, 1);
   }
 
   @Override

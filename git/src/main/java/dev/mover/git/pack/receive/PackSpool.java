@@ -1,5 +1,6 @@
 package dev.mover.git.pack.receive;
 
+import dev.mover.runtime.BulkOutputStream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.mover.git.pack.PackLimits;
@@ -14,7 +15,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Holds a pushed pack in memory, or in a temporary file once it outgrows the inline limit. */
-final class PackSpool extends OutputStream {
+final class PackSpool extends BulkOutputStream {
   private static final int MAX_MEMORY_BYTES = 1 << 20;
 
   private final Supplier<Path> temporaryPaths;
@@ -84,11 +85,6 @@ final class PackSpool extends OutputStream {
       file.write(buffer, 0, (int) sizeBytes);
     }
     return path;
-  }
-
-  @Override
-  public void write(int value) throws IOException {
-    write(new byte[] {(byte) value}, 0, 1);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.mover.git.pack.write;
 
+import dev.mover.runtime.BulkOutputStream;
 import dev.mover.git.pack.PackData;
 import dev.mover.git.pack.object.GitObject;
 import java.io.IOException;
@@ -16,7 +17,7 @@ import org.eclipse.jgit.transport.PackedObjectInfo;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the elements of the pack format, and tracks the position and each entry's CRC-32. */
-public final class PackEncoder extends OutputStream {
+public final class PackEncoder extends BulkOutputStream {
   private static final int FORMAT_VERSION = 2;
 
   private final OutputStream output;
@@ -109,11 +110,6 @@ public final class PackEncoder extends OutputStream {
       deflater.reset();
     }
     return new DeflaterOutputStream(this, deflater, bufferBytes);
-  }
-
-  @Override
-  public void write(int value) throws IOException {
-    write(new byte[] {(byte) value}, 0, 1);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.mover.coordinator;
 
-import com.google.common.base.CaseFormat;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
@@ -43,7 +42,7 @@ final class StepExecutor {
 
   /** {@code bandwidth} supplies the bandwidth fields of a TransferRound request. */
   Reply executeStep(Step step, Supplier<TransferRoundRequest> bandwidth) {
-    String name = getName(step);
+    String name = step.getName();
     try {
       Failpoints.reach("coordinator.before." + name, getResourceId(step));
       Reply reply = sendStep(step, bandwidth);
@@ -56,18 +55,9 @@ final class StepExecutor {
 
   /** Returns a text such as {@code Seal in ns-1}. */
   static String describeStep(Step step) {
-    return getName(step)
+    return step.getName()
         + " in "
         + (step instanceof Step.NamespaceStep request ? request.namespace() : "the directory");
-  }
-
-  private static String getName(Step step) {
-    return switch (step) {
-      case Step.Execute execute -> formatOperation(execute.command().getOperationCase());
-      case Step.UpdateDirectory update -> formatOperation(update.command().getOperationCase());
-      case Step.ReadCopy _, Step.TransferRound _, Step.AppendRemainder _, Step.Inspect _ ->
-          step.getClass().getSimpleName();
-    };
   }
 
   /** Returns an empty string for a directory step. */
@@ -80,10 +70,6 @@ final class StepExecutor {
       case Step.Inspect(_, CopyId copy) -> copy.getResourceId();
       case Step.UpdateDirectory _ -> "";
     };
-  }
-
-  private static String formatOperation(Enum<?> operation) {
-    return CaseFormat.UPPER_UNDERSCORE.to(CaseFormat.UPPER_CAMEL, operation.name());
   }
 
   private Reply sendStep(Step step, Supplier<TransferRoundRequest> bandwidth) throws IOException {

@@ -218,18 +218,35 @@ final class SimulatedCoordinator {
   private void sendStep(Step step, Consumer<Reply> onReply) {
     loop.scheduleAction(
         Math.max(0, frozenUntilMillis - loop.getTimeMillis()),
-        () -> cluster.sendStep(step, dropAfterCrash(onReply)));
+        () ->
+            cluster.sendStep(
+                step,
+                reply -> {
+                  if (!crashed) {
+                    onReply.accept(reply);
+                  } else if (isAccepted(reply)) {
+                    loop.recordEvent("coordinator", "crash after " + step.getName(), "");
+                  }
+                }));
+  }
+
+  private static boolean isAccepted(Reply reply) {
+    return switch (reply) {
+      case Reply.CopyReply copy -> copy.result().getRejection().isEmpty();
+      case Reply.DirectoryReply directory -> directory.result().getRejection().isEmpty();
+      case Reply.TransferReply round -> round.response().getFailure().isEmpty();
+      case Reply.InspectReply _ -> true;
+      case Reply.Failure _ -> false;
+    };
   }
 
   private void sendQuery(DirectoryQuery query, Consumer<DirectoryPage> onReply) {
-    cluster.sendQuery(query, dropAfterCrash(onReply));
-  }
-
-  private <T> Consumer<T> dropAfterCrash(Consumer<T> callback) {
-    return value -> {
-      if (!crashed) {
-        callback.accept(value);
-      }
-    };
+    cluster.sendQuery(
+        query,
+        page -> {
+          if (!crashed) {
+            onReply.accept(page);
+          }
+        });
   }
 }

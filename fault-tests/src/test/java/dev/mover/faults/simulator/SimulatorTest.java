@@ -2,6 +2,7 @@ package dev.mover.faults.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class SimulatorTest {
@@ -55,6 +56,25 @@ final class SimulatorTest {
             "write MOVED",
             "write deduplicated",
             "write RECEIPT_EVICTED");
+    assertThat(summary.eventCounts().keySet())
+        .as("the coordinator crashes for which StatelessNodeCrashTest relies on the seeds")
+        .containsAll(
+            Stream.of(
+                    "Pin",
+                    "Stage",
+                    "TransferRound",
+                    "Seal",
+                    "Activate",
+                    "CommitMove",
+                    "Retire",
+                    "Abort",
+                    "Discard",
+                    "Inspect",
+                    "Quarantine",
+                    "Reclaim",
+                    "RecordDeleted")
+                .map(step -> "crash after " + step)
+                .toList());
   }
 
   @Test

@@ -1,7 +1,7 @@
 package dev.mover.git.store;
 
-import dev.mover.runtime.BulkOutputStream;
 import dev.mover.git.proto.FileChecksums;
+import dev.mover.runtime.BulkOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

@@ -3,6 +3,9 @@ package dev.mover.protocol.plan;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.NamespaceCommand;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One request of a coordinator. Each is safe under any delay, duplication and reordering. */
 public sealed interface Step {
@@ -31,4 +34,19 @@ public sealed interface Step {
   record Inspect(String namespace, CopyId copy) implements NamespaceStep {}
 
   record UpdateDirectory(DirectoryCommand command) implements Step {}
+
+  /** Returns a name such as {@code Seal}, as failpoints and messages show it. */
+  default String getName() {
+    return switch (this) {
+      case Execute execute -> formatOperation(execute.command().getOperationCase());
+      case UpdateDirectory update -> formatOperation(update.command().getOperationCase());
+      case ReadCopy _, TransferRound _, AppendRemainder _, Inspect _ -> getClass().getSimpleName();
+    };
+  }
+
+  private static String formatOperation(Enum<?> operation) {
+    return Stream.of(operation.name().split("_"))
+        .map(word -> word.charAt(0) + word.substring(1).toLowerCase(Locale.ROOT))
+        .collect(Collectors.joining());
+  }
 }

@@ -3,7 +3,6 @@ package dev.mover.rpc.connection;
 import dev.mover.runtime.BulkOutputStream;
 import java.io.Flushable;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.Objects;
 
 /**

@@ -139,7 +139,9 @@ public final class ReadBatcher implements Closeable {
       return false;
     }
     Optional<ByteString> body =
-        replica.getReader().tryReadFromMemory(record.getVersion(), read.exchange().getRequestBody());
+        replica
+            .getReader()
+            .tryReadFromMemory(record.getVersion(), read.exchange().getRequestBody());
     body.ifPresent(
         content ->
             read.exchange()

@@ -1,6 +1,5 @@
 package dev.mover.storage.access;
 
-import dev.mover.runtime.BulkOutputStream;
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
@@ -11,6 +10,7 @@ import dev.mover.protocol.ReadRequest;
 import dev.mover.protocol.namespace.Admission;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.server.RpcExchange;
+import dev.mover.runtime.BulkOutputStream;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.time.Conditions;
 import dev.mover.storage.peer.NamespaceGroup;
@@ -74,10 +74,12 @@ public final class ReadService {
     }
     streamCount.incrementAndGet();
     try {
-      replica.getReader().serveRead(
-          exchange.getRequestBody(),
-          new ResponseBody<>(Empty.getDefaultInstance(), exchange),
-          new PeerReads(group, request));
+      replica
+          .getReader()
+          .serveRead(
+              exchange.getRequestBody(),
+              new ResponseBody<>(Empty.getDefaultInstance(), exchange),
+              new PeerReads(group, request));
     } catch (InvalidRequestException | ReplicaUnavailableException | CorruptCopyException e) {
       throw new RpcException(RpcException.Status.UNAVAILABLE, String.valueOf(e.getMessage()), e);
     } finally {

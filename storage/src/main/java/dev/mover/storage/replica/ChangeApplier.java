@@ -148,7 +148,9 @@ final class ChangeApplier {
     }
   }
 
-  /** See {@link Replica#redoFromLog}. The caller holds the {@link ReplicaLock} exclusively. */
+  /**
+   * See {@link ReplicaRewriter#redoFromLog}. The caller holds the {@link ReplicaLock} exclusively.
+   */
   void redoChanges() throws IOException {
     if (!state.getState().mayRedo()) {
       return;

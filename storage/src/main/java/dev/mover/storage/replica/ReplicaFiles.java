@@ -182,7 +182,7 @@ final class ReplicaFiles {
         ImmutableSet.<Change>builder().addAll(uncommittedChanges).addAll(changes).build();
   }
 
-  /** See {@link Replica#verifyFlushedVersion}. */
+  /** See {@link ReplicaRewriter#verifyFlushedVersion}. */
   void verifyFlushedVersion() throws IOException {
     closeStore();
     try (CopyStore stored = openDirectory().orElse(null)) {
@@ -194,9 +194,12 @@ final class ReplicaFiles {
     }
   }
 
-  /** See {@link Replica#restore}. */
+  /** See {@link ReplicaRewriter#restore}. */
   void restore(
-      LongPredicate isSufficient, long sourceVersion, long redoBaseVersion, ReplicaRewriter.Restore restore)
+      LongPredicate isSufficient,
+      long sourceVersion,
+      long redoBaseVersion,
+      ReplicaRewriter.Restore restore)
       throws IOException {
     closeStore();
     ReplicaState before = state.getState();
@@ -263,7 +266,8 @@ final class ReplicaFiles {
   }
 
   /** The damaged files are not modified until their replacement is verified and durable. */
-  private CopyStore rebaseFiles(long sourceVersion, ReplicaRewriter.Restore restore) throws IOException {
+  private CopyStore rebaseFiles(long sourceVersion, ReplicaRewriter.Restore restore)
+      throws IOException {
     RebaseDirectory rebases = context.rebaseDirectory();
     Path basePath = rebases.preparePath(replica.getId());
     try {

@@ -1,40 +1,13 @@
 package dev.mover.storage.replica;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
-import dev.mover.protocol.Change;
-import dev.mover.protocol.CopyId;
-import dev.mover.protocol.CopyRecord;
-import dev.mover.protocol.CopyState;
-import dev.mover.protocol.ReplicaReport;
-import dev.mover.protocol.namespace.Copies;
-import dev.mover.protocol.replica.ReplicaFault;
-import dev.mover.protocol.replica.ReplicaState;
-import dev.mover.runtime.background.BackgroundScheduler;
-import dev.mover.runtime.concurrent.WorkerThreads;
 import dev.mover.runtime.failure.Failpoints;
-import dev.mover.storage.spi.BufferingCopyStore;
 import dev.mover.storage.spi.CopyStore;
-import dev.mover.storage.spi.CorruptCopyException;
-import dev.mover.storage.spi.DivergedReplica;
-import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.ReadFallback;
-import dev.mover.storage.spi.ResourceStore;
-import dev.mover.storage.spi.WriteDecision;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Executor;
-import java.util.function.LongPredicate;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Serves clients' reads of one {@link Replica}. Thread-safe. */
 public final class ReplicaReader {
@@ -43,11 +16,12 @@ public final class ReplicaReader {
   private final ReplicaLock storeLock;
   private final ReplicaLock directoryLock;
 
-  ReplicaReader(Replica replica, ReplicaFiles files, ReplicaLock storeLock, ReplicaLock directoryLock) {
-this.replica = replica;
-this.files = files;
-this.storeLock = storeLock;
-this.directoryLock = directoryLock;
+  ReplicaReader(
+      Replica replica, ReplicaFiles files, ReplicaLock storeLock, ReplicaLock directoryLock) {
+    this.replica = replica;
+    this.files = files;
+    this.storeLock = storeLock;
+    this.directoryLock = directoryLock;
   }
 
   /**
@@ -87,5 +61,4 @@ this.directoryLock = directoryLock;
       storeLock.releaseShared();
     }
   }
-
 }

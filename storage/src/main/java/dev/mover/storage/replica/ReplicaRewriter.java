@@ -1,42 +1,20 @@
 package dev.mover.storage.replica;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.protobuf.ByteString;
 import dev.mover.protocol.Change;
-import dev.mover.protocol.CopyId;
-import dev.mover.protocol.CopyRecord;
-import dev.mover.protocol.CopyState;
 import dev.mover.protocol.ReplicaReport;
-import dev.mover.protocol.namespace.Copies;
-import dev.mover.protocol.replica.ReplicaFault;
 import dev.mover.protocol.replica.ReplicaState;
-import dev.mover.runtime.background.BackgroundScheduler;
-import dev.mover.runtime.concurrent.WorkerThreads;
 import dev.mover.runtime.failure.Failpoints;
-import dev.mover.storage.spi.BufferingCopyStore;
 import dev.mover.storage.spi.CopyStore;
-import dev.mover.storage.spi.CorruptCopyException;
-import dev.mover.storage.spi.DivergedReplica;
-import dev.mover.storage.spi.PreparedWrite;
-import dev.mover.storage.spi.ReadFallback;
 import dev.mover.storage.spi.ResourceStore;
-import dev.mover.storage.spi.WriteDecision;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.Executor;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Restores and repairs the files of one {@link Replica}, and checks an old copy's files before they are rewritten. Thread-safe. */
+/**
+ * Restores and repairs the files of one {@link Replica}, and checks an old copy's files before they
+ * are rewritten. Thread-safe.
+ */
 public final class ReplicaRewriter {
   /** Brings a closed replica's directory up to date. */
   @FunctionalInterface
@@ -56,12 +34,17 @@ public final class ReplicaRewriter {
   private final ChangeApplier applier;
   private final ReplicaLock storeLock;
 
-  ReplicaRewriter(Replica replica, ReplicaFiles files, ReplicaStateHolder state, ChangeApplier applier, ReplicaLock storeLock) {
-this.replica = replica;
-this.files = files;
-this.state = state;
-this.applier = applier;
-this.storeLock = storeLock;
+  ReplicaRewriter(
+      Replica replica,
+      ReplicaFiles files,
+      ReplicaStateHolder state,
+      ChangeApplier applier,
+      ReplicaLock storeLock) {
+    this.replica = replica;
+    this.files = files;
+    this.state = state;
+    this.applier = applier;
+    this.storeLock = storeLock;
   }
 
   /** Names changes that a crash may have interrupted, for {@link #verifyFlushedVersion}. */
@@ -122,10 +105,10 @@ this.storeLock = storeLock;
         "it is in use",
         () -> {
           long redoBaseVersion = applier.findRedoBaseVersion(source.getVersion());
-          if (replica.hasDirectory() && replica.getState().mayDiscardFiles(source, redoBaseVersion)) {
+          if (replica.hasDirectory()
+              && replica.getState().mayDiscardFiles(source, redoBaseVersion)) {
             files.discardFiles("node " + source.getNodeId() + " has an intact replica");
           }
         });
   }
-
 }

@@ -225,7 +225,8 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     NamespaceCommand command = parseWithoutCopying(bytes);
     replicas
         .findReplica(command.getCopy())
-        .ifPresent(replica -> replica.getRewriter().addUncommittedChanges(Copies.getChanges(command)));
+        .ifPresent(
+            replica -> replica.getRewriter().addUncommittedChanges(Copies.getChanges(command)));
   }
 
   @Override

@@ -82,11 +82,14 @@ final class RemoteSnapshot {
     }
     Failpoints.reach("storage.beforeRestore");
     try {
-      replica.getRewriter().restore(
-          isSufficient,
-          snapshot.getVersion(),
-          (format, directory, recheckExisting) ->
-              format.restore(directory, replica.getRecord().getSpec(), source, recheckExisting));
+      replica
+          .getRewriter()
+          .restore(
+              isSufficient,
+              snapshot.getVersion(),
+              (format, directory, recheckExisting) ->
+                  format.restore(
+                      directory, replica.getRecord().getSpec(), source, recheckExisting));
     } catch (CorruptCopyException e) {
       source.reportCorruption();
       throw e;

@@ -224,15 +224,17 @@ public final class ReplicaRepairer {
   private void patchReplica(Replica replica, List<NodeAddress> members, CopyId sourceCopy)
       throws IOException {
     boolean isPeer = sourceCopy.equals(replica.getId());
-    replica.getRewriter().patchStore(
-        store ->
-            RemoteSnapshot.patchStore(
-                relays,
-                store,
-                sourceCopy,
-                members,
-                record -> !replica.getState().isDiverged(isPeer ? record : replica.getRecord()),
-                diskSpace::checkSpaceForReplication));
+    replica
+        .getRewriter()
+        .patchStore(
+            store ->
+                RemoteSnapshot.patchStore(
+                    relays,
+                    store,
+                    sourceCopy,
+                    members,
+                    record -> !replica.getState().isDiverged(isPeer ? record : replica.getRecord()),
+                    diskSpace::checkSpaceForReplication));
   }
 
   private boolean restoreFromAny(Replica replica, List<NodeAddress> members, CopyId sourceCopy) {

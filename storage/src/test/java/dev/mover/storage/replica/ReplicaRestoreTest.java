@@ -58,7 +58,9 @@ final class ReplicaRestoreTest {
   }
 
   private void restoreVersion(Replica replica, long version) throws IOException {
-    replica.getRewriter().restore(held -> held >= version, version, (_, _, _) -> format.storeVersion(version));
+    replica
+        .getRewriter()
+        .restore(held -> held >= version, version, (_, _, _) -> format.storeVersion(version));
   }
 
   private Replica loadReplica() throws IOException {

@@ -1,9 +1,9 @@
 package dev.mover.git.pack.receive;
 
-import dev.mover.runtime.BulkOutputStream;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import dev.mover.git.pack.io.ByteCursor;
+import dev.mover.runtime.BulkOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import org.eclipse.jgit.lib.ObjectId;

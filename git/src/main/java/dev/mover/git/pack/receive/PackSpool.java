@@ -1,13 +1,12 @@
 package dev.mover.git.pack.receive;
 
-import dev.mover.runtime.BulkOutputStream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.mover.git.pack.PackLimits;
 import dev.mover.git.pack.io.ByteSource;
+import dev.mover.runtime.BulkOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.Arrays;

@@ -1,8 +1,8 @@
 package dev.mover.git.pack.write;
 
-import dev.mover.runtime.BulkOutputStream;
 import dev.mover.git.pack.PackData;
 import dev.mover.git.pack.object.GitObject;
+import dev.mover.runtime.BulkOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;

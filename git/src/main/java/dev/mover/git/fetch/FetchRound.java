@@ -6,7 +6,6 @@ import dev.mover.git.pack.WorkingMemory;
 import dev.mover.git.pack.io.DeviceReadException;
 import dev.mover.git.refs.RefState;
 import dev.mover.runtime.background.BackgroundScheduler;
-import dev.mover.runtime.background.ProcessorPermit;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
 import java.io.BufferedOutputStream;
@@ -147,17 +146,17 @@ final class FetchRound {
                     : SideBandOutputStream.SMALL_BUF);
     OutputStream client = output.drainBuffer();
     boolean isLong = content.plan().getStoredBytes() >= MIN_SCHEDULED_BYTES;
-    try (ProcessorPermit permit = isLong ? BackgroundScheduler.PROCESS.awaitProcessor() : null) {
-      OutputStream target =
-          permit == null
-              ? client
-              : new BufferedOutputStream(permit.wrapOutput(client), SCHEDULED_BUFFER_BYTES);
-      OutputStream pack =
-          sideband
-              ? new SideBandOutputStream(PacketOutput.DATA_BAND, packetBytes, target)
-              : new BufferedOutputStream(target);
-      writer.writePack(pack, peers.createEntryFallback(offsetDeltas));
-      pack.flush();
-    }
+    OutputStream target =
+        isLong
+            ? new BufferedOutputStream(
+                BackgroundScheduler.PROCESS.createProcessorMeter().meterOutput(client),
+                SCHEDULED_BUFFER_BYTES)
+            : client;
+    OutputStream pack =
+        sideband
+            ? new SideBandOutputStream(PacketOutput.DATA_BAND, packetBytes, target)
+            : new BufferedOutputStream(target);
+    writer.writePack(pack, peers.createEntryFallback(offsetDeltas));
+    pack.flush();
   }
 }

@@ -6,7 +6,6 @@ import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.Pack;
 import dev.mover.git.refs.RefState;
 import dev.mover.runtime.background.BackgroundScheduler;
-import dev.mover.runtime.background.ProcessorPermit;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
@@ -23,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SharedSelection implements AutoCloseable {
   private static final int MIN_OBJECT_COUNT = 1024;
+  private static final long INDEX_CHECK_NANOS_PER_OBJECT = 20;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Map<Key, SharedSelection> ACTIVE = new ConcurrentHashMap<>();
 
@@ -77,9 +77,9 @@ final class SharedSelection implements AutoCloseable {
     }
     if (result != null && result.plan().getObjectCount() >= MIN_OBJECT_COUNT) {
       // A walk would have detected a damaged id, which a delta's header may repeat.
-      try (ProcessorPermit _ = BackgroundScheduler.PROCESS.awaitProcessor()) {
-        reader.verifyIndexes();
-      }
+      BackgroundScheduler.PROCESS.awaitProcessor(
+          result.plan().getObjectCount() * INDEX_CHECK_NANOS_PER_OBJECT);
+      reader.verifyIndexes();
     }
     return result;
   }

@@ -2,20 +2,20 @@ package dev.mover.git.refs;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.google.common.io.CountingOutputStream;
 import dev.mover.git.pack.io.ByteCursor;
 import dev.mover.git.pack.io.ByteSource;
+import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.background.IncrementalSyncOutput;
+import dev.mover.runtime.background.ProcessorMeter;
 import dev.mover.runtime.file.DurableFiles;
 import java.io.BufferedOutputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.Reader;
 import java.io.Writer;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.SortedMap;
 import java.util.function.Consumer;
@@ -37,21 +37,19 @@ final class PackedRefsFile {
     this.path = repositoryDirectory.resolve(Constants.PACKED_REFS);
   }
 
-  /** Creates the file without an fsync and returns its path. */
+  /** Creates the file and returns its path, which the caller syncs. */
   Path createFile(RefTable refs) throws IOException {
-    try (FileChannel file =
-            FileChannel.open(
+    try (OutputStream output =
+        new BufferedOutputStream(
+            new IncrementalSyncOutput(
                 path,
-                StandardOpenOption.CREATE,
-                StandardOpenOption.TRUNCATE_EXISTING,
-                StandardOpenOption.WRITE);
-        var output =
-            new CountingOutputStream(new BufferedOutputStream(Channels.newOutputStream(file)))) {
-      IncrementalSync sync = new IncrementalSync();
+                BackgroundScheduler.MAX_OPERATION_BYTES,
+                BackgroundScheduler.PROCESS::awaitDisk))) {
+      ProcessorMeter meter = BackgroundScheduler.PROCESS.createProcessorMeter();
       output.write(HEADER.getBytes(ISO_8859_1));
       for (RefRange range : refs.selectPrefix("")) {
         range.writeTextLines(output);
-        sync.syncIfDue(file, output.getCount());
+        meter.awaitSliceIfDue();
       }
     }
     return path;

@@ -16,7 +16,6 @@ final class RefPageFile {
   private final RandomAccessFile file;
 
   private final Object fileKey;
-  private final IncrementalSync sync = new IncrementalSync();
   private int userCount = 1;
 
   /** {@code fileKey} identifies the inode. */
@@ -46,7 +45,6 @@ final class RefPageFile {
   synchronized void writeAt(long position, byte[] source) throws IOException {
     file.seek(position);
     file.write(source);
-    sync.syncIfDue(file.getChannel(), position + source.length);
   }
 
   synchronized boolean tryRetain() {

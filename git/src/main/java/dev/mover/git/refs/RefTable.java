@@ -1,6 +1,8 @@
 package dev.mover.git.refs;
 
 import com.google.common.collect.Lists;
+import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.background.ProcessorMeter;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -112,7 +114,9 @@ public final class RefTable implements Iterable<Ref> {
   /** Returns the same refs in the pages of {@code pager}. What is on the heap enters the cache. */
   public RefTable withPages(RefPager pager) {
     List<RefNode> blocks = new ArrayList<>();
+    ProcessorMeter meter = BackgroundScheduler.PROCESS.createProcessorMeter();
     for (RefBlock block : selectBlocks("")) {
+      meter.awaitSliceIfDue();
       RefLeaf leaf = block.getLeafForScan();
       RefBlock replacement = pager.pageLeaf(leaf);
       if (replacement instanceof RefPage page && block.isResident()) {
@@ -198,7 +202,9 @@ public final class RefTable implements Iterable<Ref> {
 
   /** Memoizes the target of every ref, so that no listing or fetch has to read their objects. */
   public void peelAllRefs(TagPeeler peeler) throws IOException {
+    ProcessorMeter meter = BackgroundScheduler.PROCESS.createProcessorMeter();
     for (RefRange range : selectPrefix("")) {
+      meter.awaitSliceIfDue();
       if (range.hasAnnotatedTags(peeler)) {
         for (int index = 0; index < range.getRefCount(); index++) {
           var _ = range.findTagTarget(index, peeler);

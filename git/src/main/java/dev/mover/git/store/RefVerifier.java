@@ -11,6 +11,8 @@ import dev.mover.git.refs.RefPager;
 import dev.mover.git.refs.RefTable;
 import dev.mover.git.wire.PacketLines;
 import dev.mover.protocol.Digest;
+import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.background.ProcessorMeter;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.util.LinkedHashSet;
@@ -51,7 +53,8 @@ final class RefVerifier {
    * @param expectedRefs the manifest's refs, if known; only used to describe differences
    */
   void verifyRefs(@Nullable RefTable expectedRefs) throws IOException {
-    Digest digest = files.scanRefs(_ -> {}, this::addDifference);
+    ProcessorMeter meter = BackgroundScheduler.PROCESS.createProcessorMeter();
+    Digest digest = files.scanRefs(_ -> meter.awaitSliceIfDue(), this::addDifference);
     files.scanRootRefs(this::addDifference);
     if (!digest.equals(expectedDigest)) {
       readStoredRefs();
@@ -73,7 +76,14 @@ final class RefVerifier {
     RefPager pager = files.openPager();
     try {
       RefTable.Builder refs = new RefTable.Builder(pager);
-      Digest digest = files.scanRefs(refs::addRef, this::addDifference);
+      ProcessorMeter meter = BackgroundScheduler.PROCESS.createUrgentProcessorMeter();
+      Digest digest =
+          files.scanRefs(
+              ref -> {
+                refs.addRef(ref);
+                meter.awaitSliceIfDue();
+              },
+              this::addDifference);
       storedRefs = refs.build();
       return digest;
     } catch (IOException | RuntimeException e) {

@@ -15,6 +15,8 @@ import dev.mover.git.refs.RefTable;
 import dev.mover.git.refs.RefUpdate;
 import dev.mover.git.refs.SpoolingRefPager;
 import dev.mover.git.store.ChunkedFile.Chunk;
+import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.background.ProcessorMeter;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.SnapshotSource;
@@ -146,7 +148,9 @@ final class RepositoryRestore {
 
   private RefTable readRefs(InputStream input, int refCount) throws IOException {
     RefTable.Builder refs = new RefTable.Builder(refPager);
+    ProcessorMeter meter = BackgroundScheduler.PROCESS.createProcessorMeter();
     for (int index = 0; index < refCount; index++) {
+      meter.awaitSliceIfDue();
       RefUpdate ref = RefUpdate.readFrom(input);
       if (ref == null) {
         throw new EOFException("snapshot response ends after " + index + " refs");

@@ -14,6 +14,8 @@ import dev.mover.git.refs.Ref;
 import dev.mover.git.refs.RefTable;
 import dev.mover.git.refs.RefUpdate;
 import dev.mover.runtime.RandomIds;
+import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.background.ProcessorMeter;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.InvalidRequestException;
 import java.io.ByteArrayOutputStream;
@@ -152,11 +154,13 @@ final class RepositorySnapshot implements CopySnapshot {
         .addAllInlinePackIds(Lists.transform(inlinePacks, pack -> pack.record().getId()))
         .build()
         .writeDelimitedTo(buffer);
+    ProcessorMeter meter = BackgroundScheduler.PROCESS.createProcessorMeter();
     for (Ref ref : refs) {
       new RefUpdate(ref.getName(), ObjectId.zeroId(), ref.getId()).writeTo(buffer);
       if (buffer.size() >= 64 << 10) {
         buffer.writeTo(response);
         buffer.reset();
+        meter.awaitSliceIfDue();
       }
     }
     buffer.writeTo(response);

@@ -5,15 +5,16 @@ import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Meters a node's background use of its disk and its uplink, so that clients and the log find both
- * without a queue. Each has a {@link PacedQueue} whose rate follows the measured queueing delay, so
- * there is nothing to tune, and nodes that share a device or a link adapt to each other.
- * Thread-safe.
+ * Meters a node's background use of its disk, its uplink and its processors, so that clients and
+ * the log find them without a queue. Each has a {@link PacedQueue} whose rate follows the measured
+ * queueing delay, so there is nothing to tune, and nodes that share a device or a link adapt to
+ * each other. Thread-safe.
  */
 public final class BackgroundScheduler {
   /** The largest disk operation. The log's writes wait behind whatever the device has queued. */
@@ -31,6 +32,12 @@ public final class BackgroundScheduler {
   private static final Duration DISK_TARGET_DELAY = Duration.ofMillis(2);
   private static final Duration UPLINK_TARGET_DELAY = Duration.ofMillis(1);
 
+  /** The time in the run queue for each {@link ProcessorMeter#SLICE_NANOS} on a processor. */
+  private static final Duration PROCESSOR_TARGET_DELAY = Duration.ofMillis(2);
+
+  /** The run queue delays single slices by very different amounts, so a sample is their mean. */
+  private static final int SLICES_PER_SAMPLE = 8;
+
   /** One write to a socket occupies the link for about this long. */
   private static final double QUANTUM_SECONDS = 0.0005;
 
@@ -47,13 +54,21 @@ public final class BackgroundScheduler {
   }
 
   private final PacedQueue disk =
-      new PacedQueue(DISK_TARGET_DELAY, 64 << 20, MAX_DISK_OPERATION_COUNT);
+      new PacedQueue(DISK_TARGET_DELAY, 64 << 20, MAX_DISK_OPERATION_COUNT, /* pauses= */ true);
   private final PacedQueue uplink =
-      new PacedQueue(UPLINK_TARGET_DELAY, 16 << 20, Integer.MAX_VALUE);
+      new PacedQueue(UPLINK_TARGET_DELAY, 16 << 20, Integer.MAX_VALUE, /* pauses= */ true);
 
-  /** The other half is for the kernel's copies of the responses, and for small requests. */
-  private final Semaphore processors =
-      new Semaphore(Math.max(2, Runtime.getRuntime().availableProcessors() / 2), /* fair= */ true);
+  /** Its unit of cost is a nanosecond of CPU time. It starts with half of the processors. */
+  private final PacedQueue processors =
+      new PacedQueue(
+          PROCESSOR_TARGET_DELAY,
+          Math.max(2, Runtime.getRuntime().availableProcessors() / 2)
+              * Duration.ofSeconds(1).toNanos(),
+          Integer.MAX_VALUE,
+          /* pauses= */ false);
+
+  /** The slices since the last sample. Its monitor guards it. */
+  private final List<ThreadTimes> recentSlices = new ArrayList<>();
 
   private final Cache<String, BandwidthCeiling> ceilings =
       CacheBuilder.newBuilder().expireAfterAccess(Duration.ofMinutes(1)).build();
@@ -71,9 +86,50 @@ public final class BackgroundScheduler {
     return uplink;
   }
 
-  /** Waits before the computation of a long response. */
-  public ProcessorPermit awaitProcessor() {
-    return new ProcessorPermit(processors);
+  /** Returns a meter for a computation of the current thread that may be long. */
+  public ProcessorMeter createProcessorMeter() {
+    return createProcessorMeter(0);
+  }
+
+  /**
+   * The same for a computation that small requests may be waiting for. Its slices pass the others
+   * that have waited for less than a second.
+   */
+  public ProcessorMeter createUrgentProcessorMeter() {
+    return createProcessorMeter(Duration.ofSeconds(1).toNanos());
+  }
+
+  /** Waits before a computation of about {@code cpuNanos} that cannot be divided into slices. */
+  public void awaitProcessor(long cpuNanos) {
+    awaitProcessor(cpuNanos, System.nanoTime());
+  }
+
+  private void awaitProcessor(long cpuNanos, long priority) {
+    processors.beginWork(cpuNanos, priority);
+    processors.endWork();
+  }
+
+  private ProcessorMeter createProcessorMeter(long priorityOffsetNanos) {
+    return new ProcessorMeter(
+        System::nanoTime,
+        ThreadTimes::readCurrentThread,
+        slice -> {
+          recordSlice(slice);
+          awaitProcessor(slice.cpuNanos(), System.nanoTime() - priorityOffsetNanos);
+        });
+  }
+
+  private void recordSlice(ThreadTimes slice) {
+    synchronized (recentSlices) {
+      recentSlices.add(slice);
+      if (recentSlices.size() == SLICES_PER_SAMPLE) {
+        double runQueueNanos =
+            (double) recentSlices.stream().mapToLong(ThreadTimes::runQueueNanos).sum();
+        long cpuNanos = recentSlices.stream().mapToLong(ThreadTimes::cpuNanos).sum();
+        processors.recordDelay((long) (runQueueNanos / cpuNanos * ProcessorMeter.SLICE_NANOS));
+        recentSlices.clear();
+      }
+    }
   }
 
   /** Returns the operator's limit for {@code group}, which applies besides the uplink's rate. */

@@ -28,6 +28,7 @@ public final class PacedQueue {
 
   private final RateController controller;
   private final int maxRunningCount;
+  private final boolean pauses;
   private final Queue<Waiter> waiters =
       new PriorityQueue<>(Comparator.comparingLong(Waiter::priority));
   private int runningCount;
@@ -36,7 +37,10 @@ public final class PacedQueue {
   private long grantedBytes;
   private volatile Runnable activityListener = () -> {};
 
-  PacedQueue(Duration targetDelay, long initialBytesPerSecond, int maxRunningCount) {
+  /** {@code pauses} is needed if the delays are measured against a {@link BaseDelay}. */
+  PacedQueue(
+      Duration targetDelay, long initialBytesPerSecond, int maxRunningCount, boolean pauses) {
+    this.pauses = pauses;
     controller = new RateController(targetDelay, initialBytesPerSecond, System.nanoTime());
     bytesPerSecond = (double) initialBytesPerSecond;
     this.maxRunningCount = maxRunningCount;
@@ -104,7 +108,7 @@ public final class PacedQueue {
       return nextGrantNanos - nowNanos;
     }
     long remainingPauseNanos = PAUSE_NANOS - Math.floorMod(nowNanos, PAUSE_PERIOD_NANOS);
-    if (remainingPauseNanos > 0) {
+    if (pauses && remainingPauseNanos > 0) {
       return remainingPauseNanos;
     }
     bytesPerSecond = controller.updateRate(costBytes, nowNanos);

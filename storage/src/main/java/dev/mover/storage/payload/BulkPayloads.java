@@ -2,8 +2,7 @@ package dev.mover.storage.payload;
 
 import dev.mover.protocol.Payload;
 import dev.mover.runtime.background.BackgroundScheduler;
-import dev.mover.runtime.file.DurableFiles;
-import java.io.FileOutputStream;
+import dev.mover.runtime.background.IncrementalSyncOutput;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -20,27 +19,15 @@ final class BulkPayloads {
     return payload.getSizeBytes() >= MIN_BULK_BYTES;
   }
 
-  /**
-   * A bulk payload is synced in metered steps, since one fsync of all of it would stall the log.
-   */
   static OutputStream openOutput(Path file, Payload payload) throws IOException {
     if (!isBulk(payload)) {
       return Files.newOutputStream(file);
     }
-    return new FileOutputStream(file.toFile()) {
-      private long unsyncedBytes;
-
-      @Override
-      public void write(byte[] bytes, int offset, int length) throws IOException {
-        super.write(bytes, offset, length);
-        unsyncedBytes += length;
-        if (unsyncedBytes >= SYNC_INTERVAL_BYTES) {
-          BackgroundScheduler.PROCESS.awaitDisk(
-              unsyncedBytes, BackgroundScheduler.createLogPriority());
-          DurableFiles.syncFile(getChannel());
-          unsyncedBytes = 0;
-        }
-      }
-    };
+    return new IncrementalSyncOutput(
+        file,
+        SYNC_INTERVAL_BYTES,
+        byteCount ->
+            BackgroundScheduler.PROCESS.awaitDisk(
+                byteCount, BackgroundScheduler.createLogPriority()));
   }
 }

@@ -16,8 +16,10 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.zip.CRC32C;
 
 /**
@@ -30,14 +32,15 @@ public final class PayloadStore implements PayloadFiles {
   static final int BUFFER_BYTES = 256 << 10;
 
   /** {@code index} is that of the last entry that refers to the payload, or 0 if none is known. */
-  private record Reference(long index, long sizeBytes, long createdNanos) {
-    Reference withIndex(long nextIndex) {
-      return new Reference(nextIndex, sizeBytes, createdNanos);
-    }
-  }
+  private record Reference(String id, long index, long sizeBytes, long createdNanos) {}
 
   private final Path directory;
   private final Map<String, Reference> references = new ConcurrentHashMap<>();
+
+  /** The values of {@link #references} whose index is known. */
+  private final NavigableSet<Reference> referencesByIndex =
+      new ConcurrentSkipListSet<>(
+          Comparator.comparingLong(Reference::index).thenComparing(Reference::id));
 
   /**
    * The payloads of this leader's writes in progress. A write whose entry was rejected is proposed
@@ -53,7 +56,7 @@ public final class PayloadStore implements PayloadFiles {
       if (name.endsWith(TEMPORARY_SUFFIX)) {
         Files.delete(file);
       } else {
-        references.put(name, new Reference(0, Files.size(file), System.nanoTime()));
+        references.put(name, new Reference(name, 0, Files.size(file), System.nanoTime()));
       }
     }
     DurableFiles.syncDirectory(directory);
@@ -90,8 +93,7 @@ public final class PayloadStore implements PayloadFiles {
   @CanIgnoreReturnValue
   public boolean retainPayload(Payload payload, long index) {
     return references.computeIfPresent(
-            payload.getId(),
-            (id, reference) -> reference.withIndex(Math.max(index, reference.index())))
+            payload.getId(), (id, reference) -> raiseIndex(reference, index))
         != null;
   }
 
@@ -109,10 +111,14 @@ public final class PayloadStore implements PayloadFiles {
       if (reference.index() == 0) {
         if (System.nanoTime() - reference.createdNanos() > UNREFERENCED_TIMEOUT_NANOS) {
           // An uncommitted entry may refer to it. That entry is settled before the log moves on.
-          references.replace(entry.getKey(), reference, reference.withIndex(appliedIndex + 1));
+          references.computeIfPresent(
+              entry.getKey(),
+              (_, current) ->
+                  current.index() == 0 ? raiseIndex(current, appliedIndex + 1) : current);
         }
       } else if (reference.index() < firstRetainedIndex
           && references.remove(entry.getKey(), reference)) {
+        referencesByIndex.remove(reference);
         Files.deleteIfExists(directory.resolve(entry.getKey()));
       }
     }
@@ -120,11 +126,8 @@ public final class PayloadStore implements PayloadFiles {
 
   /** Returns the last entry up to {@code maxIndex} that refers to a stored payload, or 0. */
   long findLastReference(long maxIndex) {
-    return references.values().stream()
-        .mapToLong(Reference::index)
-        .filter(index -> index <= maxIndex)
-        .max()
-        .orElse(0);
+    Reference last = referencesByIndex.lower(createUpperBound(maxIndex));
+    return last == null ? 0 : last.index();
   }
 
   /**
@@ -134,10 +137,7 @@ public final class PayloadStore implements PayloadFiles {
   public long findWindowStart(long lastIndex, long maxBytes) {
     long totalBytes = 0;
     for (Reference reference :
-        references.values().stream()
-            .filter(candidate -> candidate.index() <= lastIndex)
-            .sorted(Comparator.comparingLong(Reference::index).reversed())
-            .toList()) {
+        referencesByIndex.headSet(createUpperBound(lastIndex), false).reversed()) {
       totalBytes += reference.sizeBytes();
       if (totalBytes > maxBytes) {
         return reference.index();
@@ -177,11 +177,29 @@ public final class PayloadStore implements PayloadFiles {
     }
   }
 
+  /** Runs within an update of {@link #references}, which stores the result. */
+  private Reference raiseIndex(Reference reference, long index) {
+    if (index <= reference.index()) {
+      return reference;
+    }
+    Reference raised =
+        new Reference(reference.id(), index, reference.sizeBytes(), reference.createdNanos());
+    referencesByIndex.remove(reference);
+    referencesByIndex.add(raised);
+    return raised;
+  }
+
+  /** Returns a key that sorts after every reference up to {@code maxIndex}. */
+  private static Reference createUpperBound(long maxIndex) {
+    return new Reference(String.valueOf(Character.MAX_VALUE), maxIndex, 0, 0);
+  }
+
   private void publishFile(Path temporaryFile, Payload payload) throws IOException {
     DurableFiles.syncFile(temporaryFile);
     DurableFiles.rename(temporaryFile, getPath(payload));
     references.putIfAbsent(
-        payload.getId(), new Reference(0, payload.getSizeBytes(), System.nanoTime()));
+        payload.getId(),
+        new Reference(payload.getId(), 0, payload.getSizeBytes(), System.nanoTime()));
   }
 
   private static Payload copyContent(String id, InputStream input, OutputStream output)

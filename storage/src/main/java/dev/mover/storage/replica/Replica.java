@@ -8,7 +8,6 @@ import dev.mover.protocol.CopyState;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.replica.ReplicaFault;
 import dev.mover.protocol.replica.ReplicaState;
-import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.concurrent.WorkerThreads;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.storage.spi.BufferingCopyStore;
@@ -41,8 +40,6 @@ public final class Replica {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final Executor OLD_COPY_FLUSHES =
       WorkerThreads.createBoundedExecutor("old-copy-flush", 128);
-  private static final Executor OPTIONAL_FLUSHES =
-      WorkerThreads.createBoundedExecutor("optional-flush", 1);
   private static final Executor DEFERRED_APPLIES =
       WorkerThreads.createBoundedExecutor("replica-apply", 64);
 
@@ -227,12 +224,8 @@ public final class Replica {
     if (nextRecord.getPinEpoch() == 0) {
       applier.getJournal().clear();
     }
-    if (nextRecord.getState() == CopyState.RETIRED && files.hasUnflushedChanges()) {
-      if (files.canDeferFlush()) {
-        OPTIONAL_FLUSHES.execute(this::flushIfStillRetired);
-      } else {
-        OLD_COPY_FLUSHES.execute(this::flushOldCopy);
-      }
+    if (isUnflushedOldCopy() && !files.canDeferFlush()) {
+      OLD_COPY_FLUSHES.execute(this::flushOldCopy);
     }
     if (changes.isEmpty() && !(hasNewVersion && Copies.isVerified(nextRecord))) {
       return;
@@ -337,20 +330,15 @@ public final class Replica {
   }
 
   /** In a drain, the sweep or a checkpoint reaches most old copies before this does. */
-  private void flushIfStillRetired() {
-    if (getRecord().getState() == CopyState.RETIRED && files.hasUnflushedChanges()) {
-      BackgroundScheduler.PROCESS.awaitDisk(BackgroundScheduler.REPLICA_FLUSH_COST_BYTES);
-      if (getRecord().getState() == CopyState.RETIRED) {
-        flushOldCopy();
-      }
-    }
+  boolean isUnflushedOldCopy() {
+    return getRecord().getState() == CopyState.RETIRED && files.hasUnflushedChanges();
   }
 
   /**
    * Until an old copy is flushed, its files lack its last writes, and in a store that does not
    * buffer them, redo would overwrite a modification of those writes.
    */
-  private void flushOldCopy() {
+  void flushOldCopy() {
     try {
       Failpoints.reach("storage.optionalFlush");
       flush();

@@ -2,6 +2,7 @@ package dev.mover.storage.replica;
 
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.concurrent.WorkerThreads;
 import dev.mover.runtime.failure.Failpoints;
@@ -49,6 +50,7 @@ public final class ReplicaMaintenance {
 
   public void flushIdleReplicas() throws IOException {
     Failpoints.reach("storage.optionalFlush");
+    flushOldCopies();
     long nowNanos = System.nanoTime();
     List<Replica> dirtyReplicas =
         replicas.getOpenReplicas().stream()
@@ -113,6 +115,18 @@ public final class ReplicaMaintenance {
         compactedVersions.put(replica, version);
         compactionPermits.acquireUninterruptibly();
         WorkerThreads.startTask(() -> compactReplica(replica));
+      }
+    }
+  }
+
+  /** The sweep can verify these without a flush, so one that it has reached is skipped. */
+  private void flushOldCopies() {
+    for (Replica replica : replicas.getOpenReplicas()) {
+      if (replica.isUnflushedOldCopy() && replica.canDeferFlush()) {
+        BackgroundScheduler.PROCESS.awaitDisk(BackgroundScheduler.REPLICA_FLUSH_COST_BYTES);
+        if (replica.isUnflushedOldCopy()) {
+          replica.flushOldCopy();
+        }
       }
     }
   }

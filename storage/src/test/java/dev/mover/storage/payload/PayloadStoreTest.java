@@ -65,6 +65,20 @@ final class PayloadStoreTest {
   }
 
   @Test
+  void windowCountsAPayloadAtItsLastEntryUntilItIsDeleted() throws IOException {
+    store.retainPayload(payload, 5);
+    store.retainPayload(payload, 7);
+
+    assertThat(store.findWindowStart(6, 0)).isZero();
+    assertThat(store.findWindowStart(7, 0)).isEqualTo(7);
+    assertThat(store.findLastReference(6)).isZero();
+    assertThat(store.findLastReference(7)).isEqualTo(7);
+    store.deleteUnusedPayloads(8, 10);
+    assertThat(store.findWindowStart(10, 0)).isZero();
+    assertThat(store.findLastReference(10)).isZero();
+  }
+
+  @Test
   void bulkPayloadIsChargedToTheScheduler(@TempDir Path followerDirectory) throws IOException {
     byte[] content = new byte[16 << 20];
     new Random(1).nextBytes(content);

@@ -1,0 +1,68 @@
+package dev.mover.runtime.background;
+
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides one thread's long computation into time slices, and waits for the {@link
+ * BackgroundScheduler} after each. With more such threads runnable than there are processors, a
+ * small request would wait in the run queue at each of its thread switches.
+ *
+ * <p>Nothing is held during a slice, so the thread may block. The first slice is not measured, so a
+ * short computation neither waits nor makes a system call. Not thread-safe.
+ */
+public final class ProcessorMeter {
+  static final long SLICE_NANOS = Duration.ofMillis(10).toNanos();
+
+  private final LongSupplier nanoClock;
+  private final Supplier<ThreadTimes> threadClock;
+  private final Consumer<ThreadTimes> sliceListener;
+  private long nextCheckNanos;
+  private @Nullable ThreadTimes sliceStart;
+
+  /**
+   * {@code sliceListener} takes the times of a completed slice, and returns when the next is due.
+   */
+  ProcessorMeter(
+      LongSupplier nanoClock,
+      Supplier<ThreadTimes> threadClock,
+      Consumer<ThreadTimes> sliceListener) {
+    this.nanoClock = nanoClock;
+    this.threadClock = threadClock;
+    this.sliceListener = sliceListener;
+    nextCheckNanos = nanoClock.getAsLong() + SLICE_NANOS;
+  }
+
+  /** Waits if the current slice is used up. It is cheap enough for each iteration of a loop. */
+  public void awaitSliceIfDue() {
+    // A virtual thread has no scheduler statistics of its own.
+    if (nanoClock.getAsLong() - nextCheckNanos < 0 || Thread.currentThread().isVirtual()) {
+      return;
+    }
+    ThreadTimes times = threadClock.get();
+    if (sliceStart == null) {
+      sliceStart = times;
+    } else if (times.minus(sliceStart).cpuNanos() >= SLICE_NANOS / 2) {
+      sliceListener.accept(times.minus(sliceStart));
+      sliceStart = times;
+    }
+    nextCheckNanos = nanoClock.getAsLong() + SLICE_NANOS;
+  }
+
+  /** Returns a stream that meters the computation of the bytes that are written to it. */
+  public OutputStream meterOutput(OutputStream output) {
+    return new FilterOutputStream(output) {
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        out.write(bytes, offset, length);
+        awaitSliceIfDue();
+      }
+    };
+  }
+}

@@ -1,0 +1,65 @@
+package dev.mover.runtime.background;
+
+import static dev.mover.runtime.background.ProcessorMeter.SLICE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ProcessorMeterTest {
+  private final List<ThreadTimes> slices = new ArrayList<>();
+  private long nowNanos;
+  private ThreadTimes threadTimes = new ThreadTimes(7 * SLICE_NANOS, 3 * SLICE_NANOS);
+  private int readCount;
+  private final ProcessorMeter meter =
+      new ProcessorMeter(() -> nowNanos, this::readThreadTimes, slices::add);
+
+  @Test
+  void shortComputationReadsNoStatistics() {
+    advanceClocks(SLICE_NANOS - 1, 0, 0);
+    meter.awaitSliceIfDue();
+
+    assertThat(readCount).isZero();
+  }
+
+  @Test
+  void eachSliceAfterTheFirstIsChargedWithItsOwnTimes() {
+    for (long runQueueNanos = 0; runQueueNanos < 3; runQueueNanos++) {
+      advanceClocks(SLICE_NANOS, runQueueNanos, 0);
+      meter.awaitSliceIfDue();
+      meter.awaitSliceIfDue();
+    }
+
+    assertThat(slices)
+        .containsExactly(new ThreadTimes(SLICE_NANOS, 1), new ThreadTimes(SLICE_NANOS, 2));
+  }
+
+  @Test
+  void writerToASlowClientIsChargedOnlyForItsCpuTime() throws IOException {
+    ByteArrayOutputStream client = new ByteArrayOutputStream();
+    OutputStream output = meter.meterOutput(client);
+    for (int count = 0; count < 6; count++) {
+      advanceClocks(SLICE_NANOS / 10, 0, 100 * SLICE_NANOS);
+      output.write(new byte[] {(byte) count});
+    }
+
+    assertThat(client.toByteArray()).containsExactly(0, 1, 2, 3, 4, 5);
+    assertThat(slices).containsExactly(new ThreadTimes(SLICE_NANOS / 2, 0));
+  }
+
+  private ThreadTimes readThreadTimes() {
+    readCount++;
+    return threadTimes;
+  }
+
+  private void advanceClocks(long cpuNanos, long runQueueNanos, long blockedNanos) {
+    nowNanos += cpuNanos + runQueueNanos + blockedNanos;
+    threadTimes =
+        new ThreadTimes(
+            threadTimes.cpuNanos() + cpuNanos, threadTimes.runQueueNanos() + runQueueNanos);
+  }
+}

@@ -32,7 +32,12 @@ public final class BackgroundScheduler {
   private static final Duration DISK_TARGET_DELAY = Duration.ofMillis(2);
   private static final Duration UPLINK_TARGET_DELAY = Duration.ofMillis(1);
 
-  /** The time in the run queue for each {@link ProcessorMeter#SLICE_NANOS} on a processor. */
+  private static final long SLICE_NANOS = Duration.ofMillis(10).toNanos();
+
+  /** Each grant needs a wake-up, which on a saturated host takes as long as a short slice. */
+  private static final long URGENT_SLICE_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** The time in the run queue for each {@link #SLICE_NANOS} on a processor. */
   private static final Duration PROCESSOR_TARGET_DELAY = Duration.ofMillis(2);
 
   /** The run queue delays single slices by very different amounts, so a sample is their mean. */
@@ -88,7 +93,7 @@ public final class BackgroundScheduler {
 
   /** Returns a meter for a computation of the current thread that may be long. */
   public ProcessorMeter createProcessorMeter() {
-    return createProcessorMeter(0);
+    return createProcessorMeter(SLICE_NANOS, 0);
   }
 
   /**
@@ -96,7 +101,7 @@ public final class BackgroundScheduler {
    * that have waited for less than a second.
    */
   public ProcessorMeter createUrgentProcessorMeter() {
-    return createProcessorMeter(Duration.ofSeconds(1).toNanos());
+    return createProcessorMeter(URGENT_SLICE_NANOS, Duration.ofSeconds(1).toNanos());
   }
 
   /** Waits before a computation of about {@code cpuNanos} that cannot be divided into slices. */
@@ -109,8 +114,9 @@ public final class BackgroundScheduler {
     processors.endWork();
   }
 
-  private ProcessorMeter createProcessorMeter(long priorityOffsetNanos) {
+  private ProcessorMeter createProcessorMeter(long sliceNanos, long priorityOffsetNanos) {
     return new ProcessorMeter(
+        sliceNanos,
         System::nanoTime,
         ThreadTimes::readCurrentThread,
         slice -> {
@@ -126,7 +132,7 @@ public final class BackgroundScheduler {
         double runQueueNanos =
             (double) recentSlices.stream().mapToLong(ThreadTimes::runQueueNanos).sum();
         long cpuNanos = recentSlices.stream().mapToLong(ThreadTimes::cpuNanos).sum();
-        processors.recordDelay((long) (runQueueNanos / cpuNanos * ProcessorMeter.SLICE_NANOS));
+        processors.recordDelay((long) (runQueueNanos / cpuNanos * SLICE_NANOS));
         recentSlices.clear();
       }
     }

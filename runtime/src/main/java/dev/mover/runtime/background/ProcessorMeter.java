@@ -3,7 +3,6 @@ package dev.mover.runtime.background;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -18,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  * short computation neither waits nor makes a system call. Not thread-safe.
  */
 public final class ProcessorMeter {
-  static final long SLICE_NANOS = Duration.ofMillis(10).toNanos();
-
+  private final long sliceNanos;
   private final LongSupplier nanoClock;
   private final Supplier<ThreadTimes> threadClock;
   private final Consumer<ThreadTimes> sliceListener;
@@ -30,13 +28,15 @@ public final class ProcessorMeter {
    * {@code sliceListener} takes the times of a completed slice, and returns when the next is due.
    */
   ProcessorMeter(
+      long sliceNanos,
       LongSupplier nanoClock,
       Supplier<ThreadTimes> threadClock,
       Consumer<ThreadTimes> sliceListener) {
+    this.sliceNanos = sliceNanos;
     this.nanoClock = nanoClock;
     this.threadClock = threadClock;
     this.sliceListener = sliceListener;
-    nextCheckNanos = nanoClock.getAsLong() + SLICE_NANOS;
+    nextCheckNanos = nanoClock.getAsLong() + sliceNanos;
   }
 
   /** Waits if the current slice is used up. It is cheap enough for each iteration of a loop. */
@@ -48,11 +48,11 @@ public final class ProcessorMeter {
     ThreadTimes times = threadClock.get();
     if (sliceStart == null) {
       sliceStart = times;
-    } else if (times.minus(sliceStart).cpuNanos() >= SLICE_NANOS / 2) {
+    } else if (times.minus(sliceStart).cpuNanos() >= sliceNanos / 2) {
       sliceListener.accept(times.minus(sliceStart));
       sliceStart = times;
     }
-    nextCheckNanos = nanoClock.getAsLong() + SLICE_NANOS;
+    nextCheckNanos = nanoClock.getAsLong() + sliceNanos;
   }
 
   /** Returns a stream that meters the computation of the bytes that are written to it. */

@@ -1,6 +1,5 @@
 package dev.mover.runtime.background;
 
-import static dev.mover.runtime.background.ProcessorMeter.SLICE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
@@ -11,12 +10,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ProcessorMeterTest {
+  private static final long SLICE_NANOS = 1000;
+
   private final List<ThreadTimes> slices = new ArrayList<>();
   private long nowNanos;
   private ThreadTimes threadTimes = new ThreadTimes(7 * SLICE_NANOS, 3 * SLICE_NANOS);
   private int readCount;
   private final ProcessorMeter meter =
-      new ProcessorMeter(() -> nowNanos, this::readThreadTimes, slices::add);
+      new ProcessorMeter(SLICE_NANOS, () -> nowNanos, this::readThreadTimes, slices::add);
 
   @Test
   void shortComputationReadsNoStatistics() {

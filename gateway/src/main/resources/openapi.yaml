@@ -472,6 +472,18 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/Drain'}}}
         default: {$ref: '#/components/responses/Error'}
+  /drains/{namespace}/changed:
+    get:
+      operationId: checkDrainForChange
+      summary: Tell whether a drain's status may have changed, without listing its copies
+      parameters:
+      - {name: namespace, in: path, required: true, schema: {type: string}}
+      - {name: changeToken, in: query, schema: {type: string}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/DrainChange'}}}
+        default: {$ref: '#/components/responses/Error'}
   /drains/{namespace}/failures:
     get:
       operationId: listDrainFailures
@@ -1038,7 +1050,7 @@ components:
         movedCount, failedCount, movedBytes, activeBytes, plannedBytes, estimatedRemainingMillis,
         startedAtMillis, finishedAtMillis, failureReason, failures, bytesPerSecond, verdict, safeToSwitchOff,
         staysInUse, summary, nextCommand, resourceCount, resourceBytes, oldCopyCount, divergedCount, oldCopyBytes,
-        blockers]
+        blockers, changeToken]
       properties:
         namespace: {type: string}
         state: {type: string, enum: [RUNNING, PAUSED, CANCELLED, COMPLETED, FAILED]}
@@ -1070,6 +1082,12 @@ components:
         divergedCount: {type: integer, format: int64}
         oldCopyBytes: {oneOf: [{type: integer, format: int64}, {type: 'null'}]}
         blockers: {type: array, items: {$ref: '#/components/schemas/Blocker'}}
+        changeToken: {oneOf: [{type: string}, {type: 'null'}]}
+    DrainChange:
+      type: object
+      required: [changed]
+      properties:
+        changed: {type: boolean}
     Blocker:
       type: object
       required: [kind, reason, command, count, names]

@@ -13,7 +13,10 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One {@code drain finish}: waits for the verdict EMPTY, and sweeps whenever that would help. */
+/**
+ * One {@code drain finish}: waits for the verdict EMPTY, and sweeps whenever that would help. A
+ * status lists every old copy, so it is read only after a sweep or a change.
+ */
 final class DrainFinisher {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
@@ -30,10 +33,6 @@ final class DrainFinisher {
   private final Stopwatch sinceStart = Stopwatch.createStarted();
   private final Stopwatch sinceSweep = Stopwatch.createUnstarted();
   private @Nullable List<String> reportedKinds;
-  private @Nullable Thread sweepThread;
-
-  /** The latest status was requested during a sweep, so its counts may already be outdated. */
-  private boolean wasSweeping;
 
   DrainFinisher(ApiClient client, Output output, @Nullable Duration timeout) {
     this.client = client;
@@ -43,7 +42,8 @@ final class DrainFinisher {
 
   void finishDrain(String path) throws IOException {
     var _ = client.get(path); // Reports a missing drain or gateway without a retry.
-    JsonNode drain = StatusPoller.pollUntil(client, path, this::isFinal, this::advanceDrain);
+    JsonNode drain =
+        StatusPoller.pollUntil(client, path, this::isFinal, status -> advanceDrain(path, status));
     DrainReport.printDrain(output, drain);
     if (!drain.has("verdict")) {
       throw new IOException("the gateway reports no status; finish the upgrade first");
@@ -57,9 +57,7 @@ final class DrainFinisher {
   private boolean isFinal(JsonNode drain) {
     List<String> kinds = listKinds(drain);
     boolean hasAutomaticWork =
-        drain.path("state").asText().equals("RUNNING")
-            || kinds.contains("SWEEP_PENDING")
-            || wasSweeping;
+        drain.path("state").asText().equals("RUNNING") || kinds.contains("SWEEP_PENDING");
     return !drain.has("verdict")
         || drain.path("safeToSwitchOff").asBoolean()
         || drain.path("staysInUse").asBoolean()
@@ -71,26 +69,48 @@ final class DrainFinisher {
     return timeout != null && sinceStart.elapsed().compareTo(timeout) >= 0;
   }
 
-  private void advanceDrain(JsonNode drain) {
+  private void advanceDrain(String path, JsonNode drain) {
     List<String> kinds = listKinds(drain);
     if (!kinds.equals(reportedKinds)) {
       output.printNotice(drain.path("verdict").asText() + ": " + drain.path("summary").asText());
       DrainReport.formatBlockers(drain).forEach(output::printNotice);
       reportedKinds = kinds;
     }
-    boolean isSweepDue =
-        kinds.contains("KEPT_BY_SWEEP")
-            ? sweepThread == null || sinceSweep.elapsed().compareTo(RETRY_INTERVAL) > 0
-            : kinds.contains("SWEEP_PENDING");
-    if (isSweepDue
-        && !kinds.contains("NO_COORDINATOR")
-        && (sweepThread == null || !sweepThread.isAlive())) {
+    if (isSweepDue(kinds)) {
       sinceSweep.reset().start();
       // A sweep can take hours, during which the timeout must still apply.
-      sweepThread = Thread.startVirtualThread(this::runSweep);
+      Thread sweepThread = Thread.startVirtualThread(this::runSweep);
+      do {
+        Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+      } while (sweepThread.isAlive() && !isTimedOut());
+      return;
     }
-    Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-    wasSweeping = sweepThread != null && sweepThread.isAlive();
+    do {
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+    } while (!isTimedOut()
+        && !isSweepDue(kinds)
+        && !mayHaveChanged(path, drain.path("changeToken")));
+  }
+
+  private boolean isSweepDue(List<String> kinds) {
+    if (kinds.contains("NO_COORDINATOR")) {
+      return false;
+    }
+    return kinds.contains("KEPT_BY_SWEEP")
+        ? !sinceSweep.isRunning() || sinceSweep.elapsed().compareTo(RETRY_INTERVAL) > 0
+        : kinds.contains("SWEEP_PENDING");
+  }
+
+  private boolean mayHaveChanged(String path, JsonNode changeToken) {
+    try {
+      return !changeToken.isTextual()
+          || client
+              .get(path + "/changed", Map.of("changeToken", changeToken.asText()))
+              .path("changed")
+              .asBoolean();
+    } catch (IOException e) {
+      return true; // The request for the status handles an outage.
+    }
   }
 
   private void runSweep() {

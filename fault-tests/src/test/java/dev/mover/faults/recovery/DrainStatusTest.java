@@ -40,7 +40,12 @@ final class DrainStatusTest extends RecoveryTestBase {
     }
     assertRefused("drain finish ns-1 --timeout 2s", "do not switch off: ns-1 holds 2 old copies");
     assertThat(status.get("nextCommand").asText()).isEqualTo("mover node remove " + deadId);
+    String changedPath =
+        "/drains/ns-1/changed?changeToken="
+            + gateway.getJson("/drains/ns-1").get("changeToken").asText();
+    assertThat(gateway.getJson(changedPath).get("changed").asBoolean()).isFalse();
     runNextCommand(status);
+    assertThat(gateway.getJson(changedPath).get("changed").asBoolean()).isTrue();
 
     assertStatus("RECLAIMING", "SWEEP_PENDING");
     diverged.addForeignWrite(divergedReplica);

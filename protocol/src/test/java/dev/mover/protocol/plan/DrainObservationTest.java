@@ -130,6 +130,28 @@ final class DrainObservationTest {
         .isEqualTo(runSweep(/* dryRun= */ false).getKeptCopies());
   }
 
+  @Test
+  void changeTokenLastsUntilAnInputChangesOrTheRetentionEnds() {
+    assertThat(DrainChangeToken.createToken(createObservation(), "sweep-1")).isEmpty();
+    moveResource();
+    String token = DrainChangeToken.createToken(createObservation(), "sweep-1").orElseThrow();
+    evidence = new DrainEvidence.None();
+    destination.getRecordBuilder().setCopyCount(7);
+    assertThat(isOutdated(token)).isFalse();
+
+    assertThat(isOutdated(token + "x")).isTrue();
+    assertThat(DrainChangeToken.isOutdated(token, createObservation(), "sweep-2")).isTrue();
+    destination.getReportsBuilder(2).setReady(false);
+    assertThat(isOutdated(token)).isTrue();
+    destination.getReportsBuilder(2).setReady(true);
+    source.getRecordBuilder().setCopyCount(0);
+    assertThat(isOutdated(token)).isTrue();
+    source.getRecordBuilder().setCopyCount(1);
+    assertThat(isOutdated(token)).isFalse();
+    cluster.nowMillis += RETENTION.toMillis();
+    assertThat(isOutdated(token)).isTrue();
+  }
+
   private void moveResource() {
     cluster.runMove(cluster.createProcedure(cluster.beginMove("ns-2", false)));
     source.getRecordBuilder().setCopyCount(1);
@@ -164,18 +186,25 @@ final class DrainObservationTest {
     assertThat(status.safeToSwitchOff()).isEqualTo(expectedVerdict == Verdict.EMPTY);
   }
 
+  private boolean isOutdated(String token) {
+    return DrainChangeToken.isOutdated(token, createObservation(), "sweep-1");
+  }
+
   private DrainStatus computeStatus() {
+    return createObservation().computeStatus();
+  }
+
+  private DrainObservation createObservation() {
     return new DrainObservation(
-            drain.build(),
-            listNamespaces(),
-            hasCoordinator,
-            POLICY,
-            List.of(),
-            List.of(),
-            liveMoves,
-            evidence,
-            cluster.nowMillis)
-        .computeStatus();
+        drain.build(),
+        listNamespaces(),
+        hasCoordinator,
+        POLICY,
+        List.of(),
+        List.of(),
+        liveMoves,
+        evidence,
+        cluster.nowMillis);
   }
 
   private List<NamespaceStatus> listNamespaces() {

@@ -50,12 +50,13 @@ final class DrainEvidenceReader {
   }
 
   /** A scan is never reused, since it can give the verdict EMPTY. */
-  DrainEvidence readEvidence(NamespaceRecord namespace) throws IOException {
+  DrainEvidence readEvidence(NamespaceRecord namespace, SweepRecord latestSweep)
+      throws IOException {
     cachedListings.values().removeIf(cached -> System.nanoTime() - cached.expiryNanos() > 0);
     try {
       return namespace.getCopyCount() == 0
           ? new DrainEvidence.Scan(scanContents(topology.getClient(namespace.getName())))
-          : getListing(namespace);
+          : getListing(namespace, latestSweep);
     } catch (RpcException e) {
       return new DrainEvidence.Failure(String.valueOf(e.getMessage()));
     }
@@ -73,13 +74,16 @@ final class DrainEvidenceReader {
     return contents;
   }
 
-  private DrainEvidence getListing(NamespaceRecord namespace) throws IOException {
+  SweepRecord readLatestSweep() throws IOException {
     DirectoryQuery latest =
         DirectoryQuery.newBuilder().setTable(DirectoryQuery.Table.SWEEPS).setLimit(1).build();
-    SweepRecord sweep =
-        directory.query(latest).getSweepsList().stream()
-            .findFirst()
-            .orElse(SweepRecord.getDefaultInstance());
+    return directory.query(latest).getSweepsList().stream()
+        .findFirst()
+        .orElse(SweepRecord.getDefaultInstance());
+  }
+
+  private DrainEvidence getListing(NamespaceRecord namespace, SweepRecord sweep)
+      throws IOException {
     String key = namespace.getName() + "/" + sweep.getId();
     CachedListing cached = cachedListings.get(key);
     if (cached != null) {

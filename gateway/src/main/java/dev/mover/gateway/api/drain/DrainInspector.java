@@ -12,6 +12,8 @@ import dev.mover.protocol.LiveMovesRequest;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.NodeHeartbeat;
+import dev.mover.protocol.SweepRecord;
+import dev.mover.protocol.plan.DrainChangeToken;
 import dev.mover.protocol.plan.DrainEvidence;
 import dev.mover.protocol.plan.DrainObservation;
 import dev.mover.protocol.plan.SweepPolicy;
@@ -48,6 +50,22 @@ public final class DrainInspector {
 
   /** While resources move, the cost does not depend on their number. */
   List<DrainView> describeDrains(List<DrainRecord> drains) throws IOException {
+    ClusterView cluster = probeCluster(drains);
+    Map<DrainRecord, DrainView> views = new ConcurrentHashMap<>();
+    ParallelTasks.runAll(
+        drains, CONCURRENCY, drain -> views.put(drain, inspectDrain(drain, cluster)));
+    return drains.stream().map(views::get).toList();
+  }
+
+  /** The cost does not depend on the number of resources or copies. */
+  boolean hasChanged(DrainRecord drain, String changeToken) throws IOException {
+    return DrainChangeToken.isOutdated(
+        changeToken,
+        observeDrain(drain, probeCluster(List.of(drain)), new DrainEvidence.None()),
+        evidenceReader.readLatestSweep().getId());
+  }
+
+  private ClusterView probeCluster(List<DrainRecord> drains) throws IOException {
     ClusterView reported = DirectoryCalls.checkNotLost(topology.refresh());
     // The old copies of a drain that has ended may wait for a member of any namespace.
     List<NamespaceStatus> namespaces =
@@ -56,45 +74,53 @@ public final class DrainInspector {
             name ->
                 drains.stream()
                     .anyMatch(drain -> !isMoving(drain) || drain.getNamespace().equals(name)));
-    ClusterView cluster =
-        reported.toBuilder().clearNamespaces().addAllNamespaces(namespaces).build();
-    Map<DrainRecord, DrainView> views = new ConcurrentHashMap<>();
-    ParallelTasks.runAll(
-        drains, CONCURRENCY, drain -> views.put(drain, inspectDrain(drain, cluster)));
-    return drains.stream().map(views::get).toList();
+    return reported.toBuilder().clearNamespaces().addAllNamespaces(namespaces).build();
   }
 
   private DrainView inspectDrain(DrainRecord drain, ClusterView cluster) throws IOException {
-    String name = drain.getNamespace();
-    Coordinators.Survey survey =
-        coordinators.surveyMoves(LiveMovesRequest.newBuilder().setSourceNamespace(name).build());
-    List<DrainFailure> failures = listFailures(name);
+    SweepRecord sweep =
+        isMoving(drain) ? SweepRecord.getDefaultInstance() : evidenceReader.readLatestSweep();
     DrainObservation observation =
-        new DrainObservation(
+        observeDrain(
             drain,
-            cluster.getNamespacesList(),
-            survey.hasCoordinator(),
-            getSweepPolicy(cluster),
-            failures,
-            listWaitingMoves(name),
-            survey.moves().values(),
-            isMoving(drain) ? new DrainEvidence.None() : readEvidence(cluster, name),
-            System.currentTimeMillis());
+            cluster,
+            isMoving(drain)
+                ? new DrainEvidence.None()
+                : readEvidence(cluster, drain.getNamespace(), sweep));
     return DrainView.from(
         drain,
         observation.computeStatus(),
-        failures,
-        drain.getActiveCount() == 0 ? List.of() : survey.moves().values());
+        observation.failures(),
+        drain.getActiveCount() == 0 ? List.of() : observation.liveMoves(),
+        DrainChangeToken.createToken(observation, sweep.getId()).orElse(null));
+  }
+
+  private DrainObservation observeDrain(
+      DrainRecord drain, ClusterView cluster, DrainEvidence evidence) throws IOException {
+    String name = drain.getNamespace();
+    Coordinators.Survey survey =
+        coordinators.surveyMoves(LiveMovesRequest.newBuilder().setSourceNamespace(name).build());
+    return new DrainObservation(
+        drain,
+        cluster.getNamespacesList(),
+        survey.hasCoordinator(),
+        getSweepPolicy(cluster),
+        listFailures(name),
+        listWaitingMoves(name),
+        survey.moves().values(),
+        evidence,
+        System.currentTimeMillis());
   }
 
   private static boolean isMoving(DrainRecord drain) {
     return drain.getState() == DrainRecord.State.RUNNING;
   }
 
-  private DrainEvidence readEvidence(ClusterView cluster, String name) throws IOException {
+  private DrainEvidence readEvidence(ClusterView cluster, String name, SweepRecord sweep)
+      throws IOException {
     for (NamespaceStatus status : cluster.getNamespacesList()) {
       if (status.getRecord().getName().equals(name) && DrainEvidence.isReadable(status)) {
-        return evidenceReader.readEvidence(status.getRecord());
+        return evidenceReader.readEvidence(status.getRecord(), sweep);
       }
     }
     return new DrainEvidence.None();

@@ -41,6 +41,8 @@ public final class DrainRoutes {
   private static final int MAX_DESTINATION_COUNT = 1000;
   private static final int MAX_NAME_COUNT = 100_000;
 
+  record ChangeView(boolean changed) {}
+
   private final DirectoryClient directory;
   private final DirectoryCache cache;
   private final Coordinators coordinators;
@@ -77,6 +79,7 @@ public final class DrainRoutes {
             "names"),
         ApiRoute.forGet("/drains", this::listDrains, "limit", "cursor"),
         ApiRoute.forGet("/drains/{namespace}", this::showDrain, "waitMillis"),
+        ApiRoute.forGet("/drains/{namespace}/changed", this::checkForChange, "changeToken"),
         ApiRoute.forGet("/drains/{namespace}/failures", this::listFailures, "limit", "cursor"),
         ApiRoute.forPost(
             "/drains/{namespace}/pause", request -> updateDrain(request, UpdateDrain.Action.PAUSE)),
@@ -173,6 +176,11 @@ public final class DrainRoutes {
             LongPoll.parseTimeout(request),
             () -> getDrain(request.pathVariable()),
             drain -> drain.getState() != DrainRecord.State.RUNNING));
+  }
+
+  private ChangeView checkForChange(ApiRequest request) throws IOException {
+    String changeToken = request.parameters().getStringOrEmpty("changeToken");
+    return new ChangeView(inspector.hasChanged(getDrain(request.pathVariable()), changeToken));
   }
 
   private Page<DrainView> listDrains(ApiRequest request) throws IOException {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param estimatedRemainingMillis whole seconds; null unless the drain is running and can make
  *     progress
  * @param failureReason why the drain as a whole cannot complete, or null
+ * @param changeToken for {@code GET /drains/NS/changed}; null if the copies were not listed
  */
 record DrainView(
     String namespace,
@@ -41,6 +42,7 @@ record DrainView(
     long finishedAtMillis,
     @Nullable String failureReason,
     List<FailureView> failures,
+    @Nullable String changeToken,
     @JsonUnwrapped DrainStatus status) {
 
   record FailureView(String name, String reason, int attemptCount, boolean permanent) {
@@ -57,7 +59,8 @@ record DrainView(
       DrainRecord drain,
       DrainStatus status,
       List<DrainFailure> failures,
-      Collection<LiveMove> liveMoves) {
+      Collection<LiveMove> liveMoves,
+      @Nullable String changeToken) {
     long activeBytes = sumTransferredBytes(liveMoves);
     return new DrainView(
         drain.getNamespace(),
@@ -81,6 +84,7 @@ record DrainView(
         drain.getFinishedAtMillis(),
         Strings.emptyToNull(drain.getFailureReason()),
         failures.stream().map(FailureView::from).toList(),
+        changeToken,
         status);
   }
 

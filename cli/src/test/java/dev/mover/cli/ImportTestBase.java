@@ -24,7 +24,7 @@ abstract class ImportTestBase {
     JGitEnvironment.isolateConfiguration();
     runner = new CommandRunner(clusterDirectory);
     runner.runJson(
-        "cluster up --namespaces 1 --gateways 1 --replicas 1 --set gateway.maxPushSize=1MiB");
+        "cluster up --namespaces 2 --gateways 1 --replicas 1 --set gateway.maxPushSize=1MiB");
   }
 
   @AfterAll
@@ -42,6 +42,15 @@ abstract class ImportTestBase {
 
   static Path getReplicaPath(String name) throws IOException {
     return Path.of(runner.runJson("repo show " + name).at("/copies/0/replicas/0/path").asText());
+  }
+
+  static String getGatewayUrl() throws IOException {
+    return runner.runJson("cluster status").at("/gatewayUrls/0").asText();
+  }
+
+  static String formatAuthorizedUrl(String name) throws IOException {
+    String token = runner.runJson("token create --scope write --resource *").get("token").asText();
+    return getGatewayUrl().replace("://", "://x:" + token + "@") + "/" + name + ".git";
   }
 
   Path createRepository(String relativePath) throws Exception {

@@ -2,8 +2,6 @@ package dev.mover.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -98,10 +96,41 @@ final class LiveImportTest extends ImportTestBase {
     assertThat(runner.runJson(command).at("/0/status").asText()).isEqualTo("FINALIZED");
     assertThat(runner.runCommand(command.replace("in-flight", "again")).standardError())
         .contains("has already moved");
+  }
 
-    runGit(source, "-c core.hooksPath=/dev/null tag bypass trunk");
+  @Test
+  void finalizedSourceRefusesAPushThatRunsNoHooks() throws Exception {
+    Path source = createServedRepository("unused");
+    runner.runJson("repo import " + source + " --name live/no-hooks --finalize");
+
+    for (String refspec : List.of("trunk", "trunk:refs/new/below")) {
+      assertThat(
+              runPush(refspec + " --receive-pack='git -c core.hooksPath=/dev/null receive-pack'"))
+          .contains("status=1");
+    }
+    assertReplicaMatches("live/no-hooks", source);
+    runGit(directory, "clone --no-local source.git fetched");
+  }
+
+  @Test
+  void repeatedFinalStepProtectsTheRefsAndReportsAWriteThatRanNoHooks() throws Exception {
+    Path source = createServedRepository("unused");
+    String command = "repo import " + source + " --name live/unprotected --finalize";
+    runner.runJson(command);
+    runner.runJson(command + " --state-dir " + directory.resolve("empty"));
+    // This is the state after a kill between the commit point and the protection.
+    runScript(source, "chmod -R a+w refs; git -c core.hooksPath=/dev/null tag late trunk");
+
+    assertThat(
+            runner
+                .runCommand(command + " --state-dir " + directory.resolve("empty"))
+                .standardError())
+        .contains("has no current baseline");
     assertThat(runner.runCommand(command).standardError()).contains("a writer bypasses its hooks");
-    assertReplicaMatches("live/in-flight", source);
+
+    assertReplicaMatches("live/unprotected", source);
+    assertThat(runScript(source, "find refs -type d -perm /222")).isEmpty();
+    assertThat(runner.runJson(command).at("/0/status").asText()).isEqualTo("FINALIZED");
   }
 
   @Test
@@ -231,14 +260,5 @@ final class LiveImportTest extends ImportTestBase {
     runScript(
         directory,
         "until { " + condition + "; } &>/dev/null; do ((SECONDS < 60)); sleep 0.02; done");
-  }
-
-  private static String formatAuthorizedUrl(String name) throws IOException {
-    JsonNode status = runner.runJson("cluster status");
-    String token = runner.runJson("token create --scope write --resource *").get("token").asText();
-    return status.at("/gatewayUrls/0").asText().replace("://", "://x:" + token + "@")
-        + "/"
-        + name
-        + ".git";
   }
 }

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Installs the hooks that enforce a {@link SourceFence}. The reference-transaction hook is the
@@ -33,13 +34,12 @@ final class FenceHooks {
   private static final String HEADER =
       "#!/bin/sh\n# Installed by 'mover repo import --finalize'.\n";
 
-  private record GitResult(int exitStatus, String output) {}
-
   private FenceHooks() {}
 
   /** Installs the hooks if they are absent, and throws unless git obeys them. */
   static void installHooks(Path gitDirectory) throws IOException {
-    GitResult location = runGit(gitDirectory, "", "rev-parse", "--git-path", "hooks");
+    GitProcess.Result location =
+        GitProcess.runGit(gitDirectory, "rev-parse", "--git-path", "hooks");
     if (location.exitStatus() != 0 || location.output().lines().count() != 1) {
       throw new IOException(
           "cannot locate the hooks of " + gitDirectory + ": " + location.output());
@@ -134,32 +134,17 @@ final class FenceHooks {
   /** Runs a ref transaction. The hook reports the probe and aborts it. */
   private static void verifyHookRuns(Path gitDirectory, Path hookDirectory) throws IOException {
     String probeId = RandomIds.generateId();
-    GitResult result = runGit(gitDirectory, probeId, "update-ref", "--stdin");
+    GitProcess.Result result =
+        GitProcess.runGitWithInput(
+            gitDirectory,
+            Map.of("MOVER_FENCE_PROBE", probeId),
+            "verify refs/" + PROBE_PREFIX + probeId + "\n",
+            "update-ref",
+            "--stdin");
     if (result.exitStatus() == 0 || !result.output().contains("fenced " + probeId)) {
       throw new IOException(
           "cannot block writes: git does not run the reference-transaction hook in %s, which needs git 2.28 or later and a file system that permits execution: %s"
               .formatted(hookDirectory, result.output()));
-    }
-  }
-
-  /** If {@code probeId} is not empty, git's input is a transaction that changes nothing. */
-  private static GitResult runGit(Path gitDirectory, String probeId, String... arguments)
-      throws IOException {
-    ProcessBuilder builder =
-        new ProcessBuilder(ImmutableList.<String>builder().add("git").add(arguments).build())
-            .directory(gitDirectory.toFile())
-            .redirectErrorStream(true);
-    builder.environment().keySet().removeAll(List.of("GIT_DIR", "GIT_COMMON_DIR", "GIT_WORK_TREE"));
-    builder.environment().put("MOVER_FENCE_PROBE", probeId);
-    Process process = builder.start();
-    try (var input = process.outputWriter(UTF_8)) {
-      if (!probeId.isEmpty()) {
-        input.write("verify refs/" + PROBE_PREFIX + probeId + "\n");
-      }
-    }
-    try (InputStream output = process.getInputStream()) {
-      String text = new String(output.readAllBytes(), UTF_8).strip();
-      return new GitResult(process.onExit().join().exitValue(), text);
     }
   }
 }

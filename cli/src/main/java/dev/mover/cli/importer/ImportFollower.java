@@ -1,8 +1,5 @@
 package dev.mover.cli.importer;
 
-import com.google.common.hash.HashCode;
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import dev.mover.cli.importer.ImportResult.Status;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;
@@ -15,15 +12,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Repeats an import in rounds. A source that has not changed costs no request to the cluster. */
-public final class ImportFollower {
+final class ImportFollower {
   /** Imports inspected sources and returns their results, in order. */
   @FunctionalInterface
-  public interface BatchImporter {
+  interface BatchImporter {
     List<ImportResult> importAll(List<ImportResult> inspections) throws IOException;
   }
 
   /** {@code fingerprint} was read before the import, so the import is at least as recent. */
-  private record Entry(ImportResult result, @Nullable HashCode fingerprint) {}
+  private record Entry(ImportResult result, @Nullable String fingerprint) {}
 
   private final RepositoryImporter inspector;
   private final BatchImporter importer;
@@ -31,20 +28,20 @@ public final class ImportFollower {
   private final Map<ImportSource, Entry> entries = new HashMap<>();
   private final Map<ImportSource, ImportResult> inspections = new HashMap<>();
 
-  public ImportFollower(BatchImporter importer, int concurrency) {
+  ImportFollower(BatchImporter importer, int concurrency) {
     this.inspector = new RepositoryImporter(concurrency);
     this.importer = importer;
     this.concurrency = concurrency;
   }
 
   /** Imports the sources that are new, have changed or failed, and returns a result for all. */
-  public List<ImportResult> runRound(List<ImportSource> sources) throws IOException {
-    Map<ImportSource, HashCode> fingerprints = new ConcurrentHashMap<>();
+  List<ImportResult> runRound(List<ImportSource> sources) throws IOException {
+    Map<ImportSource, String> fingerprints = new ConcurrentHashMap<>();
     ParallelTasks.runAll(
         sources,
         concurrency,
         source -> {
-          HashCode fingerprint = computeFingerprint(source);
+          String fingerprint = computeFingerprint(source);
           if (fingerprint != null) {
             fingerprints.put(source, fingerprint);
           }
@@ -83,17 +80,11 @@ public final class ImportFollower {
   }
 
   /** Returns null if the source is unreadable, which its import then reports. */
-  private static @Nullable HashCode computeFingerprint(ImportSource source) {
+  private static @Nullable String computeFingerprint(ImportSource source) {
     try (SourceRepository repository = SourceRepository.open(source.gitDirectory())) {
-      Hasher hasher = Hashing.sha256().newHasher();
-      repository
-          .refs()
-          .toValueMap()
-          .forEach((name, value) -> hasher.putUnencodedChars(name + ' ' + value + '\n'));
-      return hasher
-          .putBoolean(
-              SourceFence.findDestination(repository.repository().getDirectory().toPath()) != null)
-          .hash();
+      boolean hasMoved =
+          SourceFence.findDestination(repository.repository().getDirectory().toPath()) != null;
+      return repository.refs().computeFingerprint() + hasMoved;
     } catch (IOException | RuntimeException e) {
       return null;
     }

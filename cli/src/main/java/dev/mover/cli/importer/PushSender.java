@@ -68,7 +68,10 @@ final class PushSender {
             body.flush();
           };
       try (InputStream response = target.sendPush(request)) {
-        verifyReport(RemoteRepository.readSection(response), commands.size());
+        // An import that only sets HEAD has no report.
+        if (!commands.isEmpty()) {
+          verifyReport(RemoteRepository.readSection(response), commands.size());
+        }
       }
     }
   }

@@ -6,7 +6,9 @@ import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.api.ApiException;
 import dev.mover.cli.api.RequestFields;
 import dev.mover.cli.api.UploadPackCommands;
+import dev.mover.git.wire.ImportRequest;
 import dev.mover.git.wire.PacketLines;
+import dev.mover.protocol.ImportRecord;
 import dev.mover.storage.spi.ResourceAccess.RequestBody;
 import java.io.IOException;
 import java.io.InputStream;
@@ -95,20 +97,20 @@ final class RemoteRepository implements PushTarget {
     }
   }
 
-  /** Without {@code force}, {@code target} must exist unless the repository is empty. */
-  void setHead(String target, boolean force) throws IOException {
-    client.post(
-        "/repositories/set-head",
-        new RequestFields()
-            .add("name", name)
-            .add("branch", PacketLines.decodeText(target))
-            .add("force", force ? true : null)
-            .toMap());
+  ImportRecord readImportRecord() throws IOException {
+    HttpURLConnection connection = openConnection(ImportRequest.PATH_SUFFIX);
+    if (connection.getResponseCode() == HttpURLConnection.HTTP_NOT_FOUND) {
+      throw new IOException(
+          "the gateway has no import endpoint for repository %s: it was renamed or deleted, or the gateway runs version 0.1.0 and must be upgraded first"
+              .formatted(name));
+    }
+    try (InputStream response = ApiClient.openSuccessfulBody(connection)) {
+      return ImportRecord.parseFrom(response);
+    }
   }
 
   Advertisement listRefs() throws IOException {
-    HttpURLConnection connection =
-        client.openAuthorizedConnection("/" + name + ".git/git-upload-pack");
+    HttpURLConnection connection = openConnection("/git-upload-pack");
     SortedMap<String, ObjectId> refs = new TreeMap<>();
     Set<ObjectId> checkpoints = new HashSet<>();
     String headTarget = "";
@@ -131,8 +133,24 @@ final class RemoteRepository implements PushTarget {
 
   @Override
   public InputStream sendPush(RequestBody request) throws IOException {
-    HttpURLConnection connection =
-        client.openAuthorizedConnection("/" + name + ".git/git-receive-pack");
+    return postPush(openConnection("/git-receive-pack"), request);
+  }
+
+  /** Returns a target whose push applies only under the conditions of {@code conditions}. */
+  PushTarget createImportTarget(ImportRequest conditions) {
+    return request -> {
+      HttpURLConnection connection = openConnection(ImportRequest.PATH_SUFFIX);
+      connection.setRequestProperty(ImportRequest.HEADER_NAME, conditions.formatHeaderValue());
+      return postPush(connection, request);
+    };
+  }
+
+  private HttpURLConnection openConnection(String pathSuffix) throws IOException {
+    return client.openAuthorizedConnection("/" + name + ".git" + pathSuffix);
+  }
+
+  private static InputStream postPush(HttpURLConnection connection, RequestBody request)
+      throws IOException {
     connection.setRequestProperty("Content-Type", "application/x-git-receive-pack-request");
     connection.setDoOutput(true);
     connection.setChunkedStreamingMode(PushSender.BUFFER_BYTES);

@@ -2,6 +2,9 @@ package dev.mover.cli.importer;
 
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.importer.ImportResult.Status;
+import dev.mover.git.proto.ImportHeader;
+import dev.mover.git.refs.RefNames;
+import dev.mover.git.wire.ImportRequest;
 import dev.mover.git.wire.PacketLines;
 import dev.mover.protocol.plan.ImportPlanner;
 import dev.mover.protocol.plan.ImportPlanner.Baseline;
@@ -11,9 +14,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 
 /**
@@ -56,31 +59,40 @@ final class RepositoryImport {
       requireNotMoved(commonDirectory);
     }
     String resourceId = remote.createIfAbsent(options.namespace());
-    try (BaselineFile baselineFile = openBaseline(resourceId)) {
+    try (ImportWriter writer = openWriter(resourceId)) {
+      writer.recoverBaseline();
       SourceFence.Destination move = SourceFence.findDestination(commonDirectory);
-      if (move != null && move.resourceId().equals(resourceId)) {
-        if (finalStep != null) {
-          SourceFence.syncRefusal(commonDirectory);
+      if (move == null || !move.resourceId().equals(resourceId)) {
+        boolean isChanged = updateDestination(writer);
+        if (finalStep == null) {
+          return isChanged ? Status.IMPORTED : Status.UNCHANGED;
         }
-        checkFinalizedSource(baselineFile);
-        return Status.FINALIZED;
+        commitMove(commonDirectory, finalStep, writer, resourceId);
       }
-      boolean isChanged = updateDestination(baselineFile);
-      if (finalStep == null) {
-        return isChanged ? Status.IMPORTED : Status.UNCHANGED;
+      if (finalStep != null) {
+        try (SourceFence fence = new SourceFence(commonDirectory)) {
+          fence.completeRefusal();
+        }
       }
-      try (SourceFence fence = new SourceFence(commonDirectory)) {
-        requireNotMoved(commonDirectory);
-        Path blockFile =
-            fence.blockWrites(
-                new SourceFence.Destination(
-                    finalStep.publicUrl() + "/" + name + ".git", resourceId),
-                finalStep.blockTimeout());
-        var _ = updateDestination(baselineFile);
-        verifyDestination(baselineFile, resourceId);
-        fence.commitBlock(blockFile);
-      }
+      checkFinalizedSource(commonDirectory, writer);
       return Status.FINALIZED;
+    }
+  }
+
+  private void commitMove(
+      Path commonDirectory,
+      ImportOptions.FinalStep finalStep,
+      ImportWriter writer,
+      String resourceId)
+      throws IOException {
+    try (SourceFence fence = new SourceFence(commonDirectory)) {
+      requireNotMoved(commonDirectory);
+      Path blockFile =
+          fence.blockWrites(
+              new SourceFence.Destination(finalStep.publicUrl() + "/" + name + ".git", resourceId),
+              finalStep.blockTimeout());
+      var _ = updateDestination(writer);
+      fence.commitBlock(blockFile, verifyDestination(writer, resourceId));
     }
   }
 
@@ -92,13 +104,15 @@ final class RepositoryImport {
     if (resourceId == null) {
       return true;
     }
-    try (BaselineFile baselineFile = openBaseline(resourceId)) {
-      return !compareRefs(source, remote.listRefs(), baselineFile).updates().isEmpty();
+    try (ImportWriter writer = openWriter(resourceId)) {
+      writer.loadBaseline();
+      return !compareRefs(source, remote.listRefs(), writer).updates().isEmpty();
     }
   }
 
-  private BaselineFile openBaseline(String resourceId) throws IOException {
-    return new BaselineFile(options.stateDirectory(), resourceId, gitDirectory);
+  private ImportWriter openWriter(String resourceId) throws IOException {
+    return new ImportWriter(
+        remote, resourceId, new BaselineFile(options.stateDirectory(), resourceId, gitDirectory));
   }
 
   private static void requireNotMoved(Path commonDirectory) throws IOException {
@@ -109,69 +123,80 @@ final class RepositoryImport {
   }
 
   /** Returns whether the destination changed. */
-  private boolean updateDestination(BaselineFile baselineFile) throws IOException {
+  private boolean updateDestination(ImportWriter writer) throws IOException {
     try (SourceRepository source = SourceRepository.open(gitDirectory)) {
       RemoteRepository.Advertisement existing = remote.listRefs();
-      boolean isNew = baselineFile.getBaseline() == null && existing.refs().values().isEmpty();
-      Decision decision = compareRefs(source, existing, baselineFile);
-      baselineFile.saveBaseline(decision.baseline());
+      boolean isNew = writer.getBaseline() == null && existing.refs().values().isEmpty();
+      Decision decision = compareRefs(source, existing, writer);
       if (decision.updates().isEmpty() && !isNew) {
+        writer.saveBaseline(decision.baseline());
         return false;
       }
-      new RepositoryTransfer(source, options.stageBytes())
-          .sendUpdates(decision.updates(), existing, remote, progress);
-      baselineFile.saveBaseline(decision.confirmUpdates());
+      // Setting an equal HEAD too stops pushes from choosing it, and permits deleting its branch.
+      ImportHeader header =
+          decision.keptNames().contains(Constants.HEAD)
+              ? ImportHeader.getDefaultInstance()
+              : ImportRequest.createHeader(
+                  existing.refs().headTarget(), source.refs().headTarget());
+      RepositoryTransfer transfer = new RepositoryTransfer(source, options.stageBytes());
+      writer.writeUpdates(
+          decision.baseline(),
+          decision.updates(),
+          header,
+          target -> transfer.sendUpdates(decision.updates(), existing, remote, target, progress));
       return true;
     }
   }
 
-  /** Reads both sides again, and throws unless the destination lacks nothing. */
-  private void verifyDestination(BaselineFile baselineFile, String resourceId) throws IOException {
+  /** Reads both sides again, and returns the source's refs if the destination lacks none. */
+  private SourceRefs verifyDestination(ImportWriter writer, String resourceId) throws IOException {
     RemoteRepository.Advertisement existing = remote.listRefs();
     if (!resourceId.equals(remote.findId())) {
       throw new IOException("repository " + name + " was renamed during the final step");
     }
     try (SourceRepository source = SourceRepository.open(gitDirectory)) {
-      List<Update> updates = compareRefs(source, existing, baselineFile).updates();
+      List<Update> updates = compareRefs(source, existing, writer).updates();
       if (!updates.isEmpty()) {
         throw new IOException(
             "verification failed for %s: the write block expired or a writer bypassed it; the source accepts pushes again, so repeat the command"
                 .formatted(formatNames(updates.stream().map(Update::name).toList())));
       }
+      return source.refs();
     }
   }
 
-  /** Imports and reports what a writer that runs no hooks has added since the final step. */
-  private void checkFinalizedSource(BaselineFile baselineFile) throws IOException {
-    Baseline baseline = baselineFile.getBaseline();
-    if (baseline == null) {
-      warnings.accept(
-          "the source was not checked for later writes: %s has no baseline for it"
-              .formatted(options.stateDirectory()));
-      return;
-    }
+  /** Imports and reports what a writer that runs no hooks has added since the verification. */
+  private void checkFinalizedSource(Path commonDirectory, ImportWriter writer) throws IOException {
+    Baseline baseline = writer.getBaseline();
     try (SourceRepository source = SourceRepository.open(gitDirectory)) {
-      if (source.refs().toValueMap().equals(baseline.common())) {
+      if (baseline == null
+          ? SourceFence.wereVerified(commonDirectory, source.refs())
+          : source.refs().toValueMap().equals(baseline.common())) {
         return;
       }
     }
-    if (updateDestination(baselineFile)) {
+    if (baseline == null && !options.adopt()) {
       throw new IOException(
-          "the source changed after the final step, so a writer bypasses its hooks; the changes are now imported, but that writer must be stopped");
+          "the source changed after its verification, and %s has no current baseline for importing that; pass the --state-dir of the final step, or --adopt"
+              .formatted(options.stateDirectory()));
+    }
+    if (updateDestination(writer)) {
+      throw new IOException(
+          "the source changed after its verification, so a writer bypasses its hooks; the changes are now imported. Repeat the command, and stop that writer if this recurs");
     }
   }
 
   private Decision compareRefs(
-      SourceRepository source, RemoteRepository.Advertisement existing, BaselineFile baselineFile)
+      SourceRepository source, RemoteRepository.Advertisement existing, ImportWriter writer)
       throws IOException {
-    Baseline baseline = baselineFile.getBaseline();
+    Baseline baseline = writer.getBaseline();
     Decision decision =
         ImportPlanner.compareRefs(
             source.refs().toValueMap(),
             existing.refs().toValueMap(),
-            baseline == null
-                ? createBaseline(source, existing.refs())
-                : RepositoryTransfer.includeTemporaryHead(baseline, existing.refs()));
+            baseline != null
+                ? baseline
+                : writer.createBaseline(findCommonValues(source, existing.refs())));
     if (!decision.conflictingNames().isEmpty()) {
       throw new IOException(
           "repository %s already exists with different refs, and was not changed: %s changed in both the source and mover; give each the same value on both sides and repeat the command"
@@ -192,13 +217,18 @@ final class RepositoryImport {
   }
 
   /** Accepts a destination that is empty, identical or, with --adopt, only behind the source. */
-  private Baseline createBaseline(SourceRepository source, SourceRefs existing) throws IOException {
+  private Map<String, String> findCommonValues(SourceRepository source, SourceRefs existing)
+      throws IOException {
     Map<String, String> values = existing.toValueMap();
+    if (existing.values().isEmpty() && !options.adopt()) {
+      // Any other target is the result of a set-head.
+      return Map.of(Constants.HEAD, RefNames.DEFAULT_BRANCH);
+    }
     if (!values.equals(source.refs().toValueMap())) {
       for (Map.Entry<String, ObjectId> ref : existing.values().entrySet()) {
         if (!options.adopt()) {
           throw new IOException(
-              "repository %s already exists with different refs or a different HEAD, and was not changed; choose another name with --name or, if it is an earlier import of this source, pass its --state-dir or --adopt"
+              "repository %s already exists with different refs or a different HEAD, and was not changed; choose another name with --name or, if it is an earlier import of this source, pass the --state-dir of the latest import, or --adopt"
                   .formatted(name));
         }
         if (!source.containsValue(ref.getKey(), ref.getValue())) {
@@ -208,7 +238,7 @@ final class RepositoryImport {
         }
       }
     }
-    return new Baseline(values, Set.of());
+    return values;
   }
 
   private static String formatNames(List<String> names) {

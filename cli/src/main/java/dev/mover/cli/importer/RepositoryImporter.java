@@ -21,16 +21,16 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Inspects and imports many repositories in parallel. One that fails does not stop the others. */
-public final class RepositoryImporter {
+final class RepositoryImporter {
   /** Receives progress from several threads. */
   @FunctionalInterface
-  public interface ProgressListener {
+  interface ProgressListener {
     void updateProgress(long finishedCount, long sentBytes);
   }
 
   private final int concurrency;
 
-  public RepositoryImporter(int concurrency) {
+  RepositoryImporter(int concurrency) {
     this.concurrency = concurrency;
   }
 
@@ -39,7 +39,7 @@ public final class RepositoryImporter {
    *
    * @param earlierInspections results to reuse
    */
-  public List<ImportResult> inspectAll(
+  List<ImportResult> inspectAll(
       List<ImportSource> sources, Map<ImportSource, ImportResult> earlierInspections)
       throws IOException {
     Map<String, Long> nameCounts =
@@ -59,7 +59,7 @@ public final class RepositoryImporter {
   }
 
   /** Imports each IMPORTABLE inspection result and returns all results, in order. */
-  public List<ImportResult> importAll(
+  List<ImportResult> importAll(
       List<ImportResult> inspections,
       ApiClient client,
       ImportOptions options,
@@ -82,7 +82,7 @@ public final class RepositoryImporter {
   }
 
   /** Like {@link #importAll}, but modifies nothing and leaves each success IMPORTABLE. */
-  public List<ImportResult> runDryRun(
+  List<ImportResult> runDryRun(
       List<ImportResult> inspections, @Nullable ApiClient client, ImportOptions options)
       throws IOException {
     return mapInParallel(

@@ -1,8 +1,6 @@
 package dev.mover.cli.importer;
 
 import dev.mover.protocol.plan.ImportPlanner;
-import dev.mover.protocol.plan.ImportPlanner.Baseline;
-import dev.mover.protocol.plan.ImportPlanner.RefValue;
 import dev.mover.protocol.plan.ImportPlanner.Update;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,19 +21,15 @@ import org.eclipse.jgit.transport.ReceiveCommand;
  * Sends ref updates and their objects. Each step can be repeated after an interruption:
  *
  * <ol>
- *   <li>Set HEAD.
  *   <li>For the first import of a large source, push the history in stages, oldest first, each to a
  *       checkpoint ref. An interruption leaves only checkpoint refs, whose objects are not sent
  *       again.
- *   <li>Update every ref and delete the checkpoints in one atomic push. Each command names the old
- *       value, so a concurrent push to that ref makes it fail.
+ *   <li>Update every ref and HEAD, and delete the checkpoints, in one atomic write. It names the
+ *       old values, so a concurrent change of one makes it fail.
  * </ol>
  */
 final class RepositoryTransfer {
   private static final String CHECKPOINT_PREFIX = "refs/import-checkpoints/";
-
-  /** HEAD's target while its branch is deleted, which the cluster would otherwise refuse. */
-  private static final String TEMPORARY_HEAD = CHECKPOINT_PREFIX + "head";
 
   private final SourceRepository source;
   private final long stageBytes;
@@ -49,29 +43,14 @@ final class RepositoryTransfer {
     return refName.equals(CHECKPOINT_PREFIX + value);
   }
 
-  /** Attributes a temporary HEAD that an interruption left in {@code existing} to the import. */
-  static Baseline includeTemporaryHead(Baseline baseline, SourceRefs existing) {
-    if (!existing.headTarget().equals(TEMPORARY_HEAD)) {
-      return baseline;
-    }
-    Set<RefValue> unconfirmed = new HashSet<>(baseline.unconfirmed());
-    unconfirmed.add(new RefValue(Constants.HEAD, TEMPORARY_HEAD));
-    return new Baseline(baseline.common(), unconfirmed);
-  }
-
+  /** {@code stageTarget} receives the checkpoints, and {@code finalTarget} the updates. */
   void sendUpdates(
       List<Update> updates,
       RemoteRepository.Advertisement existing,
-      RemoteRepository remote,
+      PushTarget stageTarget,
+      PushTarget finalTarget,
       LongConsumer progress)
       throws IOException {
-    String oldHead = existing.refs().headTarget();
-    String newHead =
-        updates.stream()
-            .filter(update -> update.name().equals(Constants.HEAD))
-            .map(Update::newValue)
-            .findFirst()
-            .orElse(oldHead);
     List<ReceiveCommand> commands =
         updates.stream()
             .filter(update -> !update.name().equals(Constants.HEAD))
@@ -80,32 +59,21 @@ final class RepositoryTransfer {
                     new ReceiveCommand(
                         parseId(update.oldValue()), parseId(update.newValue()), update.name()))
             .toList();
-    boolean deletesHeadBranch =
-        commands.stream()
-            .anyMatch(
-                command ->
-                    command.getRefName().equals(newHead)
-                        && command.getType() == ReceiveCommand.Type.DELETE);
-    boolean isEmpty = existing.refs().values().isEmpty();
-    // The first push would select HEAD's target unless it has been set.
-    if (isEmpty || deletesHeadBranch || !newHead.equals(oldHead)) {
-      remote.setHead(deletesHeadBranch ? TEMPORARY_HEAD : newHead, /* force= */ !isEmpty);
-    }
     pushCommands(
-        new PushSender(source.repository(), remote, progress),
+        new PushSender(source.repository(), stageTarget, progress),
+        new PushSender(source.repository(), finalTarget, progress),
         commands,
         existing.refs().values().values(),
         existing.checkpoints());
-    if (deletesHeadBranch) {
-      remote.setHead(newHead, /* force= */ true);
-    }
   }
 
   /** Sends the whole source to a {@link ScratchRepository}, which throws what the cluster would. */
   void runDryRun() throws IOException {
     try (ScratchRepository scratch = new ScratchRepository()) {
+      PushSender sender = new PushSender(source.repository(), scratch, _ -> {});
       pushCommands(
-          new PushSender(source.repository(), scratch, _ -> {}),
+          sender,
+          sender,
           source.refs().values().entrySet().stream()
               .map(ref -> new ReceiveCommand(ObjectId.zeroId(), ref.getValue(), ref.getKey()))
               .toList(),
@@ -115,7 +83,8 @@ final class RepositoryTransfer {
   }
 
   private void pushCommands(
-      PushSender sender,
+      PushSender stageSender,
+      PushSender finalSender,
       List<ReceiveCommand> refCommands,
       Collection<ObjectId> existingIds,
       Set<ObjectId> existingCheckpoints)
@@ -125,7 +94,7 @@ final class RepositoryTransfer {
         existingIds.isEmpty() ? Math.ceilDiv(source.computeObjectBytes(), stageBytes) : 1;
     for (ObjectId commit : selectCheckpoints(stageCount)) {
       if (!checkpoints.contains(commit)) {
-        sender.push(
+        stageSender.push(
             List.of(
                 new ReceiveCommand(ObjectId.zeroId(), commit, CHECKPOINT_PREFIX + commit.name())),
             checkpoints);
@@ -137,11 +106,9 @@ final class RepositoryTransfer {
         commit ->
             commands.add(
                 new ReceiveCommand(commit, ObjectId.zeroId(), CHECKPOINT_PREFIX + commit.name())));
-    if (!commands.isEmpty()) {
-      Set<ObjectId> remoteIds = new HashSet<>(existingIds);
-      remoteIds.addAll(checkpoints);
-      sender.push(commands, remoteIds);
-    }
+    Set<ObjectId> remoteIds = new HashSet<>(existingIds);
+    remoteIds.addAll(checkpoints);
+    finalSender.push(commands, remoteIds);
   }
 
   private static ObjectId parseId(String value) {

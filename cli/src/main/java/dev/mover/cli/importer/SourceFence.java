@@ -6,6 +6,7 @@ import dev.mover.runtime.RandomIds;
 import dev.mover.runtime.file.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class SourceFence implements Closeable {
   private static final String DIRECTORY = "mover-import";
   private static final String MOVED_FILE = "moved";
+  private static final String VERIFIED_FILE = "verified";
   private static final String BLOCK_PREFIX = "block.";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
@@ -65,9 +67,16 @@ final class SourceFence implements Closeable {
     return new Destination(lines.get(0), lines.get(1));
   }
 
-  /** Completes a {@link #commitBlock} whose process was killed before its fsync. */
-  static void syncRefusal(Path gitDirectory) throws IOException {
-    DurableFiles.syncDirectory(gitDirectory.resolve(DIRECTORY));
+  /** Returns whether {@code refs} are those that the final step verified. */
+  static boolean wereVerified(Path gitDirectory, SourceRefs refs) throws IOException {
+    Path file = gitDirectory.resolve(DIRECTORY).resolve(VERIFIED_FILE);
+    return Files.exists(file) && Files.readString(file).equals(refs.computeFingerprint());
+  }
+
+  /** Follows a {@link #commitBlock}, whose process may have been killed before its fsync. */
+  void completeRefusal() throws IOException {
+    DurableFiles.syncDirectory(directory);
+    RefProtection.protectRefs(gitDirectory);
   }
 
   /** Returns the block's file once no ref transaction is in progress and none can start. */
@@ -97,7 +106,10 @@ final class SourceFence implements Closeable {
   }
 
   /** Makes the block permanent, or throws if a write may have passed since it was created. */
-  void commitBlock(Path blockFile) throws IOException {
+  void commitBlock(Path blockFile, SourceRefs verifiedRefs) throws IOException {
+    DurableFiles.replace(
+        directory.resolve(VERIFIED_FILE),
+        verifiedRefs.computeFingerprint().getBytes(StandardCharsets.US_ASCII));
     try {
       DurableFiles.rename(blockFile, directory.resolve(MOVED_FILE));
     } catch (NoSuchFileException e) {

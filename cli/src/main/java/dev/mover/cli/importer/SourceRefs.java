@@ -3,6 +3,8 @@ package dev.mover.cli.importer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Utf8;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import dev.mover.git.refs.RefNames;
 import dev.mover.git.wire.PacketLines;
 import java.io.IOException;
@@ -77,6 +79,14 @@ record SourceRefs(SortedMap<String, ObjectId> values, String headTarget) {
     values.forEach((name, id) -> valueMap.put(name, id.name()));
     valueMap.put(Constants.HEAD, headTarget);
     return valueMap;
+  }
+
+  /** Returns a hash of every ref and HEAD. */
+  String computeFingerprint() {
+    Hasher hasher = Hashing.sha256().newHasher();
+    new TreeMap<>(toValueMap())
+        .forEach((name, value) -> hasher.putUnencodedChars(name + ' ' + value + '\n'));
+    return hasher.hash().toString();
   }
 
   private static @Nullable String findProblem(

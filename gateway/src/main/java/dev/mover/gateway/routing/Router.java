@@ -7,6 +7,7 @@ import dev.mover.gateway.routing.AttemptSender.Attempt;
 import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.Attributes;
 import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.ImportCondition;
 import dev.mover.protocol.ReadRequest;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.ResourceRoute;
@@ -123,6 +124,32 @@ public final class Router implements ResourceAccess {
     return Attributes.parseFrom(commitWrite(resourceId, request, output -> {}).getOutcome());
   }
 
+  /** Like {@link #writeWithAllowance}, but fails as FENCED unless {@code condition} holds. */
+  public ByteString writeImport(
+      ResourceRoute resource,
+      ImportCondition condition,
+      RequestBody body,
+      Duration transferAllowance)
+      throws IOException {
+    WriteRequest.Builder request = createWriteRequest(resource).setImportCondition(condition);
+    Write write =
+        new Write(RequestClass.STREAMED_PUSH, resource.getId(), request, transferAllowance);
+    return write.commit(write.createStreamSender(body)).getOutcome();
+  }
+
+  /** Returns the current attributes, which storage sends with the response to any small read. */
+  public Attributes readAttributes(ResourceRoute resource, RequestBody smallRead)
+      throws IOException {
+    ByteString.Output body = ByteString.newOutput();
+    smallRead.writeTo(body);
+    HoldTimer timer = new HoldTimer(holdTimeout, Duration.ZERO);
+    try (Answer answer =
+        createRead(RequestClass.READ, resource.getId(), timer)
+            .sendUntilAnswered(createMultiplexedReadSender(resource, body.toByteString(), timer))) {
+      return answer.response().getRecord().getAttributes();
+    }
+  }
+
   /** Attaches a volume for an import, which fences a client only if {@code isForced}. */
   public Attributes attachForImport(String resourceId, boolean isForced) throws IOException {
     WriteRequest.Builder request =
@@ -195,16 +222,7 @@ public final class Router implements ResourceAccess {
   public CompletableFuture<Optional<ByteString>> readAsync(
       RequestClass requestClass, ResourceRoute resource, ByteString body) {
     HoldTimer timer = new HoldTimer(holdTimeout, Duration.ZERO);
-    AttemptSender sender =
-        attempt ->
-            attempt.sendMultiplexed(
-                StorageMethods.READ,
-                ReadRequest.newBuilder()
-                    .setCopy(attempt.copy())
-                    .setExpectedName(resource.getName())
-                    .build(),
-                body,
-                timer.getAttemptTimeout());
+    AttemptSender sender = createMultiplexedReadSender(resource, body, timer);
     RoutedRequest routed = createRead(requestClass, resource.getId(), timer);
     return routed
         .sendAsync(resource.getRoute(), sender)
@@ -243,6 +261,19 @@ public final class Router implements ResourceAccess {
                         CompletableFuture.completedFuture(write.acceptAnswer(answer).getOutcome())))
         .whenComplete(
             (_, failure) -> write.recordOutcome(failure == null ? null : failure.getCause()));
+  }
+
+  private static AttemptSender createMultiplexedReadSender(
+      ResourceRoute resource, ByteString body, HoldTimer timer) {
+    return attempt ->
+        attempt.sendMultiplexed(
+            StorageMethods.READ,
+            ReadRequest.newBuilder()
+                .setCopy(attempt.copy())
+                .setExpectedName(resource.getName())
+                .build(),
+            body,
+            timer.getAttemptTimeout());
   }
 
   private RoutedRequest createRead(RequestClass requestClass, String resourceId, HoldTimer timer) {

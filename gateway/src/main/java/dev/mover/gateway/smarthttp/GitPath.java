@@ -1,5 +1,6 @@
 package dev.mover.gateway.smarthttp;
 
+import dev.mover.git.wire.ImportRequest;
 import java.util.Optional;
 
 /** The repository name and the endpoint of a smart HTTP request. */
@@ -7,7 +8,9 @@ record GitPath(String name, Endpoint endpoint) {
   enum Endpoint {
     ADVERTISEMENT("GET", "/info/refs"),
     UPLOAD_PACK("POST", "/git-upload-pack"),
-    RECEIVE_PACK("POST", "/git-receive-pack");
+    RECEIVE_PACK("POST", "/git-receive-pack"),
+    IMPORT_RECORD("GET", ImportRequest.PATH_SUFFIX),
+    IMPORT("POST", ImportRequest.PATH_SUFFIX);
 
     private final String method;
     private final String suffix;
@@ -15,6 +18,10 @@ record GitPath(String name, Endpoint endpoint) {
     Endpoint(String method, String suffix) {
       this.method = method;
       this.suffix = suffix;
+    }
+
+    boolean hasRequestBody() {
+      return method.equals("POST");
     }
   }
 

@@ -59,6 +59,7 @@ public final class GitService implements HttpService {
   private final Router router;
   private final SpoolFactory spools;
   private final PushHandler pushes;
+  private final ImportHandler imports;
   private final RequestLimiter limiter;
 
   public GitService(
@@ -73,6 +74,7 @@ public final class GitService implements HttpService {
     this.router = router;
     this.spools = spools;
     this.pushes = pushes;
+    this.imports = new ImportHandler(router, spools, pushes);
     this.limiter = new RequestLimiter(maxRequestCount);
   }
 
@@ -105,6 +107,7 @@ public final class GitService implements HttpService {
                     prepareAdvertisement(exchange, request.service()));
             case UPLOAD_PACK -> serveFetchAsync(exchange, repository);
             case RECEIVE_PACK -> pushes.servePushAsync(exchange, repository);
+            case IMPORT_RECORD, IMPORT -> HttpService.declineAsync();
           };
     } catch (RuntimeException e) {
       limiter.releasePermit(repository);
@@ -159,7 +162,7 @@ public final class GitService implements HttpService {
 
   private void admitRequest(Exchange exchange, GitRequest request, ResourceRoute repository)
       throws HttpError {
-    if (request.path().endpoint() != GitPath.Endpoint.ADVERTISEMENT) {
+    if (request.path().endpoint().hasRequestBody()) {
       checkContentType(exchange, request.service());
     }
     limiter.acquirePermit(repository, request.getPriority());
@@ -173,6 +176,8 @@ public final class GitService implements HttpService {
         case ADVERTISEMENT -> serveAdvertisement(exchange, request.service(), repository);
         case UPLOAD_PACK -> serveFetch(exchange, repository);
         case RECEIVE_PACK -> pushes.servePush(exchange, repository);
+        case IMPORT_RECORD -> imports.serveRecord(exchange, repository);
+        case IMPORT -> imports.serveWrite(exchange, repository);
       }
     } finally {
       limiter.releasePermit(repository);
@@ -267,8 +272,8 @@ public final class GitService implements HttpService {
     String service =
         switch (endpoint) {
           case ADVERTISEMENT -> exchange.parseQuery().getOrDefault("service", "");
-          case UPLOAD_PACK -> UPLOAD_PACK;
-          case RECEIVE_PACK -> RECEIVE_PACK;
+          case UPLOAD_PACK, IMPORT_RECORD -> UPLOAD_PACK;
+          case RECEIVE_PACK, IMPORT -> RECEIVE_PACK;
         };
     if (!service.equals(UPLOAD_PACK) && !service.equals(RECEIVE_PACK)) {
       throw new HttpError(

@@ -39,7 +39,7 @@ public final class PushHandler implements Closeable {
   /** Git reads the report only after sending everything. Past this, it gets an HTTP error. */
   private static final long MAX_DISCARDED_BYTES = 1L << 30;
 
-  private static final String RESULT_TYPE = "application/x-git-receive-pack-result";
+  static final String RESULT_TYPE = "application/x-git-receive-pack-result";
 
   /** Leaves space for the header that {@link GitRequests#encodePush} adds. */
   private static final int MAX_MULTIPLEXED_PUSH_BYTES = RpcClient.MAX_MULTIPLEXED_BODY_BYTES - 64;
@@ -104,7 +104,7 @@ public final class PushHandler implements Closeable {
   }
 
   /** Reads the body to its end, and returns the reason if {@code spool} holds only a prefix. */
-  private Optional<HttpError> receiveBody(Exchange exchange, Spool spool) throws IOException {
+  Optional<HttpError> receiveBody(Exchange exchange, Spool spool) throws IOException {
     long declaredBytes = exchange.getRequestBodyLength();
     try (InputStream body = exchange.openRequestBody()) {
       try {
@@ -237,7 +237,7 @@ public final class PushHandler implements Closeable {
     }
   }
 
-  private static Duration computeTransferAllowance(long sizeBytes) {
+  static Duration computeTransferAllowance(long sizeBytes) {
     return Duration.ofSeconds(
         sizeBytes < LARGE_PUSH_BYTES ? 0 : sizeBytes / MIN_TRANSFER_BYTES_PER_SECOND);
   }

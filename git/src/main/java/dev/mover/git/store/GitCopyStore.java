@@ -126,8 +126,12 @@ final class GitCopyStore implements BufferingCopyStore {
     try (AppliedState.View view = openView()) {
       return switch (header.getOperationCase()) {
         case PUSH -> PreparedPush.receive(input, view, payloads, listener);
+        case IMPORT_PUSH ->
+            PreparedImport.combine(
+                header.getImportPush(), PreparedPush.receive(input, view, payloads, listener));
         case HEAD_TARGET -> PreparedHeadUpdate.parse(header, view.state().refState().refs());
-        case OPERATION_NOT_SET -> throw new InvalidRequestException("unknown write operation");
+        case OPERATION_NOT_SET ->
+            throw new InvalidRequestException(GitRequests.UNKNOWN_WRITE_MESSAGE);
       };
     } catch (UncheckedIOException e) {
       throw e.getCause();

@@ -135,14 +135,37 @@ final class PreparedPush implements RepositoryWrite {
     progressListener.reportProgress();
   }
 
+  boolean isAtomic() {
+    return atomic;
+  }
+
   @Override
   public Result decide(RefState current) throws IOException {
+    return decideWithHead(current, null);
+  }
+
+  /**
+   * Unless {@code headTarget} is null, it becomes HEAD's target if no update is rejected, and the
+   * push may delete any branch.
+   */
+  Result decideWithHead(RefState current, @Nullable String headTarget) throws IOException {
     List<RefUpdate> updates = readUpdates();
-    RefTransaction transaction = new RefTransaction(current, updates, rejections);
+    RefTransaction transaction =
+        new RefTransaction(
+            headTarget == null ? current : current.withHead("", true), updates, rejections);
     RefState next = transaction.execute(atomic);
+    ByteString outcome = transaction.encodeOutcome();
+    if (headTarget != null) {
+      next = outcome.isEmpty() ? next.withHead(headTarget, true) : current;
+    }
+    boolean changesHead =
+        !next.headTarget().equals(current.headTarget())
+            || next.headExplicit() != current.headExplicit();
     BitSet skipped = transaction.getSkippedUpdates();
     if (skipped.cardinality() == updates.size()) {
-      return new Result(new WriteDecision(ByteString.EMPTY, transaction.encodeOutcome()), current);
+      return headTarget != null && changesHead
+          ? new PreparedHeadUpdate(headTarget).decide(current)
+          : new Result(new WriteDecision(ByteString.EMPTY, outcome), current);
     }
     RepositoryChange.Builder change = template.clone();
     if (change.getRefUpdatesPayload().isEmpty()) {
@@ -150,13 +173,11 @@ final class PreparedPush implements RepositoryWrite {
     } else {
       change.setSkippedUpdates(ByteString.copyFrom(skipped.toByteArray()));
     }
-    if (!next.headTarget().equals(current.headTarget())) {
+    if (changesHead) {
       change.setHead(RepositoryState.encodeHead(next));
     }
     return new Result(
-        new WriteDecision(
-            ConnectivityProof.encodeValidatedChange(change.build()), transaction.encodeOutcome()),
-        next);
+        new WriteDecision(ConnectivityProof.encodeValidatedChange(change.build()), outcome), next);
   }
 
   private List<RefUpdate> readUpdates() throws IOException {

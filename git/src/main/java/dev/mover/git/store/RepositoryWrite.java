@@ -6,7 +6,8 @@ import dev.mover.storage.spi.WriteDecision;
 import java.io.IOException;
 
 /** A validated write to a repository. */
-sealed interface RepositoryWrite extends PreparedWrite permits PreparedPush, PreparedHeadUpdate {
+sealed interface RepositoryWrite extends PreparedWrite
+    permits PreparedPush, PreparedImport, PreparedHeadUpdate {
   /** An upper bound on the fields of a change other than its ref updates and its pack. */
   int MAX_OVERHEAD_BYTES = 4096;
 

@@ -7,6 +7,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import dev.mover.git.proto.ImportHeader;
 import dev.mover.git.proto.ReadHeader;
 import dev.mover.git.proto.WriteHeader;
 import dev.mover.storage.spi.InvalidRequestException;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * upload-pack read is the complete smart HTTP response body, including any "# service" line.
  */
 public final class GitRequests {
+  /** Every version refuses a write of a later one with this message. */
+  public static final String UNKNOWN_WRITE_MESSAGE = "unknown write operation";
+
   private static final int MAX_HEADER_BYTES = 1 << 20;
   private static final ByteString PUSH_HEADER =
       encodeDelimited(WriteHeader.newBuilder().setPush(true).build());
@@ -59,6 +63,14 @@ public final class GitRequests {
   public static RequestBody encodePush(RequestBody clientRequest) {
     return output -> {
       PUSH_HEADER.writeTo(output);
+      clientRequest.writeTo(output);
+    };
+  }
+
+  /** Like {@link #encodePush}, for an import. Its outcome is empty only if all of it applied. */
+  public static RequestBody encodeImport(ImportHeader header, RequestBody clientRequest) {
+    return output -> {
+      WriteHeader.newBuilder().setImportPush(header).build().writeDelimitedTo(output);
       clientRequest.writeTo(output);
     };
   }

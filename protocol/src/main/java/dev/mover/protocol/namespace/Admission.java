@@ -4,6 +4,7 @@ import dev.mover.protocol.AccessResponse.Status;
 import dev.mover.protocol.Attributes;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.ImportRecord;
 import dev.mover.protocol.ReadRequest;
 import dev.mover.protocol.Receipt;
 import dev.mover.protocol.ResourceKind;
@@ -113,9 +114,20 @@ public final class Admission {
               attributes,
               !request.getIsImport() || request.getIsForced() || !hasClient(attributes));
       case OPEN_SESSION -> checkWriter(attributes, canOpenSession(fence, request.getFence()));
-      case CONTENT -> checkWriter(attributes, fence.equals(request.getFence()));
+      case CONTENT ->
+          checkWriter(
+              attributes,
+              fence.equals(request.getFence()) && followsLastImport(attributes, request));
       case UNRECOGNIZED -> Status.INVALID;
     };
+  }
+
+  private static boolean followsLastImport(Attributes attributes, WriteRequest request) {
+    return !request.hasImportCondition()
+        || request
+            .getImportCondition()
+            .getExpectedWriteId()
+            .equals(attributes.getLastImport().getWriteId());
   }
 
   private static boolean canOpenSession(WriterFence current, WriterFence requested) {
@@ -135,7 +147,15 @@ public final class Admission {
     Attributes current = copy.getAttributes();
     WriterFence fence = current.getFence();
     return switch (request.getOperation()) {
-      case CONTENT, UNRECOGNIZED -> current;
+      case UNRECOGNIZED -> current;
+      case CONTENT ->
+          request.hasImportCondition()
+              ? current.toBuilder()
+                  .setLastImport(
+                      ImportRecord.newBuilder()
+                          .setWriteId(request.getImportCondition().getWriteId()))
+                  .build()
+              : current;
       case ATTACH -> request.getIsImport() ? detachClient(current) : raiseAttachment(current);
       case OPEN_SESSION ->
           current.toBuilder()

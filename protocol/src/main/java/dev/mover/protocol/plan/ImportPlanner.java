@@ -1,10 +1,11 @@
 package dev.mover.protocol.plan;
 
+import dev.mover.protocol.ImportRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -21,45 +22,76 @@ public final class ImportPlanner {
   /** A compare-and-swap of one ref in the destination. */
   public record Update(String name, String oldValue, String newValue) {}
 
-  /** One value of one ref. */
-  public record RefValue(String name, String value) {}
-
   /**
-   * What earlier runs wrote.
+   * What earlier runs wrote. The destination admits a write only if it names the previous one, so
+   * at most one write is unresolved, and the destination's {@link ImportRecord} resolves it.
    *
    * @param common the last value of each ref that both sides had
-   * @param unconfirmed values that were sent later, and may have been applied or still be applied
+   * @param lastWriteId the latest write whose result {@code common} includes
+   * @param pendingWriteId a later write that may have been sent, or empty
    */
-  public record Baseline(Map<String, String> common, Set<RefValue> unconfirmed) {}
+  public record Baseline(
+      Map<String, String> common,
+      String lastWriteId,
+      String pendingWriteId,
+      List<Update> pendingUpdates) {
+    public static Baseline create(Map<String, String> common, String lastWriteId) {
+      return new Baseline(common, lastWriteId, "", List.of());
+    }
+
+    public boolean hasPendingWrite() {
+      return !pendingWriteId.isEmpty();
+    }
+
+    /** Returns the id of the empty write that prevents the pending one from applying later. */
+    public String deriveCancellationId() {
+      return pendingWriteId + "-cancelled";
+    }
+
+    /** The result must be durable before the write is sent. */
+    public Baseline beginWrite(String writeId, List<Update> updates) {
+      return new Baseline(common, lastWriteId, writeId, updates);
+    }
+
+    public Baseline confirmWrite() {
+      Map<String, String> values = new HashMap<>(common);
+      pendingUpdates.forEach(update -> putValue(values, update.name(), update.newValue()));
+      return create(values, pendingWriteId);
+    }
+
+    /**
+     * Returns this baseline if its pending write can still apply. Returns empty if it does not
+     * describe the destination, because another importer has written or writes were lost.
+     */
+    public Optional<Baseline> resolveWrite(ImportRecord destination) {
+      String writeId = destination.getWriteId();
+      if (writeId.equals(lastWriteId)) {
+        return Optional.of(this);
+      }
+      if (!hasPendingWrite() || !Set.of(pendingWriteId, deriveCancellationId()).contains(writeId)) {
+        return Optional.empty();
+      }
+      boolean wasApplied = writeId.equals(pendingWriteId) && !destination.getIsRejected();
+      return Optional.of(wasApplied ? confirmWrite() : create(common, writeId));
+    }
+  }
 
   /**
    * The result of a comparison.
    *
    * @param keptNames refs that changed only in the destination
    * @param conflictingNames refs that changed on both sides, to different values
-   * @param baseline must be durable before {@code updates} are sent
+   * @param baseline also has the values on which both sides now agree
    */
   public record Decision(
       List<Update> updates,
       List<String> keptNames,
       List<String> conflictingNames,
-      Baseline baseline) {
-    /** Returns the baseline once the destination has acknowledged {@link #updates}. */
-    public Baseline confirmUpdates() {
-      Map<String, String> common = new HashMap<>(baseline.common());
-      Set<String> updatedNames = new HashSet<>();
-      for (Update update : updates) {
-        putValue(common, update.name(), update.newValue());
-        updatedNames.add(update.name());
-      }
-      Set<RefValue> unconfirmed = new HashSet<>(baseline.unconfirmed());
-      unconfirmed.removeIf(value -> updatedNames.contains(value.name()));
-      return new Baseline(common, unconfirmed);
-    }
-  }
+      Baseline baseline) {}
 
   private ImportPlanner() {}
 
+  /** Treats a pending write of {@code baseline} as cancelled. */
   public static Decision compareRefs(
       Map<String, String> source, Map<String, String> destination, Baseline baseline) {
     Set<String> names = new TreeSet<>(source.keySet());
@@ -69,28 +101,26 @@ public final class ImportPlanner {
     List<String> keptNames = new ArrayList<>();
     List<String> conflictingNames = new ArrayList<>();
     Map<String, String> common = new HashMap<>();
-    Set<RefValue> unconfirmed = new HashSet<>(baseline.unconfirmed());
     for (String name : names) {
       String sourceValue = source.getOrDefault(name, ABSENT);
       String destinationValue = destination.getOrDefault(name, ABSENT);
-      boolean wasApplied = unconfirmed.remove(new RefValue(name, destinationValue));
       boolean isEqual = sourceValue.equals(destinationValue);
       String commonValue =
-          wasApplied || isEqual ? destinationValue : baseline.common().getOrDefault(name, ABSENT);
+          isEqual ? destinationValue : baseline.common().getOrDefault(name, ABSENT);
       putValue(common, name, commonValue);
       if (isEqual) {
         continue;
       }
       if (destinationValue.equals(commonValue)) {
         updates.add(new Update(name, destinationValue, sourceValue));
-        unconfirmed.add(new RefValue(name, sourceValue));
       } else if (sourceValue.equals(commonValue)) {
         keptNames.add(name);
       } else {
         conflictingNames.add(name);
       }
     }
-    return new Decision(updates, keptNames, conflictingNames, new Baseline(common, unconfirmed));
+    return new Decision(
+        updates, keptNames, conflictingNames, Baseline.create(common, baseline.lastWriteId()));
   }
 
   private static void putValue(Map<String, String> values, String name, String value) {

@@ -2,6 +2,7 @@ package dev.mover.protocol.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mover.protocol.ImportRecord;
 import dev.mover.protocol.plan.ImportPlanner.Baseline;
 import dev.mover.protocol.plan.ImportPlanner.Decision;
 import dev.mover.protocol.plan.ImportPlanner.Update;
@@ -10,7 +11,9 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 final class ImportPlannerTest {
-  private static final Baseline INITIAL = new Baseline(Map.of("main", "a"), Set.of());
+  private static final Baseline INITIAL = Baseline.create(Map.of("main", "a"), "first");
+  private static final Baseline INTERRUPTED =
+      INITIAL.beginWrite("second", compareValues("b", "a", INITIAL).updates());
 
   @Test
   void mirrorsAChangeOfTheSource() {
@@ -24,7 +27,7 @@ final class ImportPlannerTest {
   void neverUpdatesARefThatChangedInTheDestination() {
     for (String destinationValue : Set.of("pushed", "")) {
       Decision kept = compareValues("a", destinationValue, INITIAL);
-      Decision conflict = compareValues("b", destinationValue, kept.confirmUpdates());
+      Decision conflict = compareValues("b", destinationValue, kept.baseline());
 
       assertThat(kept.keptNames()).containsExactly("main");
       assertThat(kept.updates()).isEmpty();
@@ -34,22 +37,36 @@ final class ImportPlannerTest {
   }
 
   @Test
-  void recognizesEveryUnacknowledgedUpdateAsItsOwn() {
-    Baseline interrupted =
-        compareValues("c", "a", compareValues("b", "a", INITIAL).baseline()).baseline();
+  void keepsARevertOfAnUnacknowledgedWriteThatApplied() {
+    Baseline resolved = INTERRUPTED.resolveWrite(createRecord("second", false)).orElseThrow();
 
-    for (String destinationValue : Set.of("a", "b", "c")) {
-      assertThat(compareValues("d", destinationValue, interrupted).updates())
-          .containsExactly(new Update("main", destinationValue, "d"));
+    assertThat(compareValues("b", "a", resolved).keptNames()).containsExactly("main");
+    assertThat(compareValues("c", "b", resolved).updates())
+        .containsExactly(new Update("main", "b", "c"));
+  }
+
+  @Test
+  void repeatsAWriteThatWasRejectedOrCancelled() {
+    for (ImportRecord destination :
+        Set.of(
+            createRecord("second", true),
+            createRecord(INTERRUPTED.deriveCancellationId(), false))) {
+      assertThat(INTERRUPTED.resolveWrite(destination))
+          .contains(Baseline.create(INITIAL.common(), destination.getWriteId()));
     }
   }
 
   @Test
-  void keepsARewindToAValueThatItImportedEarlier() {
-    Baseline confirmed =
-        compareValues("c", "b", compareValues("b", "a", INITIAL).confirmUpdates()).confirmUpdates();
+  void writeStaysPendingUntilTheDestinationRecordsASuccessor() {
+    assertThat(INTERRUPTED.resolveWrite(createRecord("first", false))).contains(INTERRUPTED);
+  }
 
-    assertThat(compareValues("c", "b", confirmed).keptNames()).containsExactly("main");
+  @Test
+  void unknownWriteInvalidatesTheBaseline() {
+    for (String writeId : Set.of("foreign", "")) {
+      assertThat(INITIAL.resolveWrite(createRecord(writeId, false))).isEmpty();
+      assertThat(INTERRUPTED.resolveWrite(createRecord(writeId, false))).isEmpty();
+    }
   }
 
   @Test
@@ -58,6 +75,10 @@ final class ImportPlannerTest {
 
     assertThat(compareValues("b", "merge", resolved).updates())
         .containsExactly(new Update("main", "merge", "b"));
+  }
+
+  private static ImportRecord createRecord(String writeId, boolean isRejected) {
+    return ImportRecord.newBuilder().setWriteId(writeId).setIsRejected(isRejected).build();
   }
 
   private static Decision compareValues(String source, String destination, Baseline baseline) {

@@ -77,10 +77,12 @@ final class WriteBatch {
   private void admitWrites(ReceiptLog receipts) {
     CopyRecord record = baseRecord;
     Set<ByteString> requestIds = new HashSet<>();
+    boolean hasAcceptedImport = false;
     for (Submission submission : submissions) {
       WriteRequest request = submission.write().getRequest();
+      // An import's record is incomplete until its content is decided, so no write may copy it.
       Admission.Verdict verdict =
-          requestIds.add(request.getRequestId())
+          !hasAcceptedImport && requestIds.add(request.getRequestId())
               ? Admission.checkWrite(record, receipts, request, System.currentTimeMillis())
               : new Admission.Refused(AccessResponse.Status.RETRY);
       verdicts.put(submission, verdict);
@@ -96,6 +98,9 @@ final class WriteBatch {
               .getReceiptBuilder()
               .setOutcome(attributes.toByteString());
           record = record.toBuilder().setAttributes(attributes).build();
+        } else if (request.hasImportCondition()) {
+          change.setAttributes(attributes);
+          hasAcceptedImport = true;
         }
         acceptedWrites.add(new AcceptedWrite(submission, change));
       }
@@ -135,6 +140,13 @@ final class WriteBatch {
           .getReceiptBuilder()
           .setOutcome(decision.outcome());
       changes.get(index).addAllPayloads(contents.get(index).getPayloads());
+      if (changes.get(index).hasAttributes()) {
+        changes
+            .get(index)
+            .getAttributesBuilder()
+            .getLastImportBuilder()
+            .setIsRejected(!decision.outcome().isEmpty());
+      }
     }
     return decisions.size() == contents.size();
   }

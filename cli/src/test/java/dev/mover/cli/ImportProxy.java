@@ -1,0 +1,88 @@
+package dev.mover.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Forwards an importer's requests to a gateway, and intercepts its first write to a repository. */
+final class ImportProxy implements AutoCloseable {
+  private static final Set<String> TRANSPORT_HEADERS =
+      Set.of("Connection", "Content-length", "Host", "Transfer-encoding");
+
+  /** Decides when the write is delivered, and whether the importer receives its response. */
+  @FunctionalInterface
+  interface Interceptor {
+    HttpResponse<byte[]> interceptWrite(Callable<HttpResponse<byte[]>> delivery) throws Exception;
+  }
+
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final AtomicBoolean hasIntercepted = new AtomicBoolean();
+  private final HttpServer server;
+  private final String gatewayUrl;
+  private final Interceptor interceptor;
+
+  ImportProxy(String gatewayUrl, Interceptor interceptor) throws IOException {
+    this.gatewayUrl = gatewayUrl;
+    this.interceptor = interceptor;
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", this::forwardRequest);
+    server.start();
+  }
+
+  String getUrl() {
+    return "http://localhost:" + server.getAddress().getPort();
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+    assertThat(hasIntercepted).as("the importer has sent a write").isTrue();
+  }
+
+  private void forwardRequest(HttpExchange exchange) throws IOException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(gatewayUrl + exchange.getRequestURI()))
+            .method(
+                exchange.getRequestMethod(),
+                HttpRequest.BodyPublishers.ofByteArray(exchange.getRequestBody().readAllBytes()));
+    exchange.getRequestHeaders().keySet().stream()
+        .filter(name -> !TRANSPORT_HEADERS.contains(name))
+        .forEach(name -> request.header(name, exchange.getRequestHeaders().getFirst(name)));
+    Callable<HttpResponse<byte[]>> delivery =
+        () -> client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+    try (exchange) {
+      HttpResponse<byte[]> response;
+      try {
+        response =
+            isWrite(exchange) && !hasIntercepted.getAndSet(true)
+                ? interceptor.interceptWrite(delivery)
+                : delivery.call();
+      } catch (Exception e) {
+        exchange.sendResponseHeaders(HttpURLConnection.HTTP_BAD_GATEWAY, -1);
+        return;
+      }
+      exchange.sendResponseHeaders(response.statusCode(), 0);
+      exchange.getResponseBody().write(response.body());
+    }
+  }
+
+  private static boolean isWrite(HttpExchange exchange) {
+    String path = exchange.getRequestURI().getPath();
+    return exchange.getRequestMethod().equals("POST")
+        && !path.endsWith("/git-upload-pack")
+        && !path.endsWith("/repositories");
+  }
+}

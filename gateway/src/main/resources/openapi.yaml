@@ -93,6 +93,26 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/Resource'}}}
         default: {$ref: '#/components/responses/Error'}
+  /repositories/changes:
+    post:
+      operationId: listRepositoryChanges
+      summary: List the repositories that have changed since a cursor
+      x-scope: read
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                cursor: {type: string}
+                limit: {type: integer, minimum: 1, maximum: 10000}
+                waitMillis: {type: integer, minimum: 0, maximum: 60000}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/FeedPage'}}}
+        default: {$ref: '#/components/responses/Error'}
   /repositories/delete:
     post:
       operationId: deleteRepository
@@ -1266,6 +1286,28 @@ components:
         copiedAtMillis: {oneOf: [{type: integer, format: int64}, {type: 'null'}]}
         ageMillis: {oneOf: [{type: integer, format: int64}, {type: 'null'}]}
         detail: {type: string}
+    FeedPage:
+      type: object
+      required: [items, cursor, hasMore, resyncReason, unavailableNamespaces]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/Change'}}
+        cursor: {type: string}
+        hasMore: {type: boolean}
+        resyncReason: {oneOf: [{type: string}, {type: 'null'}]}
+        unavailableNamespaces: {type: array, items: {$ref: '#/components/schemas/UnavailableNamespace'}}
+    Change:
+      type: object
+      required: [id, name, type]
+      properties:
+        id: {type: string}
+        name: {type: string}
+        type: {type: string, enum: [UPDATED, DELETED, ROUTED]}
+    UnavailableNamespace:
+      type: object
+      required: [namespace, reason]
+      properties:
+        namespace: {type: string}
+        reason: {type: string}
     Node:
       type: object
       required: [id, role, namespace, address, leader, ready, repairBacklog, version, featureLevel]

@@ -17,6 +17,8 @@ import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.HeartbeatResponse;
 import dev.mover.protocol.IncarnationVerdict;
+import dev.mover.protocol.ListChangedRoutesRequest;
+import dev.mover.protocol.ListChangedRoutesResponse;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.NodeHeartbeat;
@@ -279,6 +281,15 @@ public final class DirectoryClient {
     return group
         .getRpcClient()
         .call(leaderAddress, DirectoryMethods.REBUILD, request, REBUILD_TIMEOUT);
+  }
+
+  /** Returns at most {@code limit} changes after {@code position}. */
+  public ListChangedRoutesResponse listChangedRoutes(ChangePosition position, int limit)
+      throws RpcException {
+    return group.call(
+        DirectoryMethods.LIST_CHANGED_ROUTES,
+        ListChangedRoutesRequest.newBuilder().setAfter(position).setLimit(limit).build(),
+        timeout);
   }
 
   RouteChanges watchRoutes(ChangePosition position) throws RpcException {

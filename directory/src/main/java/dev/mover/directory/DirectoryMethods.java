@@ -12,6 +12,8 @@ import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResults;
 import dev.mover.protocol.HeartbeatResponse;
+import dev.mover.protocol.ListChangedRoutesRequest;
+import dev.mover.protocol.ListChangedRoutesResponse;
 import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.protocol.RebuildReport;
 import dev.mover.protocol.RebuildRequest;
@@ -30,6 +32,14 @@ public final class DirectoryMethods {
   /** Returns the changes after a position, waiting up to a second for the first. */
   public static final RpcMethod<ChangePosition, RouteChanges> WATCH_ROUTES =
       new RpcMethod<>("directory.watchRoutes", ChangePosition.parser(), RouteChanges.parser());
+
+  /** Like {@link #WATCH_ROUTES}, but does not wait. Needs feature level 2. */
+  public static final RpcMethod<ListChangedRoutesRequest, ListChangedRoutesResponse>
+      LIST_CHANGED_ROUTES =
+          new RpcMethod<>(
+              "directory.listChangedRoutes",
+              ListChangedRoutesRequest.parser(),
+              ListChangedRoutesResponse.parser());
 
   /** Returns the page of all routes at a cursor, removed routes included. */
   public static final RpcMethod<StringValue, RouteChanges> LIST_ROUTES =

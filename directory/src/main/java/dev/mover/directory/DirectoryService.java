@@ -11,6 +11,8 @@ import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResults;
 import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.ListChangedRoutesRequest;
+import dev.mover.protocol.ListChangedRoutesResponse;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.RouteChanges;
@@ -76,6 +78,7 @@ final class DirectoryService implements Closeable {
     server.register(DirectoryMethods.EXECUTE, this::executeClientBatch);
     server.register(DirectoryMethods.QUERY, this::executeQuery);
     server.register(DirectoryMethods.WATCH_ROUTES, this::watchRoutes);
+    server.register(DirectoryMethods.LIST_CHANGED_ROUTES, this::listChangedRoutes);
     server.register(DirectoryMethods.LIST_ROUTES, this::listRoutes);
     server.register(DirectoryMethods.WATCH_WORK, this::watchWork);
     server.register(DirectoryMethods.HEARTBEAT, incarnations::answerHeartbeat);
@@ -222,6 +225,20 @@ final class DirectoryService implements Closeable {
       store.getRevision().awaitChange(position.getRevision(), WATCH_TIMEOUT);
     }
     return store.read(state -> state.listChanges(position, PAGE_SIZE));
+  }
+
+  private ListChangedRoutesResponse listChangedRoutes(ListChangedRoutesRequest request)
+      throws IOException {
+    awaitServingState();
+    long historyId = log.awaitHistoryPosition().historyId();
+    int limit = Math.clamp(request.getLimit(), 1, PAGE_SIZE);
+    return store.read(
+        state ->
+            ListChangedRoutesResponse.newBuilder()
+                .setHistoryId(historyId)
+                .setChanges(state.listChanges(request.getAfter(), limit))
+                .setEnd(state.getPosition())
+                .build());
   }
 
   private RouteChanges listRoutes(StringValue cursor) throws IOException {

@@ -6,7 +6,7 @@ import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
 import dev.mover.gateway.api.ApiRoutes;
 import dev.mover.gateway.api.ApiService;
-import dev.mover.gateway.api.RepositoryRenamer;
+import dev.mover.gateway.api.resource.RepositoryRenamer;
 import dev.mover.gateway.api.resource.NbdEndpoint;
 import dev.mover.gateway.auth.Authenticator;
 import dev.mover.gateway.auth.Authorizer;

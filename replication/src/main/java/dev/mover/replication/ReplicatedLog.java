@@ -41,6 +41,12 @@ public interface ReplicatedLog<R> extends Closeable {
    */
   long awaitReadIndex() throws IOException;
 
+  /**
+   * Like {@link #awaitReadIndex}, for an index that a client keeps. Fails at feature level 1, at
+   * which a member may be forced to recover without starting a new history.
+   */
+  HistoryPosition awaitHistoryPosition() throws IOException;
+
   /** Waits until this member has applied {@code index}. Works on any member. */
   void awaitApplied(long index, Duration timeout) throws IOException;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.Empty;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.replication.context.Lifecycle;
 import dev.mover.replication.context.MemberContext;
@@ -184,20 +185,61 @@ class RecoveryTest {
     try (TestGroup group = TestGroup.start(directory)) {
       List<String> expected = group.proposeNames("a", 5);
       TestNode restarted = group.members.get(1);
+      long historyId = readHistoryId(group);
       group.members.get(0).crash();
       restarted.crash();
       restarted.start();
       group.waitUntil(
           "only the dead member is awaited",
           () -> group.getStatus(restarted).getAwaitedNodeIdsList().equals(List.of("n0")));
-      group.client.call(
-          group.getAddress(restarted).getAddress(),
-          GroupMethods.FORCE_RECOVERY,
-          Empty.getDefaultInstance(),
-          TestGroup.TIMEOUT);
+      forceRecovery(group, restarted);
       expected.addAll(group.proposeNames("b", 5));
       group.waitForNames(expected);
+      assertThat(readHistoryId(group)).isNotEqualTo(historyId);
     }
+  }
+
+  @Test
+  void onlyAForcedRecoveryStartsANewHistory() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      long historyId = readHistoryId(group);
+      TestNode leader = group.waitForLeader();
+      TestNode rolledBack = group.getOtherMembers(leader).getFirst();
+      TestNode lagging = group.getOtherMembers(leader).getLast();
+      var _ = commitAndRollBack(group, rolledBack, lagging);
+      rolledBack.start(state -> state.payloadsPresent = false);
+      group.waitUntil(
+          "the barrier is passed",
+          () -> group.getStatus(rolledBack).getLeaderNodeId().equals(leader.id));
+      assertThat(readHistoryId(group)).isEqualTo(historyId);
+      leader.crash();
+      group.waitUntil(
+          "the leader's log is awaited",
+          () -> group.getStatus(rolledBack).getPhase() == GroupStatus.Phase.RECOVERING);
+
+      forceRecovery(group, rolledBack);
+
+      group.waitForNames(group.proposeNames("b", 5));
+      assertThat(readHistoryId(group)).isNotEqualTo(historyId);
+    }
+  }
+
+  /** The forced member's term deposes any leader, so this waits for that election. */
+  private static void forceRecovery(TestGroup group, TestNode node) throws IOException {
+    group.client.call(
+        group.getAddress(node).getAddress(),
+        GroupMethods.FORCE_RECOVERY,
+        Empty.getDefaultInstance(),
+        TestGroup.TIMEOUT);
+    group.waitUntil(node.id + " is ready", () -> node.getLog().getStatus().ready());
+  }
+
+  private static long readHistoryId(TestGroup group) throws IOException {
+    TestNode leader = group.waitForLeader();
+    group.waitUntil(
+        "the feature level is raised",
+        () -> leader.getLog().getStatus().featureLevel() == FeatureLevel.CURRENT);
+    return leader.getLog().awaitHistoryPosition().historyId();
   }
 
   @Test

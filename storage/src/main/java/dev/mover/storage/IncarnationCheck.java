@@ -41,6 +41,7 @@ final class IncarnationCheck {
           StorageMethods.EXECUTE,
           StorageMethods.GET_COPIES,
           StorageMethods.LIST_COPIES,
+          StorageMethods.LIST_CHANGED_COPIES,
           StorageMethods.TRANSFER_ROUND,
           StorageMethods.INSPECT,
           StorageMethods.RECONCILE,

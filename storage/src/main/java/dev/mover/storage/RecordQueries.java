@@ -5,11 +5,15 @@ import dev.mover.protocol.CopyIds;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyRecords;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.ListChangedCopiesRequest;
+import dev.mover.protocol.ListChangedCopiesResponse;
 import dev.mover.protocol.ListCopiesRequest;
 import dev.mover.protocol.ListCopiesResponse;
 import dev.mover.protocol.ReadBackupRequest;
 import dev.mover.protocol.ReadBackupResponse;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.runtime.concurrent.ParallelTasks;
+import dev.mover.replication.HistoryPosition;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.ReplicaSet;
@@ -64,6 +68,16 @@ final class RecordQueries {
       page.forEach(record -> response.addSizeBytes(sizes.getOrDefault(record.getId(), 0L)));
     }
     return response.build();
+  }
+
+  ListChangedCopiesResponse listChangedCopies(ListChangedCopiesRequest request) throws IOException {
+    HistoryPosition position = group.getLog().awaitHistoryPosition();
+    return state
+        .getChangeIndex()
+        .listChanges(request)
+        .setHistoryId(position.historyId())
+        .setIndex(position.index())
+        .build();
   }
 
   ListCopiesResponse listPendingDeletions(ListCopiesRequest request) throws IOException {

@@ -242,6 +242,7 @@ public final class StorageNode implements Closeable {
         StorageMethods.EXECUTE, new CommandService(group, replicas, reports)::handleCommand);
     server.register(StorageMethods.GET_COPIES, queries::getCopies);
     server.register(StorageMethods.LIST_COPIES, queries::listCopies);
+    server.register(StorageMethods.LIST_CHANGED_COPIES, queries::listChangedCopies);
     server.register(StorageMethods.READ_BACKUP, queries::readBackup);
     server.register(StorageMethods.LIST_PENDING_DELETIONS, queries::listPendingDeletions);
     server.register(

@@ -14,6 +14,7 @@ import picocli.CommandLine.Parameters;
     addMethodSubcommands = false,
     subcommands = {
       RepositoryImportCommand.class,
+      RepositoryChangesCommand.class,
       RepositoryExportCommands.ExportCommand.class,
       RepositoryExportCommands.UnbundleCommand.class
     },

@@ -11,6 +11,7 @@ import dev.mover.cli.exporter.ExportFormat;
 import dev.mover.cli.exporter.ExportResult;
 import dev.mover.cli.exporter.ExportResult.Status;
 import dev.mover.cli.exporter.ExportTasks;
+import dev.mover.cli.exporter.PendingExports;
 import dev.mover.cli.exporter.RepositoryExporter;
 import dev.mover.cli.exporter.RepositoryIdentity;
 import dev.mover.cli.output.ErrorMessages;
@@ -122,6 +123,11 @@ final class RepositoryExportCommands {
         description = "Move the exports of deleted repositories to DIR/@mover-export/archive.")
     private boolean prune;
 
+    @Option(
+        names = "--full",
+        description = "Compare every repository's refs, not only those that the feed reports.")
+    private boolean full;
+
     @Override
     protected void execute() throws IOException {
       Map<String, Object> filter =
@@ -135,9 +141,7 @@ final class RepositoryExportCommands {
       }
       ApiClient client = connect();
       List<RepositoryIdentity> repositories =
-          names.isEmpty()
-              ? RepositoryExporter.listRepositories(client, filter)
-              : RepositoryExporter.resolveNames(client, names);
+          exportsAll ? List.of() : selectRepositories(client, filter);
       List<ExportResult> results = new ArrayList<>();
       try (ExportDirectory output = openOutputDirectory(format);
           ProgressBar progress = getOutput().startProgress()) {
@@ -145,11 +149,23 @@ final class RepositoryExportCommands {
             new RepositoryExporter(
                 client, output, new ExportTasks(concurrency, progress), this::printWarning);
         if (exportsAll) {
+          PendingExports changed = PendingExports.read(client, output, this::printWarning);
+          repositories = selectRepositories(client, filter);
           results.addAll(exporter.reconcileExports(repositories, prune));
+          results.addAll(exporter.exportAll(repositories, full ? PendingExports.ALL : changed));
+          changed.save(output, results);
+        } else {
+          results.addAll(exporter.exportAll(repositories, PendingExports.ALL));
         }
-        results.addAll(exporter.exportAll(repositories));
       }
       printResults(results);
+    }
+
+    private List<RepositoryIdentity> selectRepositories(ApiClient client, Map<String, ?> filter)
+        throws IOException {
+      return names.isEmpty()
+          ? RepositoryExporter.listRepositories(client, filter)
+          : RepositoryExporter.resolveNames(client, names);
     }
   }
 

@@ -121,6 +121,10 @@ public final class ExportDirectory implements Closeable {
     return root.resolve(repository.name() + format.getDirectorySuffix());
   }
 
+  Path getPendingExportsFile() {
+    return root.resolve(STATE_DIRECTORY_NAME, "pending" + format.getDirectorySuffix() + ".json");
+  }
+
   TemporaryFiles getTemporaryFiles() {
     return temporaryFiles;
   }
@@ -165,6 +169,10 @@ public final class ExportDirectory implements Closeable {
     if (!ExportMarker.isPresent(archivePath)
         || !Files.notExists(getPath(repository), LinkOption.NOFOLLOW_LINKS)) {
       return false;
+    }
+    // The file does not say whether an archived export is outdated.
+    if (Files.deleteIfExists(getPendingExportsFile())) {
+      DurableFiles.syncDirectory(root.resolve(STATE_DIRECTORY_NAME));
     }
     ExportMarker archived = ExportMarker.readFrom(archivePath);
     new ExportMarker(archived.formatVersion(), repository, archived.refsHashes())

@@ -8,6 +8,7 @@ import dev.mover.storage.spi.InvalidRequestException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,6 +24,7 @@ public final class RepositoryExporter {
   private final ExportDirectory output;
   private final ExportTasks tasks;
   private final Consumer<String> warnings;
+  private final Set<String> renamedIds = new HashSet<>();
 
   public RepositoryExporter(
       ApiClient client, ExportDirectory output, ExportTasks tasks, Consumer<String> warnings) {
@@ -85,17 +87,32 @@ public final class RepositoryExporter {
     }
     for (RepositoryIdentity repository : renamed) {
       output.unarchiveExport(repository);
+      renamedIds.add(repository.id());
     }
     return results;
   }
 
-  public List<ExportResult> exportAll(List<RepositoryIdentity> repositories) throws IOException {
-    return tasks.runAll(repositories, this::exportRepository);
+  /** Sends no request for an existing export that is not {@code pending}. */
+  public List<ExportResult> exportAll(List<RepositoryIdentity> repositories, PendingExports pending)
+      throws IOException {
+    return tasks.runAll(
+        repositories,
+        repository ->
+            exportRepository(
+                repository, pending.includes(repository) || renamedIds.contains(repository.id())));
   }
 
-  private ExportResult exportRepository(RepositoryIdentity repository) {
+  private ExportResult exportRepository(RepositoryIdentity repository, boolean isPending) {
     try {
       RepositoryIdentity owner = output.findPathOwner(repository).orElse(null);
+      if (repository.equals(owner) && !isPending) {
+        Path path = output.getPath(repository);
+        RefSnapshot snapshot = output.openTarget(path).readSnapshot();
+        if (!snapshot.equals(RefSnapshot.ABSENT)) {
+          return ExportResult.create(repository, path, Status.UNCHANGED)
+              .withCounts(snapshot.refs().size(), 0);
+        }
+      }
       if (owner != null && !owner.equals(repository)) {
         warnings.accept(
             "%s now names another repository; the previous export is kept in %s"

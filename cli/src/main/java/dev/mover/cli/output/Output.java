@@ -50,6 +50,13 @@ public final class Output {
     standardOutput.flush();
   }
 
+  /** Throws if a write to stdout has failed, which its print streams otherwise hide. */
+  public void checkWritten() throws IOException {
+    if (standardOutput.checkError() || System.out.checkError()) {
+      throw new IOException("cannot write to stdout");
+    }
+  }
+
   /** Prints one line that may contain users' text. */
   public void printText(String text) {
     printLine(FieldFormats.replaceControlCharacters(text));

@@ -85,6 +85,7 @@ class AuthorizationAcceptanceTest extends ClusterTestBase {
         .containsExactlyInAnyOrder(
             "metrics /api/v1/metrics",
             "metrics /api/v1/metrics/nodes",
+            "read /api/v1/repositories/changes",
             "read /api/v1/volumes/attach-read-only",
             "write /api/v1/volumes/attach",
             "write /api/v1/volumes/attach-for-import",

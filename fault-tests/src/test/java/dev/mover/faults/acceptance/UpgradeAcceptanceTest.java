@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.cli.cluster.LocalCluster;
 import dev.mover.cli.cluster.LocalNode;
 import dev.mover.faults.fixture.BackgroundClient;
+import dev.mover.faults.fixture.FeedConsumer;
 import dev.mover.faults.fixture.GatewayClient;
 import dev.mover.faults.fixture.GitClient;
 import dev.mover.faults.fixture.Polling;
@@ -38,6 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @EnabledIfSystemProperty(named = UpgradeAcceptanceTest.LAUNCHER_PROPERTY, matches = ".+")
 final class UpgradeAcceptanceTest {
   static final String LAUNCHER_PROPERTY = "mover.previousLauncher";
+  private static final String IDLE_NAME = "acme/idle";
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
@@ -87,6 +89,7 @@ final class UpgradeAcceptanceTest {
     }
     operations.add(index -> gateway.postJson("/repositories", Map.of("name", "created/" + index)));
     operations.add(index -> moveResource("acme/moving", index % 2 == 0 ? "ns-2" : "ns-1"));
+    gateway.postJson("/repositories", Map.of("name", IDLE_NAME));
     operations.add(createVolumeWriter("acme/disk"));
     List<Path> oldReplicas = previous.getReplicaPaths("repo", "acme/held", "ns-1");
     String moveId =
@@ -102,8 +105,10 @@ final class UpgradeAcceptanceTest {
         for (LocalNode node : nodes.getNodes(role)) {
           upgradeNode(node, clients);
           assertThat(current.getMoveState(moveId)).as("after " + node.getId()).isEqualTo("HELD");
+          assertFeedReportsOrRefuses("feed/" + node.getId());
         }
       }
+      assertThat(new FeedConsumer(gateway, 100).readItems()).doesNotContain("UPDATED " + IDLE_NAME);
       current.runMover("move", "release", moveId, "--wait");
       Polling.waitUntil(
           "the sweep has completed the move",
@@ -114,6 +119,20 @@ final class UpgradeAcceptanceTest {
       assertThat(oldReplicas).hasSize(3).allSatisfy(replica -> assertThat(replica).doesNotExist());
       clients.forEach(BackgroundClient::awaitProgress);
     }
+  }
+
+  /** A gateway or a directory of the previous release refuses; such a namespace is unavailable. */
+  private void assertFeedReportsOrRefuses(String name) {
+    String path = "/repositories/changes";
+    int status = gateway.tryPostJson(path, Map.of()).statusCode();
+    if (status != 200) {
+      assertThat(status).isIn(404, 409);
+      return;
+    }
+    String cursor = gateway.postJson(path, Map.of()).get("cursor").asText();
+    gateway.postJson("/repositories", Map.of("name", name, "namespace", "ns-1"));
+    String page = gateway.postJson(path, Map.of("cursor", cursor)).toString();
+    assertThat(page).containsAnyOf(name + "\",\"type\":\"UPDATED\"", "\"namespace\":\"ns-1\"");
   }
 
   private void upgradeNode(LocalNode node, List<BackgroundClient> clients) throws IOException {

@@ -1,5 +1,7 @@
 package dev.mover.gateway.api;
 
+import dev.mover.gateway.api.resource.RepositoryRenamer;
+import dev.mover.gateway.api.resource.FeedRoutes;
 import dev.mover.directory.DirectoryCache;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
@@ -49,6 +51,7 @@ public record ApiRoutes(
             new ListingRoutes(directory, topology).getRoutes(),
             new ResourceWriteRoutes(directory, authorizer, router, tokens, nbdEndpoint).getRoutes(),
             new RepositoryRenamer(directory, router).getRoutes(),
+            new FeedRoutes(directory, topology).getRoutes(),
             new MoveRoutes(directory, topology, coordinators).getRoutes(),
             new DrainRoutes(directory, cache, coordinators, drains).getRoutes(),
             new DivergenceRoutes(directory, topology, router).getRoutes(),

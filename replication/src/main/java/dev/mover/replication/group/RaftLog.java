@@ -6,6 +6,7 @@ import com.google.protobuf.Empty;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.MissingData;
+import dev.mover.replication.HistoryPosition;
 import dev.mover.replication.LogStatus;
 import dev.mover.replication.RaftOptions;
 import dev.mover.replication.ReplicatedLog;
@@ -147,6 +148,26 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
     long index = reads.awaitReadIndex(REQUEST_TIMEOUT);
     applier.awaitApplied(index, REQUEST_TIMEOUT);
     return index;
+  }
+
+  @Override
+  public HistoryPosition awaitHistoryPosition() throws IOException {
+    long historyId = getHistoryId();
+    long index = awaitReadIndex();
+    if (context.getFeatureLevel() <= FeatureLevel.BASELINE) {
+      throw new RpcException(
+          RpcException.Status.UNAVAILABLE,
+          "a member of " + context.options().groupName() + " has not been upgraded");
+    }
+    if (historyId != getHistoryId()) {
+      throw new RpcException(
+          RpcException.Status.UNAVAILABLE, "the log's history changed during the read");
+    }
+    return new HistoryPosition(historyId, index);
+  }
+
+  private long getHistoryId() {
+    return HistoryPosition.computeHistoryId(context.getGroupId(), status.getView().term());
   }
 
   @Override
@@ -336,10 +357,31 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
         GroupMethods.FORCE_RECOVERY,
         _ -> {
           if (describeGroup().getPhase() == GroupStatus.Phase.RECOVERING) {
-            recoveryBarrier.forceRecovery();
+            forceRecovery();
           }
           return describeGroup();
         });
+  }
+
+  /** Either branch starts a new history before the member can support an incomplete log. */
+  private void forceRecovery() throws IOException {
+    LOG.warn(
+        "An operator forced {} to recover without {}; acknowledged writes are lost if its disk was rolled back",
+        context.getNodeId(),
+        recoveryBarrier.getAwaitedNodeIds());
+    if (!recoveryBarrier.isPassed()) {
+      recoveryBarrier.waiveMissingReplies();
+      return;
+    }
+    var _ =
+        getRunning()
+            .member()
+            .callCore(
+                core -> {
+                  core.adoptTerm(HistoryPosition.chooseTermOfNewHistory(core.getTerm()));
+                  recoveryBarrier.forgetReportedLogs();
+                  return core.getTerm();
+                });
   }
 
   private GroupStatus describeGroup() throws IOException {

@@ -202,6 +202,11 @@ public final class RaftCore {
     node.toFollower(state.term());
   }
 
+  /** Becomes a follower in the higher term {@code term}, which it stores. */
+  public void adoptTerm(int term) {
+    node.toFollower(term);
+  }
+
   public boolean hasUnflushedEntries() {
     return isLeader()
         && state.leaderState().flushedLogIndex() < state.log().lastLogOrSnapshotIndex();

@@ -1,6 +1,7 @@
 package dev.mover.replication.recovery;
 
 import dev.mover.protocol.NodeAddress;
+import dev.mover.replication.HistoryPosition;
 import dev.mover.replication.context.MemberContext;
 import dev.mover.replication.context.Memberships;
 import dev.mover.replication.proto.Envelope;
@@ -60,10 +61,16 @@ public final class RecoveryBarrier {
         && repliesByNodeId.values().stream().anyMatch(reply -> !reply.getGroupId().isEmpty())) {
       // A new identity has never voted or acknowledged, so it has nothing to forget.
       context.store().updateState(state -> state.setDiskId(UUID.randomUUID().toString()));
-    } else if (!hasRequiredReplies() && !forced) {
-      return false;
-    } else {
+    } else if (hasRequiredReplies()) {
       adoptReplies();
+    } else if (forced) {
+      adoptReplies();
+      context
+          .store()
+          .updateState(
+              state -> state.setTerm(HistoryPosition.chooseTermOfNewHistory(state.getTerm())));
+    } else {
+      return false;
     }
     context.flushLog();
     awaitedNodeIds = List.of();
@@ -75,13 +82,13 @@ public final class RecoveryBarrier {
     return passed;
   }
 
-  /** Stops waiting for unreachable members and their logs, at the operator's risk. */
-  public void forceRecovery() {
-    LOG.warn(
-        "An operator forced {} to recover without {}; acknowledged writes are lost if its disk was rolled back",
-        context.getNodeId(),
-        getAwaitedNodeIds());
+  /** Lets {@link #tryPass} succeed without the unreachable members, at the operator's risk. */
+  public void waiveMissingReplies() {
     forced = true;
+  }
+
+  /** Stops waiting for a log that a member has reported, at the operator's risk. */
+  public void forgetReportedLogs() {
     mostUpToDateReply = ProbeResponse.getDefaultInstance();
   }
 

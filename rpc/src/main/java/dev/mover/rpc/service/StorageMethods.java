@@ -10,6 +10,8 @@ import dev.mover.protocol.CopyRecords;
 import dev.mover.protocol.HandoverRequest;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
+import dev.mover.protocol.ListChangedCopiesRequest;
+import dev.mover.protocol.ListChangedCopiesResponse;
 import dev.mover.protocol.ListCopiesRequest;
 import dev.mover.protocol.ListCopiesResponse;
 import dev.mover.protocol.NamespaceCommand;
@@ -38,6 +40,14 @@ public final class StorageMethods {
   public static final RpcMethod<ListCopiesRequest, ListCopiesResponse> LIST_COPIES =
       new RpcMethod<>(
           "storage.listCopies", ListCopiesRequest.parser(), ListCopiesResponse.parser());
+
+  /** Linearizable. Needs feature level 2. */
+  public static final RpcMethod<ListChangedCopiesRequest, ListChangedCopiesResponse>
+      LIST_CHANGED_COPIES =
+          new RpcMethod<>(
+              "storage.listChangedCopies",
+              ListChangedCopiesRequest.parser(),
+              ListChangedCopiesResponse.parser());
 
   /** Served by any member: the DELETED old and purged copies whose replica it still has. */
   public static final RpcMethod<ListCopiesRequest, ListCopiesResponse> LIST_PENDING_DELETIONS =

@@ -15,6 +15,7 @@ import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.Payload;
 import dev.mover.protocol.Receipt;
+import dev.mover.protocol.namespace.ChangeIndex;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.namespace.NamespaceStateMachine;
 import dev.mover.protocol.namespace.ReclaimRules;
@@ -68,6 +69,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   private final Map<CopyId, CopyRecord> pendingDeletions = new ConcurrentHashMap<>();
 
   private volatile NamespaceStateMachine records = new NamespaceStateMachine();
+  private volatile ChangeIndex changeIndex = new ChangeIndex();
   private volatile long durableIndex;
   private long payloadBytesSinceCheckpoint;
 
@@ -119,6 +121,10 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   /** Returns the records for reading. */
   public NamespaceStateMachine getRecords() {
     return records;
+  }
+
+  public ChangeIndex getChangeIndex() {
+    return changeIndex;
   }
 
   /** Returns whether the log has held state, which only a confirmed incarnation can write. */
@@ -174,6 +180,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
         change -> change.getPayloadsList().forEach(payload -> retainPayload(payload, index)));
     CommandResult result = records.apply(command);
     if (result.getRejection().isEmpty() && result.hasRecord()) {
+      changeIndex.recordCopy(index, result.getRecord());
       publishRecord(result.getRecord(), changes);
       if (!changes.isEmpty() || command.hasVerify()) {
         unflushedReplicas.addReplica(replicas.getReplica(command.getCopy()), bytes.size());
@@ -215,7 +222,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     Map<Replica, Long> versions = unflushedReplicas.captureVersions();
     return () -> {
       if (unflushedReplicas.flushReplicas(versions)) {
-        writeCheckpoint(index, copies.get(), backup);
+        writeCheckpoint(index, changeIndex.addIndexes(copies.get()), backup);
       }
     };
   }
@@ -309,6 +316,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     installed.getBackup().restoreCheckpoint(checkpoint.directoryBackup());
     installed.setTombstoneLookup(getTombstones()::findTombstone);
     records = installed;
+    changeIndex = ChangeIndex.fromCheckpoint(checkpoint.copies(), checkpoint.index());
     durableIndex = checkpoint.index();
     records.getRecords().forEach(record -> publishRecord(record, List.of()));
     repairer.scheduleChecks(checkpoint.faultyReplicas());

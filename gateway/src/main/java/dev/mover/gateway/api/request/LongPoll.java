@@ -28,6 +28,13 @@ public final class LongPoll {
   /** Returns the first value that satisfies {@code condition}, or the last one at the timeout. */
   public static <T> T waitUntil(Duration timeout, Query<T> query, Predicate<T> condition)
       throws IOException {
+    return waitUntil(timeout, Duration.ZERO, query, condition);
+  }
+
+  /** Pauses for at least {@code minInterval} between two calls of a costly {@code query}. */
+  public static <T> T waitUntil(
+      Duration timeout, Duration minInterval, Query<T> query, Predicate<T> condition)
+      throws IOException {
     long waitMillis = timeout.toMillis();
     long startNanos = System.nanoTime();
     while (true) {
@@ -37,7 +44,9 @@ public final class LongPoll {
         return value;
       }
       long intervalMillis =
-          Math.clamp(elapsedMillis / 10, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS);
+          Math.max(
+              minInterval.toMillis(),
+              Math.clamp(elapsedMillis / 10, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS));
       Uninterruptibles.sleepUninterruptibly(
           Duration.ofMillis(Math.min(intervalMillis, waitMillis - elapsedMillis)));
     }

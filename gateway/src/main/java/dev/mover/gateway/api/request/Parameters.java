@@ -37,12 +37,18 @@ public final class Parameters {
   }
 
   public String getString(String name) throws HttpError {
-    return parseString(name, getRequired(name));
+    return parseString(name, getRequired(name), MAX_STRING_LENGTH);
   }
 
   /** Returns "" if the field is absent. */
   public String getStringOrEmpty(String name) throws HttpError {
-    return hasField(name) && !"".equals(fields.get(name).textValue()) ? getString(name) : "";
+    return getStringOrEmpty(name, MAX_STRING_LENGTH);
+  }
+
+  public String getStringOrEmpty(String name, int maxLength) throws HttpError {
+    return hasField(name) && !"".equals(fields.get(name).textValue())
+        ? parseString(name, fields.get(name), maxLength)
+        : "";
   }
 
   public long getLong(String name, long min, long max) throws HttpError {
@@ -93,7 +99,7 @@ public final class Parameters {
     List<String> strings = new ArrayList<>();
     if (hasField(name)) {
       for (JsonNode element : getArray(name, maxCount)) {
-        strings.add(parseString(name + "[" + strings.size() + "]", element));
+        strings.add(parseString(name + "[" + strings.size() + "]", element, MAX_STRING_LENGTH));
       }
     }
     return strings;
@@ -106,11 +112,9 @@ public final class Parameters {
     return fields.get(name);
   }
 
-  private static String parseString(String name, JsonNode value) throws HttpError {
-    if (!value.isTextual()
-        || value.asText().isEmpty()
-        || value.asText().length() > MAX_STRING_LENGTH) {
-      throw createError(name, "a string of 1 to " + MAX_STRING_LENGTH + " characters", value);
+  private static String parseString(String name, JsonNode value, int maxLength) throws HttpError {
+    if (!value.isTextual() || value.asText().isEmpty() || value.asText().length() > maxLength) {
+      throw createError(name, "a string of 1 to " + maxLength + " characters", value);
     }
     return value.asText();
   }

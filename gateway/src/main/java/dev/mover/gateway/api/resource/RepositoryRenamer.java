@@ -1,4 +1,4 @@
-package dev.mover.gateway.api;
+package dev.mover.gateway.api.resource;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.directory.DirectoryClient;
@@ -28,7 +28,7 @@ import java.util.TreeMap;
 
 /** Drives renames through the directory and the namespaces. Any gateway may finish any rename. */
 public record RepositoryRenamer(DirectoryClient directory, Router router) {
-  List<ApiRoute> getRoutes() {
+  public List<ApiRoute> getRoutes() {
     return List.of(
         ApiRoute.forPost("/repositories/rename", this::renameRepository, "name", "newName"));
   }

@@ -39,6 +39,15 @@ public final class JGitEnvironment extends SystemReader.Delegate {
     cache.install();
   }
 
+  /**
+   * Also selects the JDK's SHA-1, which uses the processor's instructions. JGit's own detects
+   * collisions at a tenth of the speed, and a storage node has done that for every pushed object.
+   */
+  public static void configureForExport() {
+    System.setProperty("org.eclipse.jgit.util.sha1.implementation", "jdkNative");
+    configureForImport();
+  }
+
   @Override
   public StoredConfig getUserConfig() {
     return userConfig;

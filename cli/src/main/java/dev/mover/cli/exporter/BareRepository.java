@@ -39,7 +39,7 @@ record BareRepository(Path directory, TemporaryFiles temporaryFiles) implements 
   private static final String INCOMPLETE_PACK_GLOB = "incoming_*.{pack,idx}";
 
   static {
-    JGitEnvironment.configureForImport();
+    JGitEnvironment.configureForExport();
   }
 
   @Override

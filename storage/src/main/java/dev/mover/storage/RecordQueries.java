@@ -12,7 +12,6 @@ import dev.mover.protocol.ListCopiesResponse;
 import dev.mover.protocol.ReadBackupRequest;
 import dev.mover.protocol.ReadBackupResponse;
 import dev.mover.protocol.namespace.Copies;
-import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.replication.HistoryPosition;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.storage.peer.NamespaceGroup;

@@ -1,7 +1,5 @@
 package dev.mover.gateway.api;
 
-import dev.mover.gateway.api.resource.RepositoryRenamer;
-import dev.mover.gateway.api.resource.FeedRoutes;
 import dev.mover.directory.DirectoryCache;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
@@ -16,8 +14,10 @@ import dev.mover.gateway.api.drain.RebalanceRoutes;
 import dev.mover.gateway.api.move.MoveRoutes;
 import dev.mover.gateway.api.request.ApiRoute;
 import dev.mover.gateway.api.resource.CreateRoutes;
+import dev.mover.gateway.api.resource.FeedRoutes;
 import dev.mover.gateway.api.resource.ListingRoutes;
 import dev.mover.gateway.api.resource.NbdEndpoint;
+import dev.mover.gateway.api.resource.RepositoryRenamer;
 import dev.mover.gateway.api.resource.ResourceCreator;
 import dev.mover.gateway.api.resource.ResourceWriteRoutes;
 import dev.mover.gateway.api.sweep.SweepRoutes;

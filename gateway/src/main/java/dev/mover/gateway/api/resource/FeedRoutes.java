@@ -1,11 +1,11 @@
 package dev.mover.gateway.api.resource;
 
-import dev.mover.gateway.api.request.LongPoll;
-import dev.mover.gateway.api.request.Parameters;
-import dev.mover.gateway.api.request.ApiRoute;
-import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
+import dev.mover.gateway.api.request.ApiRequest;
+import dev.mover.gateway.api.request.ApiRoute;
+import dev.mover.gateway.api.request.LongPoll;
+import dev.mover.gateway.api.request.Parameters;
 import dev.mover.gateway.auth.Scope;
 import dev.mover.gateway.feed.FeedPage;
 import dev.mover.gateway.feed.FeedReader;

@@ -6,7 +6,6 @@ import dev.mover.gateway.api.client.DirectoryCalls;
 import dev.mover.gateway.api.cluster.NodeView;
 import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.api.request.ApiRoute;
-import dev.mover.gateway.api.resource.ResourceView;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.routing.Router;
 import dev.mover.protocol.ClusterView;

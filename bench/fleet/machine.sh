@@ -10,6 +10,7 @@ source "$SCRIPT_DIRECTORY/options.sh"
 source "$SCRIPT_DIRECTORY/exchange.sh"
 source "$SCRIPT_DIRECTORY/source-member.sh"
 source "$SCRIPT_DIRECTORY/rsync-peers.sh"
+source "$SCRIPT_DIRECTORY/faults.sh"
 
 READY_TIMEOUT_SECONDS=300
 IMPORT_CONCURRENCY=16
@@ -59,7 +60,7 @@ distribute_site() {
   export MOVER_URL="${MOVER_URL%,}" MOVER_TOKEN MOVER_CA_FILE="$site_directory/ca-cert.pem"
 }
 
-start_nodes() {
+launch_nodes() {
   local config_file node_id
   for config_file in "$site_directory/hosts/$host"/*.json; do
     node_id="$(basename "$config_file" .json)"
@@ -68,15 +69,24 @@ start_nodes() {
       >>"$run_directory/$node_id.log" 2>&1 &
     node_process_ids+=($!)
   done
+  echo "${node_process_ids[*]}" >"$work_directory/process-ids"
+}
+
+start_nodes() {
+  launch_nodes
   [[ "$host" != "${clients[0]}" ]] || await_ready_cluster
   await_hosts started
+}
+
+call_api() {
+  curl --silent --fail --max-time 10 --noproxy '*' --cacert "$MOVER_CA_FILE" --header @<(echo "Authorization: Bearer $MOVER_TOKEN") \
+    "${MOVER_URL%%,*}/api/v1$1"
 }
 
 await_ready_cluster() {
   local deadline=$((SECONDS + READY_TIMEOUT_SECONDS)) node_count
   node_count="$(find "$site_directory/hosts" -name '*.json' | wc -l)"
-  until curl --silent --fail --noproxy '*' --cacert "$MOVER_CA_FILE" --header @<(echo "Authorization: Bearer $MOVER_TOKEN") \
-    "${MOVER_URL%%,*}/api/v1/nodes" | jq '[.items[] | select(.ready)] | length' | grep --quiet --line-regexp "$node_count" &&
+  until call_api /nodes | jq '[.items[] | select(.ready)] | length' | grep --quiet --line-regexp "$node_count" &&
     are_gateways_ready; do
     ((SECONDS < deadline)) || fail "not all $node_count nodes are ready after $READY_TIMEOUT_SECONDS s"
     sleep 0.5
@@ -181,6 +191,7 @@ run_benchmark() {
 
   print_step "Offering the traffic"
   [[ "$role" != client ]] || run_traffic
+  inject_faults
   await_hosts drained 2
   ! "$is_live_member" || finish_sampling
   [[ "$role" != source ]] || unshape_uplink
@@ -197,6 +208,7 @@ clean_up() {
   local exit_status=$?
   trap - EXIT
   set +e
+  reconnect_machine
   if ((exit_status != 0)); then
     report_failure
     [[ -z "${run_directory:-}" ]] || { mkdir -p "$output_directory/failed" && cp -r "$run_directory/." "$output_directory/failed"; }

@@ -16,6 +16,11 @@ HOSTS is a comma-separated list, and each host is in one list. See docs/benchmar
                             uplink of all source members or of each: a tc rate, or none
                             (default: 400mbit on one host, otherwise none)
   --dead-member 1|2|3       kill this source member before the traffic starts
+  --faults SECONDS:TARGET:KIND[,...]
+                            fail one machine at each time after the drain request. TARGET is source-leader,
+                            source-follower, destination-leader, relay, directory-leader or coordinator.
+                            KIND is kill (SIGKILL), partition (silent) or power-loss (both)
+  --fault-duration SECONDS  the time until a failed machine returns (default 5)
   --peers                   measure the rsync peers before the first drain
   --runs N                  the number of runs (default 1)
   --template DIR            save the imported cluster in DIR, or start from the one there
@@ -59,7 +64,7 @@ parse_options() {
   host="" source_list="" destination_list="" directory_list="" gateway_list="" client_list=""
   launcher="" generator="$SCRIPT_DIRECTORY/../../bin/mover" workload_file=fleet repositories_directory="" push_rate=""
   link_rate_list=none dead_member=0 runs_peers=false run_count=1 template_directory="" sweep_timeout=3m
-  node_java_options="" parent_directory=/var/tmp output_directory=""
+  fault_list="" fault_seconds=5 node_java_options="" parent_directory=/var/tmp output_directory=""
   while (($# > 0)); do
     case "$1" in
       --help) echo "$USAGE" && exit 0 ;;
@@ -80,6 +85,8 @@ parse_options() {
       --push-rate) push_rate="$2" ;;
       --link-rate) link_rate_list="$2" ;;
       --dead-member) dead_member="$2" ;;
+      --faults) fault_list="$2" ;;
+      --fault-duration) fault_seconds="$2" ;;
       --runs) run_count="$2" ;;
       --template) template_directory="$(realpath --canonicalize-missing "$2")" ;;
       --sweep-timeout) sweep_timeout="$2" ;;
@@ -95,6 +102,9 @@ parse_options() {
   [[ -f "$workload_file" ]] || fail "--workload is neither a file nor a name in bench/workloads"
   [[ "$run_count" =~ ^[1-9][0-9]*$ && "$push_rate" =~ ^([1-9][0-9]*)?$ ]] || fail "--runs and --push-rate must be positive integers"
   [[ "$dead_member" =~ ^[0-3]$ ]] || fail "--dead-member must be 1, 2 or 3, but is $dead_member"
+  local fault_pattern='[1-9][0-9]*:(source-(leader|follower)|(destination|directory)-leader|relay|coordinator):(kill|partition|power-loss)'
+  [[ "$fault_list" =~ ^($fault_pattern(,$fault_pattern)*)?$ ]] || fail "--faults must be a list such as 5:relay:kill, but is $fault_list"
+  [[ "$fault_seconds" =~ ^([1-9]|[1-3][0-9])$ ]] || fail "--fault-duration must be 1 to 39, but is $fault_seconds"
   local rate_pattern='(none|[0-9]+[kmg]bit)'
   [[ "$link_rate_list" =~ ^$rate_pattern(,$rate_pattern,$rate_pattern)?$ ]] ||
     fail "--link-rate must be one or three values such as 400mbit or none, but is $link_rate_list"

@@ -8,7 +8,7 @@ SAMPLE_INTERVAL_SECONDS=0.1
 is_shaped=false
 
 find_interface() {
-  ip -json route get "$(resolve_host "${destinations[0]}")" | jq --raw-output '.[0].dev'
+  ip -json route get "$(resolve_host "${clients[0]}")" | jq --raw-output '.[0].dev'
 }
 
 shape_uplink() {
@@ -80,13 +80,19 @@ list_inodes() {
 
 # Prints the time, the bytes sent, the node's CPU time and the number of copies on its disk, repeatedly.
 print_samples() {
-  local fields copies ticks_per_second
+  local fields copies ticks_per_second process_id
+  local -A ticks_by_process=()
   ticks_per_second="$(getconf CLK_TCK)"
-  while read -r -a fields <"/proc/${node_process_ids[0]}/stat"; do
+  while true; do
+    # A fault replaces the node's process.
+    process_id="$(<"$work_directory/process-ids")"
+    ! read -r -a fields 2>/dev/null <"/proc/$process_id/stat" || ticks_by_process[$process_id]=$((fields[13] + fields[14]))
+    local ticks=0
+    for process_id in "${!ticks_by_process[@]}"; do ticks=$((ticks + ticks_by_process[$process_id])); done
     # This is the order in which a copy passes through the directories, so none is missed.
     copies=("$data_directory"/*/{copies,quarantine,trash}/*)
     read_interface_counter
-    echo "$now_millis $sent_bytes $(((fields[13] + fields[14]) * 1000 / ticks_per_second)) ${#copies[@]}"
+    echo "$now_millis $sent_bytes $((ticks * 1000 / ticks_per_second)) ${#copies[@]}"
     sleep "$SAMPLE_INTERVAL_SECONDS"
   done
 }

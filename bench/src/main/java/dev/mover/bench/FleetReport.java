@@ -1,5 +1,6 @@
 package dev.mover.bench;
 
+import dev.mover.bench.fleet.FaultImpact;
 import dev.mover.bench.fleet.FleetResult;
 import dev.mover.bench.load.OperationKind;
 import dev.mover.runtime.text.Sizes;
@@ -14,6 +15,7 @@ record FleetReport(ReportBuilder report, FleetResult result) {
     report.addWindow("During the drain", result.duringDrain());
     addMembers();
     addRates();
+    addFaults();
     report.addCutover(result.cutover());
     report.addCorrectness(result.correctness());
     report.addField("Verdict", "%s", result.valid() ? "VALID" : "INVALID");
@@ -68,6 +70,20 @@ record FleetReport(ReportBuilder report, FleetResult result) {
                     seconds,
                     100 * result.movedBytes() / seconds / result.rooflineBytesPerSecond(),
                     result.movedBytesPerSecond() * seconds / result.movedBytes()));
+  }
+
+  private void addFaults() {
+    for (FaultImpact impact : result.faults()) {
+      report.addField(
+          "Fault",
+          "%s of %s (%s) at %.1f s: slowest write %.0f ms; backlog for %.1f s after its end",
+          impact.fault().kind(),
+          impact.fault().target(),
+          impact.fault().host(),
+          impact.offsetSeconds(),
+          impact.stallMillis(),
+          impact.backlogSeconds());
+    }
   }
 
   private void addSummaryLine() {

@@ -5,8 +5,10 @@ import static dev.mover.bench.load.OperationKind.VOLUME_WRITE;
 import static dev.mover.bench.load.TestPhases.createPhase;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import dev.mover.bench.drain.CutoverResult;
 import dev.mover.bench.drain.ShardDrainLoad;
+import dev.mover.bench.fleet.FaultImpact;
 import dev.mover.bench.fleet.FleetResult;
 import dev.mover.bench.load.Timeline;
 import dev.mover.bench.load.WindowResult;
@@ -101,11 +103,46 @@ class FleetReportCommandTest {
     assertThat(runReport()).contains("valid=false", "empty_seconds=never");
   }
 
+  @Test
+  void eachFaultGetsTheSlowWritesUntilTheNextAndRelaxesTheDeadlineRule() throws IOException {
+    JsonFiles.write(
+        directory.resolve("fault-11500.json"),
+        new FaultImpact.Fault("relay", "kill", "c", 11_500, 12_500));
+    JsonFiles.write(
+        directory.resolve("fault-16500.json"),
+        new FaultImpact.Fault("source-leader", "partition", "a", 16_500, 17_500));
+    Timeline.Phase slowSecond = createPhase(PUSH, 1, Duration.ofSeconds(3));
+    Correctness retried = new Correctness(ReadBack.EMPTY, 1, List.of("HTTP 503"));
+    writeShard(
+        1,
+        createPhase(PUSH, 20, Duration.ofSeconds(3)),
+        retried,
+        Map.of(14L, slowSecond, 16L, FAST_PHASE));
+
+    assertThat(runReport())
+        .contains("valid=true")
+        .containsPattern(
+            "kill of relay \\(c\\) at 1.5 s: slowest write 30\\d\\d ms; backlog for 2.5 s")
+        .contains("partition of source-leader (a) at 6.5 s: slowest write 1 ms; backlog for 0.0 s");
+
+    writeShard(1, createPhase(PUSH, 21, Duration.ofSeconds(3)), retried);
+    assertThat(runReport()).contains("valid=false", "99% are required");
+  }
+
   private String runReport() {
     return TestCommands.runMover("bench", "shard", "report", directory.toString());
   }
 
   private void writeShard(int index, Timeline.Phase duringDrain, Correctness correctness)
+      throws IOException {
+    writeShard(index, duringDrain, correctness, Map.of());
+  }
+
+  private void writeShard(
+      int index,
+      Timeline.Phase duringDrain,
+      Correctness correctness,
+      Map<Long, Timeline.Phase> seconds)
       throws IOException {
     WindowResult window = new WindowResult(10, Map.of(), 0, Map.of(), 0, 1);
     JsonFiles.write(
@@ -115,6 +152,7 @@ class FleetReportCommandTest {
             window,
             FAST_PHASE.createSnapshots(),
             duringDrain.createSnapshots(),
+            Maps.transformValues(seconds, Timeline.Phase::createSnapshots),
             new ShardDrainLoad.ObservedDrain("COMPLETED", 9, 1_100_000_000, 10_000, 18_000),
             new CutoverResult(1, 0, 0, 0, Map.of(), 0, 0),
             List.of(40.0 + index),

@@ -5,6 +5,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.bench.harness.Console;
 import dev.mover.bench.load.LatencyRecorder;
+import dev.mover.bench.load.LatencySeries;
 import dev.mover.bench.load.LoadGenerator;
 import dev.mover.bench.load.OperationKind;
 import dev.mover.bench.load.Timeline;
@@ -65,6 +66,7 @@ public record ShardDrainLoad(
       WindowResult duringDrain,
       Map<OperationKind, LatencyRecorder.Snapshot> referenceSnapshots,
       Map<OperationKind, LatencyRecorder.Snapshot> drainSnapshots,
+      Map<Long, Map<OperationKind, LatencyRecorder.Snapshot>> snapshotsBySecond,
       ObservedDrain drain,
       CutoverResult cutover,
       List<Double> cutoverDelaysMillis,
@@ -75,7 +77,8 @@ public record ShardDrainLoad(
     List<TrackedResource> sourceResources =
         population.getResources(TrackedResource.class, Placement.SOURCE);
     population.loadHistories();
-    Timeline timeline = new Timeline(Map::of);
+    LatencySeries series = new LatencySeries();
+    Timeline timeline = new Timeline(Map::of, series);
     CutoverProbes probes =
         new CutoverProbes(
             api,
@@ -113,6 +116,7 @@ public record ShardDrainLoad(
         duringDrain.createResult(),
         reference.createSnapshots(),
         duringDrain.createSnapshots(),
+        series.createSnapshots(),
         drain,
         probes.createResult(),
         probes.getDelaysMillis(),

@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -37,10 +38,15 @@ public final class FleetAnalysis {
   private final List<ShardDrainLoad.Result> shards = new ArrayList<>();
   private final Map<MemberHost, MemberSamples> samplesByHost = new LinkedHashMap<>();
 
+  private final List<FaultImpact.Fault> faults = new ArrayList<>();
+
   private FleetAnalysis(Path directory) throws IOException {
     this.directory = directory;
     for (Path file : requireFiles("shard-*.json")) {
       shards.add(JsonFiles.read(file, ShardDrainLoad.Result.class));
+    }
+    for (Path file : listFiles("fault-*.json")) {
+      faults.add(JsonFiles.read(file, FaultImpact.Fault.class));
     }
     for (Path file : requireFiles("member-*.json")) {
       MemberHost host = JsonFiles.read(file, MemberHost.class);
@@ -86,6 +92,7 @@ public final class FleetAnalysis {
     double movedRate = movedBytes / elapsedSeconds;
     Correctness correctness = mergeCorrectness();
     List<String> violations = findViolations(drain, duringDrain, correctness);
+    List<FleetResult.Second> seconds = mergeSeconds(referenceStartMillis / 1000);
     return new FleetResult(
         emptyMillis.isPresent() ? elapsedSeconds : null,
         (drain.lastSwitchMillis() - startMillis) / 1e3,
@@ -101,6 +108,8 @@ public final class FleetAnalysis {
         readPeerSeconds(),
         reference,
         duringDrain,
+        seconds,
+        FaultImpact.measureAll(faults, seconds, startMillis),
         CutoverResult.mergeShards(shards),
         correctness,
         violations.isEmpty(),
@@ -127,14 +136,23 @@ public final class FleetAnalysis {
     }
     for (OperationKind kind : List.of(OperationKind.PUSH, OperationKind.VOLUME_WRITE)) {
       LatencyRecorder.Summary summary = duringDrain.getSummary(kind);
-      if (summary.offeredCount() > 0 && !summary.meetsDeadline()) {
+      if (summary.offeredCount() == 0) {
+        continue;
+      }
+      if (!faults.isEmpty() && summary.failedCount() > 0) {
+        violations.add("%s: %d failed".formatted(kind.getLabel(), summary.failedCount()));
+      }
+      if (faults.isEmpty() ? !summary.meetsDeadline() : summary.computeOnTimePercent() < 99) {
         violations.add(
-            "%s: %.3f%% of %d were acknowledged within 2 s; 99.9%% are required"
+            "%s: %.3f%% of %d were acknowledged within 2 s; %s%% are required"
                 .formatted(
-                    kind.getLabel(), summary.computeOnTimePercent(), summary.offeredCount()));
+                    kind.getLabel(),
+                    summary.computeOnTimePercent(),
+                    summary.offeredCount(),
+                    faults.isEmpty() ? "99.9" : "99"));
       }
     }
-    if (correctness.clientErrorCount() > 0) {
+    if (faults.isEmpty() && correctness.clientErrorCount() > 0) {
       violations.add(correctness.clientErrorCount() + " client attempts failed after the warm-up");
     }
     if (!correctness.readBack().errors().isEmpty()) {
@@ -170,6 +188,39 @@ public final class FleetAnalysis {
         Map.of(),
         0,
         windows.stream().mapToDouble(WindowResult::loadGeneratorCores).sum());
+  }
+
+  private List<FleetResult.Second> mergeSeconds(long firstSecond) throws IOException {
+    NavigableMap<Long, Map<OperationKind, List<LatencyRecorder.Snapshot>>> parts = new TreeMap<>();
+    for (ShardDrainLoad.Result shard : shards) {
+      shard
+          .snapshotsBySecond()
+          .forEach(
+              (second, snapshots) ->
+                  snapshots.forEach(
+                      (kind, snapshot) ->
+                          parts
+                              .computeIfAbsent(second, _ -> new EnumMap<>(OperationKind.class))
+                              .computeIfAbsent(kind, _ -> new ArrayList<>())
+                              .add(snapshot)));
+    }
+    List<FleetResult.Second> seconds = new ArrayList<>();
+    for (var second : parts.tailMap(firstSecond).entrySet()) {
+      Map<OperationKind, LatencyRecorder.Summary> operations = new EnumMap<>(OperationKind.class);
+      for (var kind : second.getValue().entrySet()) {
+        operations.put(
+            kind.getKey(), LatencyRecorder.mergeSnapshots(kind.getValue(), Duration.ofSeconds(1)));
+      }
+      long startMillis = second.getKey() * 1000;
+      double sentBytes =
+          samplesByHost.values().stream()
+              .mapToDouble(
+                  samples ->
+                      samples.computeRate(Sample::sentBytes, startMillis, startMillis + 1000))
+              .sum();
+      seconds.add(new FleetResult.Second(second.getKey(), sentBytes, operations));
+    }
+    return seconds;
   }
 
   private Correctness mergeCorrectness() {

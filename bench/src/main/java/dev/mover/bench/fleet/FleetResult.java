@@ -1,10 +1,14 @@
 package dev.mover.bench.fleet;
 
 import dev.mover.bench.drain.CutoverResult;
+import dev.mover.bench.load.LatencyRecorder;
+import dev.mover.bench.load.OperationKind;
 import dev.mover.bench.load.WindowResult;
 import dev.mover.bench.resource.Correctness;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +38,8 @@ public record FleetResult(
     Map<String, Double> peerSeconds,
     WindowResult reference,
     WindowResult duringDrain,
+    List<Second> seconds,
+    List<FaultImpact> faults,
     CutoverResult cutover,
     Correctness correctness,
     boolean valid,
@@ -50,6 +56,19 @@ public record FleetResult(
       long copyBytes,
       boolean supportsReflinks,
       double loadAverage) {}
+
+  /** The successful operations that began in one second, and what the source sent in it. */
+  public record Second(
+      long epochSecond, double sentBytes, Map<OperationKind, LatencyRecorder.Summary> operations) {
+    double findSlowestWriteMillis() {
+      return Stream.of(OperationKind.PUSH, OperationKind.VOLUME_WRITE)
+          .map(operations::get)
+          .filter(Objects::nonNull)
+          .mapToDouble(LatencyRecorder.Summary::maxMillis)
+          .max()
+          .orElse(0);
+    }
+  }
 
   /** A live source member. {@code referenceCores} is its CPU use without a drain. */
   public record Member(

@@ -41,9 +41,17 @@ public final class LatencyRecorder {
   /** A recorder's state for another process. {@code histogram} is in Base64. */
   public record Snapshot(long offeredCount, long lateCount, String histogram) {}
 
-  private final Histogram latencyMicros = new ConcurrentHistogram(3);
+  private final Histogram latencyMicros;
   private final LongAdder offeredCount = new LongAdder();
   private final LongAdder lateCount = new LongAdder();
+
+  public LatencyRecorder() {
+    this(3);
+  }
+
+  LatencyRecorder(int significantDigitCount) {
+    latencyMicros = new ConcurrentHistogram(significantDigitCount);
+  }
 
   /** Summarizes the operations of all {@code snapshots}, which cover the same period. */
   public static Summary mergeSnapshots(List<Snapshot> snapshots, Duration elapsed)

@@ -13,7 +13,6 @@ source "$SCRIPT_DIRECTORY/rsync-peers.sh"
 source "$SCRIPT_DIRECTORY/faults.sh"
 
 READY_TIMEOUT_SECONDS=300
-IMPORT_CONCURRENCY=16
 export MOVER_STARTUP_CACHE=off
 node_process_ids=()
 
@@ -121,11 +120,16 @@ run_shard() {
   wait $!
 }
 
+# Prints one client's concurrency for small resources, which grows with the cluster.
+compute_concurrency() {
+  echo $((16 + 16 * ${#destinations[@]} / ${#clients[@]}))
+}
+
 import_workload() {
   print_step "Importing"
   mkdir "$data_directory"
   start_nodes
-  [[ "$role" != client ]] || run_shard import --concurrency $((IMPORT_CONCURRENCY / ${#clients[@]} + 1)) >"$run_directory/import-$host.json"
+  [[ "$role" != client ]] || run_shard import --concurrency "$(compute_concurrency)" >"$run_directory/import-$host.json"
   await_hosts imported
   stop_nodes TERM
   await_hosts stopped
@@ -151,7 +155,7 @@ restore_template() {
 }
 
 run_traffic() {
-  local options=(--concurrency 16 --sweep-timeout "$sweep_timeout")
+  local options=(--concurrency "$(compute_concurrency)" --sweep-timeout "$sweep_timeout")
   [[ "$host" != "${clients[0]}" ]] || options+=(--start-drain)
   run_shard drain "${options[@]}" >"$run_directory/shard-$(find_index "$host" "${clients[@]}").json" ||
     [[ -s "$run_directory/shard-$(find_index "$host" "${clients[@]}").json" ]]
@@ -185,7 +189,7 @@ run_benchmark() {
   ! "$is_live_member" || measure_disk
   await_hosts disk-measured
   ! "$runs_peers" || run_peers
-  [[ "$role" != source ]] || list_inodes >"$run_directory/inodes-source-$host.txt"
+  [[ "$role" != source ]] || list_inodes '*' >"$run_directory/inodes-source-$host.txt"
   ! "$is_live_member" || { evict_page_cache && start_sampler; }
   await_hosts prepared
 
@@ -195,13 +199,13 @@ run_benchmark() {
   await_hosts drained 2
   ! "$is_live_member" || finish_sampling
   [[ "$role" != source ]] || unshape_uplink
-  [[ "$role" != destination ]] || list_inodes >"$run_directory/inodes-destination-$host.txt"
+  [[ "$role" != destination ]] || list_inodes '*-[!1]' >"$run_directory/inodes-destination-$host.txt"
   # A signal that lets the JVM exit would also write a flight recording, but takes seconds.
   stop_nodes "$([[ -n "$node_java_options" ]] && echo TERM || echo KILL)"
   upload_run_files
-  rm -rf "$data_directory"
   await_hosts uploaded
   [[ "$host" != "${clients[0]}" ]] || report_run
+  rm -rf "$data_directory"
 }
 
 clean_up() {

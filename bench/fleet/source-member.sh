@@ -72,10 +72,12 @@ evict_page_cache() {
     xargs -0 --no-run-if-empty --max-procs=4 -I '{}' dd 'if={}' iflag=nocache count=0 status=none
 }
 
+# Lists the files of the replicas whose directory names, which end in the epoch, match $1.
 # The creation time distinguishes a file from a later one that reuses its inode number.
 list_inodes() {
   # A running node may delete a file after it was listed.
-  find "$data_directory" -ignore_readdir_race -type f -exec stat --format='%d %i %.9W' {} + 2>/dev/null || true
+  find "$data_directory"/*/copies -ignore_readdir_race -mindepth 1 -maxdepth 1 -name "$1" -print0 |
+    find -files0-from - -ignore_readdir_race -type f -exec stat --format='%d %i %.9W' {} + 2>/dev/null || true
 }
 
 # Prints the time, the bytes sent, the node's CPU time and the number of copies on its disk, repeatedly.

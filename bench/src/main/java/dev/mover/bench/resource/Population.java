@@ -47,6 +47,11 @@ public final class Population implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Population.class);
   private static final int MAX_SHOW_ATTEMPTS = 3;
   private static final int CREATE_BATCH_SIZE = 500;
+  private static final int CREATE_CONCURRENCY = 3;
+
+  /** Of all shards together. */
+  private static final int LARGE_IMPORT_CONCURRENCY = 18;
+
   private static final Duration HEALTH_CHECK_INTERVAL = Duration.ofMillis(200);
   private static final int CONCURRENCY =
       Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 32);
@@ -131,24 +136,33 @@ public final class Population implements Closeable {
 
   /** Creates and fills every resource. */
   public void importAll(Console console) throws IOException {
-    for (List<TrackedResource> batch : Lists.partition(resources, CREATE_BATCH_SIZE)) {
-      JsonNode response =
-          api.post(
-              "/resources/bulk-create",
-              Map.of("items", batch.stream().map(Population::describeResource).toList()));
-      for (JsonNode item : response.path("items")) {
-        if (item.hasNonNull("error")) {
-          throw new IOException(
-              "cannot create " + item.path("name").asText() + ": " + item.path("error").asText());
-        }
+    ParallelTasks.runAll(
+        Lists.partition(resources, CREATE_BATCH_SIZE), CREATE_CONCURRENCY, this::createResources);
+    ParallelTasks.runAll(
+        List.of(true, false),
+        2,
+        isLarge ->
+            runLargestFirst(
+                resources.stream()
+                    .filter(resource -> (resource.getInitialBytes() > MAX_IN_MEMORY_BYTES) == isLarge)
+                    .toList(),
+                isLarge ? Math.ceilDiv(LARGE_IMPORT_CONCURRENCY, shard.count()) : shard.concurrency(),
+                TrackedResource::importContent,
+                console,
+                isLarge ? "Importing large resources" : "Importing small resources"));
+  }
+
+  private void createResources(List<TrackedResource> batch) throws IOException {
+    JsonNode response =
+        api.post(
+            "/resources/bulk-create",
+            Map.of("items", batch.stream().map(Population::describeResource).toList()));
+    for (JsonNode item : response.path("items")) {
+      if (item.hasNonNull("error")) {
+        throw new IOException(
+            "cannot create " + item.path("name").asText() + ": " + item.path("error").asText());
       }
     }
-    runLargestFirst(
-        resources,
-        shard.concurrency(),
-        TrackedResource::importContent,
-        console,
-        "Importing repositories and volumes");
   }
 
   /** Records that an earlier process ran {@link #importAll}. {@code runId} must be new. */

@@ -37,10 +37,40 @@ Without a drain, volume writes took 8 / 21 ms and the push p99 was 36 ms, so no 
 filled their links with a queue of about 2.5 ms, while the third, on a busy host, fell to 5 MiB/s.
 
 **The weakness of the choice:** a full link raises its own jitter, from about 1 ms to 3–5 ms, and with it the target. A volume write crosses the
-source's links three times and waits behind earlier log rounds. Not yet tried: taking the jitter only from the pauses; holding the rate a tenth below the
-highest one seen, with rare probes; and reading the host's own egress queue from the kernel, which has no noise but misses queues elsewhere.
+source's links three times and waits behind earlier log rounds. [Headroom](#latency-during-a-drain) answers that. Not tried: reading the host's own
+egress queue from the kernel, which has no noise but misses queues elsewhere.
 
 A rate used to rise whenever any work had waited for it. Two concurrent reads then drove the disk's rate to 5 GiB/s while 20 MiB/s were used. It now rises only while 30% of it is used.
+
+## Latency during a drain
+
+**Wrong guess:** that the source's links set the p99. Latencies by the second and the safepoint logs showed four causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| `node run` started with a heap of 64 MiB, and G1 kept it near 300 MiB | While pieces passed through, each destination node paused every 0.6 s for 10–80 ms, with a marking cycle every few seconds. Without a drain it paused every 5–10 s | An initial heap of 2 GiB, pre-touched and never shrunk |
+| Each restore requested 16 pieces at once, each on its own connection | TLS handshakes were about 14% of the destinations' Java samples, and the drain's first seconds were its slowest | `PieceWindow`: 2 to 16, by the pieces' response time |
+| The first probe waited for its handshake behind those, and no sample counted as no queue | The rate doubled unchecked and filled the 100 ms FIFO: volume write p50 of 111–241 ms in the second second | No growth while every probe is unanswered |
+| A full link never empties its queue | Volume write p50 of 25 ms against 8 | `Headroom`: 90% of the highest rate seen, with a probe every 8 s |
+
+`fleet-small` at 500 pushes/s on 11 virtual machines (three destination hosts of 8 cores), source links of 400 Mbit/s, without read-back. One run each;
+latencies are before → during, in ms. The hosts became slower during the last three runs, as their first figures show.
+
+| Variant | Roofline | Push p99 | Volume write p99 | Cutover p99 |
+|---|---|---|---|---|
+| None of the changes | 76.6% | 27 → 334 | 26 → 287 | 409 |
+| The heap | 75.3% | 40 → 188 | 23 → 100 | 126 |
+| And the window and the unanswered probes | 78.6% | 101 → 95 | 63 → 149 | 135 |
+| And headroom (chosen) | 76.1% | 29 → 94 | 24 → 86 | 97 |
+| The same with 30% of the jitter allowance | 29.5% | 47 → 76 | 21 → 47 | 124 |
+| Headroom of 15%, 1 GiB without pre-touching | 70.6% | 71 → 168 | 42 → 90 | 246 |
+| All but the heap | 74.0% | 45 → 158 | 33 → 114 | 112 |
+
+In the chosen variant, seconds after the fourth had a push p99 of 34–81 ms (median 46) and a volume write p50 of 10–15 ms. The first three seconds, in which every node runs the transfer's code
+for the first time, set the p99 of so short a drain. With clients that suddenly take 72% of a simulated link, undoing reductions at the highest growth rate
+made a queue of 6 ms, so the committed version undoes them at half that rate.
+
+A first set of machines with 5 cores for each destination host was short of CPU time at 1,000 pushes/s, and gave no usable latencies.
 
 ## The load generator
 

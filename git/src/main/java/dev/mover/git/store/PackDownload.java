@@ -1,5 +1,6 @@
 package dev.mover.git.store;
 
+import dev.mover.storage.spi.PieceWindow;
 import com.google.protobuf.ByteString;
 import dev.mover.git.store.ChunkedFile.Chunk;
 import dev.mover.protocol.FeatureLevel;
@@ -64,9 +65,7 @@ final class PackDownload {
         }
       }
     }
-    ParallelTasks.runAll(
-        tasks,
-        SnapshotSource.computeConcurrency((long) tasks.size() * SnapshotSource.PIECE_BYTES),
+    PieceWindow.fetchAll(tasks.iterator(), (long) tasks.size() * SnapshotSource.PIECE_BYTES,
         task -> task.chunk().fetchAndVerify(task.index()));
   }
 

@@ -38,11 +38,10 @@ public final class PacedQueue {
   private volatile Runnable activityListener = () -> {};
 
   /** {@code pauses} is needed if the delays are measured against a {@link BaseDelay}. */
-  PacedQueue(
-      Duration targetDelay, long initialBytesPerSecond, int maxRunningCount, boolean pauses) {
+  PacedQueue(RateController controller, int maxRunningCount, boolean pauses) {
     this.pauses = pauses;
-    controller = new RateController(targetDelay, initialBytesPerSecond, System.nanoTime());
-    bytesPerSecond = (double) initialBytesPerSecond;
+    this.controller = controller;
+    bytesPerSecond = controller.updateRate(0, System.nanoTime());
     this.maxRunningCount = maxRunningCount;
   }
 
@@ -54,6 +53,11 @@ public final class PacedQueue {
   /** Takes one probe's latency above its {@link BaseDelay}. */
   public synchronized void recordDelay(long delayNanos) {
     controller.recordDelay(delayNanos, System.nanoTime());
+  }
+
+  /** Takes the fact that every probe is unanswered, so that a queue may be growing unseen. */
+  public synchronized void recordOverdueProbes() {
+    controller.suspendGrowth(System.nanoTime());
   }
 
   public synchronized long getDelayNanos() {

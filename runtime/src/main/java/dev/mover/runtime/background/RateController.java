@@ -1,6 +1,7 @@
 package dev.mover.runtime.background;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rate at which background work keeps a resource's queueing delay at a target, as LEDBAT
@@ -31,6 +32,8 @@ final class RateController {
   private static final double MAX_STEP_SECONDS = 0.02;
   private static final long SAMPLE_EXPIRY_NANOS = Duration.ofMillis(500).toNanos();
 
+  private static final long GROWTH_SUSPENSION_NANOS = Duration.ofMillis(50).toNanos();
+
   /** The time constant of {@link #usedBytesPerSecond}. */
   private static final double USAGE_SECONDS = 0.05;
 
@@ -38,16 +41,21 @@ final class RateController {
   private static final double MIN_USED_FRACTION = 0.3;
 
   private final DelayFilter delays = new DelayFilter();
+  private final @Nullable Headroom headroom;
   private final double minTargetSeconds;
   private final double minBytesPerSecond;
   private double capacityBytesPerSecond;
   private double queueFreeSeconds = 1;
   private double usedBytesPerSecond;
+  private long growthResumptionNanos;
   private long sampleNanos;
   private long updateNanos;
 
   /** The rate never falls below a quarter of {@code initialBytesPerSecond}. */
-  RateController(Duration target, long initialBytesPerSecond, long nowNanos) {
+  RateController(
+      Duration target, long initialBytesPerSecond, boolean keepsHeadroom, long nowNanos) {
+    headroom = keepsHeadroom ? new Headroom() : null;
+    growthResumptionNanos = nowNanos;
     minTargetSeconds = target.toNanos() / 1e9;
     capacityBytesPerSecond = (double) initialBytesPerSecond;
     minBytesPerSecond = initialBytesPerSecond / 4.0;
@@ -57,6 +65,12 @@ final class RateController {
   void recordDelay(long delayNanos, long nowNanos) {
     delays.addSample(delayNanos);
     sampleNanos = nowNanos;
+    growthResumptionNanos = nowNanos;
+  }
+
+  /** Keeps the rate from rising for a short time, or until the next sample. */
+  void suspendGrowth(long nowNanos) {
+    growthResumptionNanos = nowNanos + GROWTH_SUSPENSION_NANOS;
   }
 
   long getDelayNanos(long nowNanos) {
@@ -70,23 +84,47 @@ final class RateController {
             + grantedBytes / USAGE_SECONDS;
     // A queue that is shorter than the jitter can be neither measured nor noticed.
     double targetSeconds = minTargetSeconds + delays.getJitterNanos() / 1e9;
-    double stepSeconds = Math.min((nowNanos - updateNanos) / 1e9, MAX_STEP_SECONDS);
+    double elapsedSeconds = (nowNanos - updateNanos) / 1e9;
+    double stepSeconds = Math.min(elapsedSeconds, MAX_STEP_SECONDS);
     updateNanos = nowNanos;
     double errorSeconds = getDelayNanos(nowNanos) / 1e9 - targetSeconds;
     queueFreeSeconds = errorSeconds < -targetSeconds / 2 ? queueFreeSeconds + stepSeconds : 0;
-    double acceleration = 1 + Math.pow(queueFreeSeconds / ACCELERATION_SECONDS, 2);
-    double growth =
-        Math.min(
-            -Math.min(errorSeconds, MAX_INTEGRATED_ERROR_SECONDS)
-                / INTEGRATION_SQUARE_SECONDS
-                * acceleration,
-            MAX_GROWTH_PER_SECOND);
-    if (usedBytesPerSecond > MIN_USED_FRACTION * capacityBytesPerSecond || growth < 0) {
+    double growth = computeGrowth(errorSeconds);
+    if (growth < 0
+        || (nowNanos - growthResumptionNanos >= 0
+            && usedBytesPerSecond > MIN_USED_FRACTION * capacityBytesPerSecond)) {
       capacityBytesPerSecond =
           Math.max(capacityBytesPerSecond * Math.exp(growth * stepSeconds), minBytesPerSecond);
+    }
+    if (headroom != null) {
+      double limitBytesPerSecond =
+          headroom.updateLimit(
+              grantedBytes,
+              elapsedSeconds,
+              capacityBytesPerSecond,
+              /* hasQueue= */ queueFreeSeconds == 0);
+      if (capacityBytesPerSecond > limitBytesPerSecond) {
+        capacityBytesPerSecond = Math.max(limitBytesPerSecond, minBytesPerSecond);
+        // The next probe begins without acceleration.
+        queueFreeSeconds = 0;
+      }
     }
     return Math.max(
         capacityBytesPerSecond * Math.clamp(1 - errorSeconds / DRAIN_SECONDS, MIN_RATE_FRACTION, 1),
         minBytesPerSecond);
+  }
+
+  /** Returns the estimate's relative change per second. */
+  private double computeGrowth(double errorSeconds) {
+    if (headroom != null && headroom.isHolding() && queueFreeSeconds > 0) {
+      // The held rate is known to fit, so a reduction that noise has caused is soon undone.
+      return MAX_GROWTH_PER_SECOND / 2;
+    }
+    double acceleration = 1 + Math.pow(queueFreeSeconds / ACCELERATION_SECONDS, 2);
+    return Math.min(
+        -Math.min(errorSeconds, MAX_INTEGRATED_ERROR_SECONDS)
+            / INTEGRATION_SQUARE_SECONDS
+            * acceleration,
+        MAX_GROWTH_PER_SECOND);
   }
 }

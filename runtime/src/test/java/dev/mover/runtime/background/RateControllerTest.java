@@ -18,7 +18,7 @@ class RateControllerTest {
   private static final int FEEDBACK_STEP_COUNT = 10;
   private static final int PROBE_STEP_COUNT = 4;
 
-  private record Result(double utilization, double maxDelayMillis) {}
+  private record Result(double utilization, double maxDelayMillis, double queuedFraction) {}
 
   private final Deque<Long> feedbackNanos = new ArrayDeque<>();
   private long nowNanos;
@@ -26,6 +26,7 @@ class RateControllerTest {
   private final Random random = new Random(1);
   private final Map<RateController, Long> grantedBytes = new HashMap<>();
   private double meanNoiseNanos;
+  private boolean keepsHeadroom;
 
   @Test
   void findsTheCapacityOfAnyLink() {
@@ -68,6 +69,45 @@ class RateControllerTest {
   }
 
   @Test
+  void headroomLeavesTheLinkWithoutAQueueMostOfTheTime() {
+    keepsHeadroom = true;
+    for (double capacity : new double[] {12e6, 50e6, 1.25e9}) {
+      List<RateController> controllers = createControllers(1);
+      runLink(controllers, capacity, 0, 10);
+      Result result = runLink(controllers, capacity, 0, 30);
+      assertThat(result.utilization()).as("at %s B/s", capacity).isBetween(0.88, 0.95);
+      assertThat(result.queuedFraction()).as("at %s B/s", capacity).isLessThan(0.1);
+    }
+  }
+
+  @Test
+  void headroomSurvivesNoiseAndFollowsTheClients() {
+    keepsHeadroom = true;
+    meanNoiseNanos = 6e6;
+    List<RateController> controllers = createControllers(1);
+    runLink(controllers, 125e6, 0, 5);
+    assertThat(runLink(controllers, 125e6, 0, 20).utilization()).isGreaterThan(0.88);
+
+    meanNoiseNanos = 0;
+    runLink(controllers, 125e6, 90e6, 2);
+    assertThat(runLink(controllers, 125e6, 90e6, 20).maxDelayMillis()).isLessThan(4);
+    runLink(controllers, 125e6, 0, 12);
+    assertThat(runLink(controllers, 125e6, 0, 10).utilization()).isGreaterThan(0.88);
+  }
+
+  @Test
+  void rateDoesNotRiseWhileTheProbesAreUnanswered() {
+    RateController controller = createControllers(1).getFirst();
+    double rate = controller.updateRate(0, nowNanos);
+    for (int step = 0; step < 1000; step++) {
+      controller.suspendGrowth(nowNanos);
+      assertThat(controller.updateRate(20_000, nowNanos += STEP_NANOS)).isEqualTo(rate);
+    }
+    controller.recordDelay(0, nowNanos);
+    assertThat(controller.updateRate(20_000, nowNanos += STEP_NANOS)).isGreaterThan(rate);
+  }
+
+  @Test
   void rateDoesNotRiseWhileItIsUnused() {
     RateController controller = createControllers(1).getFirst();
     for (int step = 0; step < 10_000; step++) {
@@ -86,7 +126,8 @@ class RateControllerTest {
   private List<RateController> createControllers(int count) {
     queuedBytes = 0;
     feedbackNanos.clear();
-    return Stream.generate(() -> new RateController(Duration.ofMillis(1), 16 << 20, nowNanos))
+    return Stream.generate(
+            () -> new RateController(Duration.ofMillis(1), 16 << 20, keepsHeadroom, nowNanos))
         .limit(count)
         .toList();
   }
@@ -95,6 +136,7 @@ class RateControllerTest {
       List<RateController> controllers, double capacity, double clientBytesPerSecond, int seconds) {
     double sentBytes = 0;
     double maxDelayMillis = 0;
+    int queuedStepCount = 0;
     for (int step = 0; step < seconds * 1000; step++) {
       nowNanos += STEP_NANOS;
       long delayNanos = feedbackNanos.size() < FEEDBACK_STEP_COUNT ? 0 : feedbackNanos.remove();
@@ -111,9 +153,11 @@ class RateControllerTest {
       double stepBytes = Math.min(queuedBytes, capacity / 1000);
       queuedBytes -= stepBytes;
       sentBytes += stepBytes;
+      queuedStepCount += queuedBytes > 0 ? 1 : 0;
       feedbackNanos.add((long) (queuedBytes / capacity * 1e9));
       maxDelayMillis = Math.max(maxDelayMillis, queuedBytes / capacity * 1000);
     }
-    return new Result(sentBytes / seconds / capacity, maxDelayMillis);
+    return new Result(
+        sentBytes / seconds / capacity, maxDelayMillis, queuedStepCount / (seconds * 1000.0));
   }
 }

@@ -45,11 +45,6 @@ public interface SnapshotSource {
     void runCheck() throws IOException;
   }
 
-  /** Returns how many pieces a store requests at a time, out of {@code totalBytes}. */
-  static int computeConcurrency(long totalBytes) {
-    return Math.clamp(Math.ceilDiv(totalBytes, 4 * PIECE_BYTES), 1, 16);
-  }
-
   /**
    * Streams the primary's answer to {@code request}, from a version no older than that of any piece
    * received so far. The stream throws if the source fails, so it is never silently truncated.

@@ -106,6 +106,8 @@ public final class DelayProbes {
                   ByteString.EMPTY,
                   PROBE_TIMEOUT)
               .whenComplete((_, failure) -> recordReply(address, startNanos, failure == null));
+    } else if (hasTargets()) {
+      scheduler.getUplink().recordOverdueProbes();
     }
   }
 
@@ -119,6 +121,10 @@ public final class DelayProbes {
         scheduler.recordSync(System.nanoTime() - startNanos);
       }
     }
+  }
+
+  private synchronized boolean hasTargets() {
+    return !targets.isEmpty();
   }
 
   private synchronized @Nullable String selectTarget() {

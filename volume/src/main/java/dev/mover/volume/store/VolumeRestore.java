@@ -1,5 +1,6 @@
 package dev.mover.volume.store;
 
+import dev.mover.storage.spi.PieceWindow;
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 import static dev.mover.volume.VolumeGeometry.GROUP_CHUNKS;
 
@@ -64,17 +65,13 @@ final class VolumeRestore {
 
   private void copyPass(SnapshotDelta delta) throws IOException {
     if (delta.getCoverage() == SnapshotDelta.Coverage.LISTED) {
-      ParallelTasks.runAll(
-          partitionRanges(ChunkRange.decodeAll(delta.getWritten())),
-          SnapshotSource.computeConcurrency(delta.getAllocatedChunkCount() * CHUNK_BYTES),
+      PieceWindow.fetchAll(partitionRanges(ChunkRange.decodeAll(delta.getWritten())).iterator(), delta.getAllocatedChunkCount() * CHUNK_BYTES,
           ranges -> fetchChunks(ranges, delta));
       return;
     }
     // Pieces are aligned, so that receivers that lack different groups still request equal ones.
     BitSet groups = findDifferentGroups();
-    ParallelTasks.runAll(
-        groups.stream().map(group -> group - group % PIECE_GROUPS).distinct().iterator(),
-        SnapshotSource.computeConcurrency((long) groups.cardinality() * GROUP_CHUNKS * CHUNK_BYTES),
+    PieceWindow.fetchAll(groups.stream().map(group -> group - group % PIECE_GROUPS).distinct().iterator(), (long) groups.cardinality() * GROUP_CHUNKS * CHUNK_BYTES,
         firstGroup ->
             fetchChunks(
                 findDifferentChunks(

@@ -1,0 +1,36 @@
+package dev.mover.storage.spi;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class PieceWindowTest {
+  private final PieceWindow window = new PieceWindow();
+
+  @Test
+  void windowSettlesWhereAPieceWaitsForTheTarget() {
+    for (int index = 0; index < 100; index++) {
+      completePiece(15 * window.getSize());
+    }
+    assertThat(window.getSize()).isBetween(6, 7);
+
+    for (int index = 0; index < 100; index++) {
+      completePiece(500 * window.getSize());
+    }
+    assertThat(window.getSize()).isEqualTo(2);
+  }
+
+  @Test
+  void longRoundTripWithoutAQueueOpensTheWindow() {
+    for (int index = 0; index < 100; index++) {
+      completePiece(300);
+    }
+    assertThat(window.getSize()).isEqualTo(16);
+  }
+
+  private void completePiece(long durationMillis) {
+    window.beginPiece();
+    window.endPiece(Duration.ofMillis(durationMillis).toNanos());
+  }
+}

@@ -11,12 +11,12 @@ class PieceWindowTest {
   @Test
   void windowSettlesWhereAPieceWaitsForTheTarget() {
     for (int index = 0; index < 100; index++) {
-      completePiece(15 * window.getSize());
+      completePiece(15L * window.getSize());
     }
     assertThat(window.getSize()).isBetween(6, 7);
 
     for (int index = 0; index < 100; index++) {
-      completePiece(500 * window.getSize());
+      completePiece(500L * window.getSize());
     }
     assertThat(window.getSize()).isEqualTo(2);
   }

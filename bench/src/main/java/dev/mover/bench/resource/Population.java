@@ -144,9 +144,12 @@ public final class Population implements Closeable {
         isLarge ->
             runLargestFirst(
                 resources.stream()
-                    .filter(resource -> (resource.getInitialBytes() > MAX_IN_MEMORY_BYTES) == isLarge)
+                    .filter(
+                        resource -> (resource.getInitialBytes() > MAX_IN_MEMORY_BYTES) == isLarge)
                     .toList(),
-                isLarge ? Math.ceilDiv(LARGE_IMPORT_CONCURRENCY, shard.count()) : shard.concurrency(),
+                isLarge
+                    ? Math.ceilDiv(LARGE_IMPORT_CONCURRENCY, shard.count())
+                    : shard.concurrency(),
                 TrackedResource::importContent,
                 console,
                 isLarge ? "Importing large resources" : "Importing small resources"));

@@ -1,11 +1,11 @@
 package dev.mover.git.store;
 
-import dev.mover.storage.spi.PieceWindow;
 import com.google.protobuf.ByteString;
 import dev.mover.git.store.ChunkedFile.Chunk;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.PieceWindow;
 import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.storage.spi.SnapshotSource.Piece;
 import java.io.IOException;
@@ -65,7 +65,9 @@ final class PackDownload {
         }
       }
     }
-    PieceWindow.fetchAll(tasks.iterator(), (long) tasks.size() * SnapshotSource.PIECE_BYTES,
+    PieceWindow.fetchAll(
+        tasks.iterator(),
+        (long) tasks.size() * SnapshotSource.PIECE_BYTES,
         task -> task.chunk().fetchAndVerify(task.index()));
   }
 

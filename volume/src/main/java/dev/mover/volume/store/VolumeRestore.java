@@ -1,13 +1,12 @@
 package dev.mover.volume.store;
 
-import dev.mover.storage.spi.PieceWindow;
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 import static dev.mover.volume.VolumeGeometry.GROUP_CHUNKS;
 
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Digest;
-import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.PieceWindow;
 import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.storage.spi.SnapshotSource.Piece;
 import java.io.DataInputStream;
@@ -65,13 +64,17 @@ final class VolumeRestore {
 
   private void copyPass(SnapshotDelta delta) throws IOException {
     if (delta.getCoverage() == SnapshotDelta.Coverage.LISTED) {
-      PieceWindow.fetchAll(partitionRanges(ChunkRange.decodeAll(delta.getWritten())).iterator(), delta.getAllocatedChunkCount() * CHUNK_BYTES,
+      PieceWindow.fetchAll(
+          partitionRanges(ChunkRange.decodeAll(delta.getWritten())).iterator(),
+          delta.getAllocatedChunkCount() * CHUNK_BYTES,
           ranges -> fetchChunks(ranges, delta));
       return;
     }
     // Pieces are aligned, so that receivers that lack different groups still request equal ones.
     BitSet groups = findDifferentGroups();
-    PieceWindow.fetchAll(groups.stream().map(group -> group - group % PIECE_GROUPS).distinct().iterator(), (long) groups.cardinality() * GROUP_CHUNKS * CHUNK_BYTES,
+    PieceWindow.fetchAll(
+        groups.stream().map(group -> group - group % PIECE_GROUPS).distinct().iterator(),
+        (long) groups.cardinality() * GROUP_CHUNKS * CHUNK_BYTES,
         firstGroup ->
             fetchChunks(
                 findDifferentChunks(

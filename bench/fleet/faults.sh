@@ -73,6 +73,7 @@ JSON
 
 inject_faults() {
   [[ -n "$fault_list" && "$role" != client ]] && ! find_index "$host" "${gateways[@]}" >/dev/null || return 0
+  [[ "$role" != destination || "$fault_list" =~ destination-leader|relay ]] || return 0
   await_drain_start
   local fault offset_seconds target kind
   for fault in ${fault_list//,/ }; do

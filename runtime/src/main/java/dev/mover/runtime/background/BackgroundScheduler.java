@@ -62,19 +62,24 @@ public final class BackgroundScheduler {
       new PacedQueue(
           new RateController(
               DISK_TARGET_DELAY, 64 << 20, /* keepsHeadroom= */ false, System.nanoTime()),
-          MAX_DISK_OPERATION_COUNT, /* pauses= */ true);
+          MAX_DISK_OPERATION_COUNT,
+          /* pauses= */ true);
   private final PacedQueue uplink =
       new PacedQueue(
           new RateController(
               UPLINK_TARGET_DELAY, 16 << 20, /* keepsHeadroom= */ true, System.nanoTime()),
-          Integer.MAX_VALUE, /* pauses= */ true);
+          Integer.MAX_VALUE,
+          /* pauses= */ true);
 
   /** Its unit of cost is a nanosecond of CPU time. It starts with half of the processors. */
   private final PacedQueue processors =
       new PacedQueue(
-          new RateController(PROCESSOR_TARGET_DELAY,
-          Math.max(2, Runtime.getRuntime().availableProcessors() / 2)
-              * Duration.ofSeconds(1).toNanos(), /* keepsHeadroom= */ false, System.nanoTime()),
+          new RateController(
+              PROCESSOR_TARGET_DELAY,
+              Math.max(2, Runtime.getRuntime().availableProcessors() / 2)
+                  * Duration.ofSeconds(1).toNanos(),
+              /* keepsHeadroom= */ false,
+              System.nanoTime()),
           Integer.MAX_VALUE,
           /* pauses= */ false);
 

@@ -140,7 +140,7 @@ public final class CoordinatorNode implements Closeable {
     return DrainEstimator.planDrain(request, sizesBytes.values(), namespaces);
   }
 
-  private static MovePolicy createMovePolicy(Settings settings) {
+  static MovePolicy createMovePolicy(Settings settings) {
     return new MovePolicy(
         settings.get(Settings.MOVE_PAUSE_BUDGET),
         settings.get(Settings.MOVE_MAX_PAUSE),

@@ -1,5 +1,6 @@
 package dev.mover.coordinator;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
@@ -101,10 +102,12 @@ final class DrainDriver {
   }
 
   /** The evidence is read after the counts, since only then can no further copy arrive. */
-  private void confirmIfEmpty() throws IOException {
+  @VisibleForTesting
+  void confirmIfEmpty() throws IOException {
     String namespace = drain.getNamespace();
-    DrainRecord current = cluster.directory().findDrain(namespace).orElseThrow();
-    if (!Drains.awaitsConfirmation(current)) {
+    // A rebuilt directory may lack the drain. The dispatcher then stops this driver.
+    DrainRecord current = cluster.directory().findDrain(namespace).orElse(null);
+    if (current == null || !Drains.awaitsConfirmation(current)) {
       return;
     }
     NamespaceContents contents = NamespaceContents.forDrain();

@@ -7,6 +7,7 @@ import com.google.common.io.Closer;
 import com.google.protobuf.MessageLite;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.DirectoryNode;
+import dev.mover.directory.Topology;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
@@ -124,6 +125,22 @@ final class CoordinatorNodeTest {
     destinations.forEach(namespace -> namespace.transfersBlocked = false);
     waitUntil(() -> readDrain().getState() == DrainRecord.State.COMPLETED);
     assertThat(source.listStates()).hasSize(10).containsOnly(CopyState.RETIRED);
+  }
+
+  @Test
+  void driverIgnoresADrainThatARebuiltDirectoryLacks() throws IOException {
+    Topology topology = closer.register(Topology.start(client, directory));
+    StorageClient storage = new StorageClient(topology);
+    StepExecutor executor = new StepExecutor(storage, directory, "coordinator-2");
+    DrainDriver driver =
+        new DrainDriver(
+            DrainRecord.newBuilder().setId("forgotten").setNamespace("ns-1").build(),
+            new ClusterAccess(directory, topology, storage, executor),
+            new MoveRegistry(CoordinatorNode.createMovePolicy(Settings.DEFAULTS), executor));
+
+    driver.confirmIfEmpty();
+
+    assertThat(directory.findDrain("ns-1")).isEmpty();
   }
 
   @Test

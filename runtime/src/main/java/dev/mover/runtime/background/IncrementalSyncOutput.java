@@ -1,9 +1,9 @@
 package dev.mover.runtime.background;
 
+import dev.mover.runtime.BulkOutputStream;
 import dev.mover.runtime.file.DurableFiles;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.function.LongConsumer;
 
@@ -11,7 +11,7 @@ import java.util.function.LongConsumer;
  * Writes a file that may be large, and syncs it in metered steps. The log's syncs would otherwise
  * wait behind the writeback of the whole file. The caller syncs the remainder.
  */
-public final class IncrementalSyncOutput extends OutputStream {
+public final class IncrementalSyncOutput extends BulkOutputStream {
   private final FileOutputStream file;
   private final int stepBytes;
   private final LongConsumer diskWaiter;
@@ -25,11 +25,6 @@ public final class IncrementalSyncOutput extends OutputStream {
     this.file = new FileOutputStream(path.toFile());
     this.stepBytes = stepBytes;
     this.diskWaiter = diskWaiter;
-  }
-
-  @Override
-  public void write(int value) throws IOException {
-    write(new byte[] {(byte) value}, 0, 1);
   }
 
   @Override

@@ -29,7 +29,7 @@ between the report and the unlink, that member reads it once more.
 |---|---|
 | `LatencyPacer`, the latencies that gateways and leaders reported to it, and the drain's slow start | Each inbound replica is charged 1 MiB (`e92e71a`) |
 | A checkpoint made 100 flushes a second, or spread them over 20 s | 512 KiB each, ahead of transfers. Only one is queued at a time: the apply thread may wait for the checkpoint, and 256 queued flushes would take 8 s at the lowest rate |
-| 8 early flushes of old copies a second | One thread, 512 KiB each, skipped once the sweep has reached the copy |
+| 8 early flushes of old copies a second | The periodic flush task, 512 KiB each, skipped once the sweep has reached the copy |
 | The scrub slept after each replica, for 32 MiB/s on average | Its reads are metered, plus 512 KiB for each replica |
 
 The fixed costs are estimates from [the device trace](drain-pacing.md#where-the-disks-time-goes). They were not tuned.

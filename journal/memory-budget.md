@@ -60,7 +60,8 @@ the load average at 4, presumably because it wakes waiters one at a time, for 12
 **The disk.** Garbage collection was a wrong guess for the drain: no safepoint in it took 100 ms. A separate process saw
 syncs of up to 185 ms, while each destination member wrote 50 MB of refs twice per repository through the page cache.
 Those files are now synced by the MiB through the background scheduler. The table predates that change.
-It did not reach the target: two runs beside other work (load 14–16) gave 746 and 423 ms, then 322 and 249 ms. The cause is not yet known.
+It did not reach the target: two runs beside other work (load 14–16) gave 746 and 423 ms, then 322 and 249 ms. The cause was the kernel's run queue.
+[A queue for processors](processor-queue.md) has since replaced the semaphore above.
 
 The first push to an idle repository of 500,000 refs waits while its refs are loaded and hashed: about 1 s with twelve
 opening at once. Pushes to the forty took up to 2.9 s at the start of the drain.

@@ -48,9 +48,28 @@ Single drains with the queue:
 |---|---|---|
 | 150, on tmpfs | 9,110, 6,955 ms | 13 s in which the whole host spent 30 cores in the kernel. Presumably memory compaction, which the 18 GB on tmpfs provoked |
 | 79 | 377, 345 ms | Mostly seconds with at most two idle cores. The slowest push, 610 ms, spanned the neighbour's own cutover to a namespace that had served no push yet |
-FINAL_ROWS
+| 146, final code | 578, 585 ms | All but one second of them had at most two idle cores. The separate process's syncs took 50–231 ms in most |
+
+**The target is not shown to be met.** The bottleneck is still the run queue, which other processes kept full: before the second of these
+drains, the host had only 2–8 idle cores. The queue cannot go below an eighth of the processors for each node.
+
+The other loads with the final code, in the run of the last row. [Earlier figures](memory-budget.md#measurements) are from an idle host.
+
+| Load | Load average | Time | Neighbour's push p99, write p99 |
+|---|---|---|---|
+| None | 89 | | 19, 42 ms |
+| 200 clones | 102 | 21 s | 52, 39 ms |
+| A push beside 100 stalled clones | 106 | 16 s | 129, 121 ms |
+| A blob of 4 GiB | 113 | 80 s | 106, 104 ms |
+| 32 pushes of 200,000 refs | 111 | 38 s | **357, 314 ms** |
+| 80 listings of 500,000 refs | 106 | 19 s | 100, 86 ms |
+
+At a load average of 29–38 and before opening had its own slices, the clones took 14 s (35, 33 ms) and the 32 pushes gave 270 and 234 ms.
+At 64, those pushes gave 890 and 769 ms, around one sync of 548 ms in the separate process.
+The six reproductions of [the memory budget](memory-budget.md) passed again, at load averages of 45–200.
+
 **Cost.** A push to a repository that is being opened waits longer on a saturated host: up to 8–12 s with the queue, against 2.7 s
-without. Each grant needs a wake-up, which there took about as long as a slice, so a node got 1.5 cores instead of its minimum of 4.
+without (at other load averages). Each grant needs a wake-up, which there took about as long as a slice, so a node got 1.5 cores instead of its minimum of 4.
 Opening therefore goes first, in slices of 50 ms.
 
 ## Other limiters

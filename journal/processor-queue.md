@@ -49,6 +49,7 @@ Single drains with the queue:
 | 150, on tmpfs | 9,110, 6,955 ms | 13 s in which the whole host spent 30 cores in the kernel. Presumably memory compaction, which the 18 GB on tmpfs provoked |
 | 79 | 377, 345 ms | Mostly seconds with at most two idle cores. The slowest push, 610 ms, spanned the neighbour's own cutover to a namespace that had served no push yet |
 | 146, final code | 578, 585 ms | All but one second of them had at most two idle cores. The separate process's syncs took 50–231 ms in most |
+| 97, final code | 763, 705 ms | At most two idle cores: the first 4 s, in which the repositories opened; 4 s of 0.9–1.4 GB/s of writes; and 2 s of the listing |
 
 **The target is not shown to be met.** The bottleneck is still the run queue, which other processes kept full: before the second of these
 drains, the host had only 2–8 idle cores. The queue cannot go below an eighth of the processors for each node.
@@ -70,7 +71,8 @@ The six reproductions of [the memory budget](memory-budget.md) passed again, at 
 
 **Cost.** A push to a repository that is being opened waits longer on a saturated host: up to 8–12 s with the queue, against 2.7 s
 without (at other load averages). Each grant needs a wake-up, which there took about as long as a slice, so a node got 1.5 cores instead of its minimum of 4.
-Opening therefore goes first, in slices of 50 ms.
+Opening therefore goes first, in slices of 50 ms, and the slowest such push then took 2.8 s. That may cost the neighbour: the first
+100 ms of each opening are not delayed, and the last drain stalled most while forty opened.
 
 ## Other limiters
 

@@ -50,5 +50,16 @@ The small repository has 171 commits; the 3,000 are copies of it. git/git has 4,
 | `repo unbundle` | 0.7 | 7.0 | 131 |
 | `repo rename` | 0.6 | | 0.4 |
 
+After the [change of SHA-1](export.md), with 20 commits in the small repository. The first figure is at a load average of 49–137, the second at 85–203.
+
+| Command | Small | 3,000 small | git/git |
+|---|---|---|---|
+| `repo export` | 5.1; 4.3 | 27; 34 | 58; 116 |
+| The same with nothing new | 1.7; 3.3 | 2.7; 12 | 1.8; 4.1 |
+| `repo export --format bundle` | 1.4; 7.3 | 15; 47 | 8.8; 32 |
+| `repo unbundle` | 1.0; 5.5 | 9.7; 40 | 37 |
+| `repo rename` | 1.0; 2.2 | | 1.5; 2.0 |
+| `repo changes`, with no change and after the import | 1.2; 2.7 | 1.7; 1.3 | |
+
 [scale-runs.md](scale-runs.md) has the times at 2.19 million resources, and [performance.md](../docs/performance.md) the rates of pushes, fetches
 and volume I/O.

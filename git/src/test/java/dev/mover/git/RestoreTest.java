@@ -3,6 +3,7 @@ package dev.mover.git;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.google.protobuf.ByteString;
 import dev.mover.git.proto.RepositoryChange;
@@ -32,6 +33,22 @@ class RestoreTest extends RepositoryFixture {
     restoreAndVerify(false);
     assertThat(new GitClient(destination).runScript("git symbolic-ref HEAD"))
         .isEqualTo("refs/heads/trunk");
+  }
+
+  @Test
+  void contentCheckReadsEveryFileOfASmallRepositoryFromTheDevice() throws IOException {
+    assumeThat(Files.getFileStore(temporaryDirectory).type()).isNotEqualTo("tmpfs");
+    client.commitRandomFile("file", 100 << 10);
+    pushChange();
+    repository.store.flush();
+    repository.store.verify(true);
+    long startBytes = countDeviceReadBytes();
+
+    repository.store.verify(true);
+
+    // Besides the pack: a page each of its index, the refs and HEAD.
+    assertThat(countDeviceReadBytes() - startBytes)
+        .isGreaterThanOrEqualTo(Files.size(repository.listPackFiles().getFirst()) + 3 * 4096);
   }
 
   @Test
@@ -262,5 +279,13 @@ class RestoreTest extends RepositoryFixture {
     new GitClient(destination).runScript("git fsck --full");
     assertThat(client.listRefs(destination)).isEqualTo(client.listRefs("origin"));
     return source;
+  }
+
+  /** Returns the bytes that this process has read from block devices. */
+  private static long countDeviceReadBytes() throws IOException {
+    return Files.readAllLines(Path.of("/proc/self/io")).stream()
+        .filter(line -> line.startsWith("read_bytes: "))
+        .mapToLong(line -> Long.parseLong(line.substring("read_bytes: ".length())))
+        .sum();
   }
 }

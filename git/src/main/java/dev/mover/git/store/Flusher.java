@@ -130,6 +130,9 @@ final class Flusher {
       if (!files.isInitialized() || commitOutcomeUnknown) {
         commitBatch(applied.beginFlush(), false);
       }
+      if (checkContent) {
+        files.reloadCachedFiles();
+      }
       files.verifyMetadata(refsKnown ? flushed.refState().refs() : null);
       packs.verifySizes(flushed.packs());
     }

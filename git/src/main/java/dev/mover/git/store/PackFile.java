@@ -28,7 +28,7 @@ import java.util.zip.CRC32C;
  * cache to clients.
  */
 final class PackFile implements Closeable {
-  private static final int MIN_DIRECT_FILE_BYTES = 512 << 10;
+  static final int MIN_DIRECT_FILE_BYTES = 512 << 10;
   private static final int BLOCK_BYTES = BackgroundScheduler.MAX_OPERATION_BYTES;
   private static final int COPY_BYTES = 64 << 10;
 

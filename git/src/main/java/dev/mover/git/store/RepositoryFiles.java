@@ -11,11 +11,15 @@ import dev.mover.git.refs.RefTable;
 import dev.mover.git.refs.RefUpdate;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.runtime.file.PageCache;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -200,6 +204,32 @@ final class RepositoryFiles {
 
   RefVerifier createRefVerifier() {
     return new RefVerifier(refFiles, Objects.requireNonNull(manifest));
+  }
+
+  /** Makes the next read of each file see the device's content. Large packs use direct I/O. */
+  void reloadCachedFiles() throws IOException {
+    Files.walkFileTree(
+        directory,
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            boolean isReadDirectly =
+                attributes.size() >= PackFile.MIN_DIRECT_FILE_BYTES
+                    && file.startsWith(packs.getDirectory());
+            boolean isUnchecked =
+                attributes.size() == 0 || file.equals(directory.resolve("config"));
+            if (attributes.isRegularFile() && !isUnchecked && !isReadDirectly) {
+              PageCache.reloadFile(file);
+            }
+            return FileVisitResult.CONTINUE;
+          }
+
+          // A merge may have deleted the file. Verification reports one that the state needs.
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException failure) {
+            return FileVisitResult.CONTINUE;
+          }
+        });
   }
 
   /** Verifies the state file and the refs; see {@link RefVerifier#verifyRefs}. */

@@ -27,10 +27,12 @@ public final class SystemCalls {
   public static final int SEEK_HOLE = 4;
   public static final int POSIX_FADV_RANDOM = 1;
   public static final int POSIX_FADV_WILLNEED = 3;
+  public static final int POSIX_FADV_DONTNEED = 4;
   public static final int MADV_DONTNEED = 4;
   public static final int MADV_HUGEPAGE = 14;
   public static final int MADV_POPULATE_WRITE = 23;
   public static final int ENOENT = 2;
+  static final int EAGAIN = 11;
   public static final int ENXIO = 6;
 
   private static final int EINTR = 4;
@@ -79,6 +81,12 @@ public final class SystemCalls {
       linkFunction(
           "posix_fadvise",
           FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+  private static final MethodHandle FCNTL =
+      linkFunction(
+          "fcntl",
+          FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
+          ERRNO,
+          Linker.Option.firstVariadicArg(2));
   private static final MethodHandle MADVISE =
       linkFunction("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT), ERRNO);
   private static final MethodHandle STATVFS =
@@ -147,6 +155,10 @@ public final class SystemCalls {
 
   public static long fadvise(int descriptor, long offset, long length, int advice) {
     return -invokeFunction(_ -> (int) FADVISE.invokeExact(descriptor, offset, length, advice));
+  }
+
+  static long fcntl(int descriptor, int command, int argument) {
+    return invokeFunction(state -> (int) FCNTL.invokeExact(state, descriptor, command, argument));
   }
 
   public static long madvise(MemorySegment memory, int advice) {

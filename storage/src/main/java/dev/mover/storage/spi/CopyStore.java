@@ -105,7 +105,8 @@ public interface CopyStore extends Closeable {
    * Recomputes the digest from the files on disk, using no cached content, and compares it with the
    * flushed digest.
    *
-   * @param checkContent also check stored bytes that the digest does not cover
+   * @param checkContent also check stored bytes that the digest does not cover, and read what is
+   *     flushed from the device instead of the page cache
    * @throws CorruptCopyException on any difference; the message lists the first few
    */
   void verify(boolean checkContent) throws IOException;

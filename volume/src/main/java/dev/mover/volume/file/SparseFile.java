@@ -1,6 +1,7 @@
 package dev.mover.volume.file;
 
 import com.google.protobuf.ByteString;
+import dev.mover.runtime.file.PageCache;
 import dev.mover.runtime.file.SystemCalls;
 import java.io.Closeable;
 import java.io.EOFException;
@@ -153,6 +154,14 @@ public final class SparseFile implements Closeable {
   /** Starts reading a range into the page cache. */
   public void prefetchRange(long offset, long length) throws IOException {
     adviseAccess(offset, length, SystemCalls.POSIX_FADV_WILLNEED);
+  }
+
+  /** See {@link PageCache#reloadRange}. */
+  public void reloadRange(long offset, long length) throws IOException {
+    checkResult(
+        callWithDescriptor(file -> PageCache.reloadRange(file, offset, length)),
+        "posix_fadvise",
+        path);
   }
 
   /**

@@ -29,6 +29,7 @@ final class ReplicaVerifier {
       new TreeSet<>(Comparator.comparingLong(ChunkRange::start));
 
   private long mismatchedChunkCount;
+  private boolean reloadsHashes;
 
   /** {@code files} are the files of {@code replica}, possibly opened again. */
   ReplicaVerifier(VolumeReplica replica, VolumeFiles files) {
@@ -39,6 +40,13 @@ final class ReplicaVerifier {
   void verifyContent() throws IOException {
     verifyChunksOutside(ImmutableRangeSet.of());
     verifySums();
+  }
+
+  /** Like {@link #verifyContent}, and reads the hashes and sums from the device, as the data is. */
+  void verifyDeviceContent() throws IOException {
+    reloadsHashes = true;
+    files.reloadSums();
+    verifyContent();
   }
 
   /** Skips {@code tornChunks}, the sums of their groups, and the digest. */
@@ -99,6 +107,9 @@ final class ReplicaVerifier {
   }
 
   private void verifyGroup(int group, RangeSet<Long> tornChunks) throws IOException {
+    if (reloadsHashes) {
+      files.reloadHashPage(group);
+    }
     ChunkRange range = ChunkRange.ofGroup(group, files.getGeometry());
     ChunkContent content =
         tornChunks.intersects(range.toRange())

@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import dev.mover.protocol.Change;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.runtime.file.PageCache;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
@@ -163,9 +164,17 @@ final class VolumeCopyStore implements CopyStore {
   /** Reads all data whatever {@code checkContent} is, because the digest covers it. */
   @Override
   public void verify(boolean checkContent) throws IOException {
+    if (checkContent) {
+      PageCache.reloadFile(files.getDirectory().resolve(VolumeState.FILE_NAME));
+    }
     verifyStateFile();
     try (VolumeFiles reopened = files.reopenReadOnly()) {
-      new ReplicaVerifier(replica, reopened).verifyContent();
+      ReplicaVerifier verifier = new ReplicaVerifier(replica, reopened);
+      if (checkContent) {
+        verifier.verifyDeviceContent();
+      } else {
+        verifier.verifyContent();
+      }
     }
     dirtyMarker.recordVerification();
   }

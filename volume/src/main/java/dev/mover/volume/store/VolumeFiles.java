@@ -182,6 +182,18 @@ final class VolumeFiles implements Closeable {
     return (int) Math.min(Math.min(nextWithHashes, nextWithSum), geometry.getGroupCount());
   }
 
+  /** Makes the next reads of the sums see the device's content. */
+  void reloadSums() throws IOException {
+    for (int pageIndex : findSumPages().stream().toArray()) {
+      sums.reloadRange((long) pageIndex * PAGE_BYTES, PAGE_BYTES);
+    }
+  }
+
+  /** One page at a time, so that a concurrent change rarely has to wait for the device. */
+  void reloadHashPage(int group) throws IOException {
+    hashes.reloadRange((long) group * PAGE_BYTES, PAGE_BYTES);
+  }
+
   void prefetchData(long offsetBytes, long lengthBytes) throws IOException {
     data.prefetchRange(offsetBytes, lengthBytes);
   }

@@ -28,9 +28,11 @@ import dev.mover.volume.TestVolume;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import net.jqwik.api.Assume;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -48,6 +50,22 @@ class VolumeCopyStoreTest extends TemporaryDirectoryTest {
     SUM_MODIFIED,
     GROUP_ERASED,
     STATE_MODIFIED
+  }
+
+  @Example
+  void contentCheckReadsTheHashesSumsAndStateFromTheDevice() throws IOException {
+    Assume.that(!Files.getFileStore(directory).type().equals("tmpfs"));
+    try (TestVolume volume = TestVolume.create(directory, SIZE_BYTES)) {
+      volume.write(createWrite(0, GROUP_BYTES, 1), createWrite(GROUP_BYTES, GROUP_BYTES, 2));
+      volume.getStore().flush();
+      volume.getStore().verify(true);
+      long startBytes = countDeviceReadBytes();
+
+      volume.getStore().verify(true);
+
+      assertThat(countDeviceReadBytes() - startBytes)
+          .isGreaterThanOrEqualTo(2L * GROUP_BYTES + 4 * ChunkHashes.PAGE_BYTES);
+    }
   }
 
   @Property(tries = 40, seed = "1")
@@ -318,5 +336,13 @@ class VolumeCopyStoreTest extends TemporaryDirectoryTest {
       }
       Files.write(directory.resolve(SPARSE_FILES.get(file)), torn);
     }
+  }
+
+  /** Returns the bytes that this process has read from block devices. */
+  private static long countDeviceReadBytes() throws IOException {
+    return Files.readAllLines(Path.of("/proc/self/io")).stream()
+        .filter(line -> line.startsWith("read_bytes: "))
+        .mapToLong(line -> Long.parseLong(line.substring("read_bytes: ".length())))
+        .sum();
   }
 }

@@ -21,7 +21,18 @@ start deleted whatever lay at a tombstone's path.
 A write in the same clock tick as the previous one leaves the change time as it is. So a stamp counts only if every change
 time is below the file system's clock, which is read by touching the directory, not from the process. A changed stamp is
 not a divergence: deleting a payload changes the link count of its pack. The directory is renamed before the comparison,
-since a walk over many refs is itself an interval. Not covered: an open descriptor, and a mapped page that is already dirty.
+since a walk over many refs is itself an interval.
+
+## Open descriptors
+
+A program that already has a file open writes to it after any comparison. Scanning `/proc` misses other users' processes and other
+PID namespaces. Linux refuses a read lease on a file that is open or mapped for writing anywhere, so the member tries one on each file
+before the comparison and defers the deletion if it fails. An open descriptor is no modification: the move completes if it is closed unused.
+The lease's signal is changed to SIGURG, because SIGIO would end the node.
+
+Two kinds of edit stay undetected, by reading. A process that has a directory open can create files after the comparison, and leases do
+not apply to directories. An edit of data that the member was writing at a crash cannot be told from a torn write without a synced
+intent for every write, and calling each torn write DIVERGED would keep a copy after every crash.
 
 ## Recording the outcome
 

@@ -8,6 +8,7 @@ import dev.mover.faults.recovery.TestResource.Kind;
 import dev.mover.runtime.config.Settings;
 import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -62,6 +63,34 @@ final class ReplicaUnlinkTest extends RecoveryTestBase {
             Map.of("action", "save", "fingerprint", diff.get("fingerprint").asText()));
     assertThat(resolution.get("saved").findValuesAsText("node")).containsExactly(nodeId);
     assertMoveState(movePath, "COMPLETED");
+    assertThat(replica).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REPOSITORY,HEAD,true", "VOLUME,data,true", "VOLUME,data,false"})
+  void replicaIsKeptWhileAnotherProcessHasAFileOpenForWriting(
+      Kind kind, String fileName, boolean isWritten) throws IOException {
+    String nodeId = source.awaitFollower();
+    TestResource resource = createResource(kind, source, MEBIBYTE);
+    Path replica = locateReplica(resource, nodeId);
+    String movePath = moveResource(resource);
+
+    try (RandomAccessFile file = new RandomAccessFile(replica.resolve(fileName).toFile(), "rw")) {
+      waitUntil(
+          "the sweep keeps the replica or deletes the copy",
+          () ->
+              gateway.postJson("/sweeps", Map.of()).toString().contains("unlinked on " + nodeId)
+                  || !gateway.getJson(movePath).get("state").asText().equals("SWITCHED"));
+      assertMoveState(movePath, "SWITCHED");
+      if (isWritten) {
+        file.writeBytes("ref: refs/heads/edit");
+      }
+    }
+
+    sweepOldCopy(movePath, isWritten ? "DIVERGED" : "COMPLETED");
+    if (isWritten) {
+      assertThat(discardOldCopy(movePath)).isEqualTo(200);
+    }
     assertThat(replica).doesNotExist();
   }
 

@@ -10,12 +10,16 @@ import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.namespace.ReclaimRules;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.failure.Failpoints;
+import dev.mover.runtime.file.OpenFiles;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaLayout;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.ReplicaUnavailableException;
 import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +36,7 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>A replica of an old copy is checked again, and kept unless {@link ReclaimRules#mayUnlink}.
+ *       The deletion waits while one of its files is open for writing.
  *   <li>The directory is renamed into the trash and unlinked.
  *   <li>The tombstone is stored. From then on no record explains files at the replica's path, even
  *       during redo, so they are never deleted.
@@ -194,7 +199,23 @@ public final class ReplicaReclaimer {
       Replica replica, CopyRecord record, InspectionService.StampedReport checked)
       throws IOException {
     return ReclaimRules.mayUnlink(record, checked.report())
-        && replicas.deleteReplicaIf(replica, record, checked.stamp()::matches);
+        && replicas.deleteReplicaIf(
+            replica,
+            record,
+            directory -> {
+              checkNoWriter(directory);
+              return checked.stamp().matches(directory);
+            });
+  }
+
+  /** A write through a descriptor that is already open would follow the comparison of the stamp. */
+  private static void checkNoWriter(Path directory) throws IOException {
+    for (Path path : DivergenceService.listPaths(directory)) {
+      if (Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)
+          && OpenFiles.isOpenForWriting(path)) {
+        throw new IOException("a process has " + directory.relativize(path) + " open for writing");
+      }
+    }
   }
 
   private void keepReplica(Replica replica, CopyRecord record, ReplicaReport report)

@@ -299,6 +299,11 @@ public final class Replica {
         timeoutReason, () -> storeLock.runExclusively(timeoutReason, action));
   }
 
+  /** Requires {@link #runExclusively}. A store that buffers its changes keeps no file writable. */
+  void closeWritableFiles() {
+    files.closeUnbufferedStore();
+  }
+
   /** Renames the directory to where the record's state requires it, once no reader holds it. */
   void relocate() throws IOException {
     if (files.isAtExpectedPath()) {

@@ -231,6 +231,12 @@ final class ReplicaFiles {
         && replica.getFault().isEmpty();
   }
 
+  void closeUnbufferedStore() {
+    if (!(store instanceof BufferingCopyStore)) {
+      closeStore();
+    }
+  }
+
   boolean hasUnflushedChanges() {
     return isOpen() && replica.getFlushedVersion() < replica.getRecord().getVersion();
   }

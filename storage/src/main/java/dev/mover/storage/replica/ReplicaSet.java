@@ -89,6 +89,7 @@ public final class ReplicaSet {
       throws IOException {
     replica.runExclusively(
         () -> {
+          replica.closeWritableFiles();
           if (context.layout().moveToTrashIf(replica.getId(), condition)) {
             replica.advance(deleted, List.of());
           }

@@ -15,6 +15,7 @@ import java.util.function.BiConsumer;
  * @param groupName distinguishes groups, so that a wrong peer address cannot merge two of them
  * @param directory holds the log and nothing else
  * @param peers the initial members; a node that is not among them waits to be added
+ * @param currentAddresses the addresses of the current members, if the configuration lists them
  * @param settings supplies the {@code log.*} keys
  * @param haltHandler stops the process after a failure that the member must not survive
  */
@@ -23,6 +24,7 @@ public record RaftOptions(
     NodeAddress localNode,
     Path directory,
     List<NodeAddress> peers,
+    List<String> currentAddresses,
     Settings settings,
     BiConsumer<String, Throwable> haltHandler) {
   public static final int MAX_VOTER_COUNT = 3;
@@ -34,6 +36,7 @@ public record RaftOptions(
         peers.size(),
         MAX_VOTER_COUNT);
     peers = peers.isEmpty() ? List.of(localNode) : List.copyOf(peers);
+    currentAddresses = List.copyOf(currentAddresses);
   }
 
   public static RaftOptions fromConfig(NodeConfig config) {
@@ -42,6 +45,7 @@ public record RaftOptions(
         toNodeAddress(config.id(), config.advertisedAddress()),
         config.dataDirectory().resolve("log"),
         config.peers().stream().map(peer -> toNodeAddress(peer.id(), peer.address())).toList(),
+        config.namespace().isEmpty() ? config.directoryAddresses() : List.of(),
         config.settings(),
         (message, cause) -> {
           throw Fatal.halt(message, cause);

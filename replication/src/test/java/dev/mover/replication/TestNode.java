@@ -7,6 +7,7 @@ import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -63,6 +64,7 @@ final class TestNode {
         group.getAddress(this),
         directory.resolve("log"),
         group.getPeers(),
+        List.of(),
         group.settings,
         (_, cause) -> haltCauses.add(cause));
   }

@@ -160,6 +160,25 @@ final class DirectoryRebuildTest extends RecoveryTestBase {
 
   @Test
   @Order(3)
+  void directoryIsRebuiltAfterTwoOfItsMembersWereReplaced() throws IOException {
+    TestResource resource = createResource(Kind.REPOSITORY, source, 4096);
+    List<String> names = listNames();
+    for (String nodeId : directory.getMemberIds().subList(0, 2)) {
+      tryMover("node", "replace", nodeId).assertSuccess();
+    }
+
+    eraseDirectory();
+    commands.runMover("directory", "rebuild");
+
+    assertThat(listNames()).isEqualTo(names);
+    assertThat(readMetrics())
+        .contains("mover_directory_replicas 3", "mover_directory_configured_replicas 3");
+    awaitMove(startMove(resource, destination), "SWITCHED");
+    resource.assertContent();
+  }
+
+  @Test
+  @Order(4)
   void namespaceThatIsLostWithTheDirectoryIsRecoveredFromOldCopies() throws IOException {
     TestResource resource = createResource(Kind.REPOSITORY, source, 4096);
     moveResource(resource);

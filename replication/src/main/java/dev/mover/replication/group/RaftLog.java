@@ -1,5 +1,6 @@
 package dev.mover.replication.group;
 
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
@@ -68,6 +69,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
   private final Applier<R> applier;
   private final PeerTransport transport;
   private final Prober prober;
+  private final GroupBootstrap bootstrap;
   private final RecoveryBarrier recoveryBarrier;
   private final StatusTracker status;
   private final DataHandover handover;
@@ -81,6 +83,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
     transport = new PeerTransport(context);
     reads = new ReadQueue(context, transport);
     prober = new Prober(context);
+    bootstrap = new GroupBootstrap(context, prober);
     recoveryBarrier = new RecoveryBarrier(context, prober);
     status = new StatusTracker(context, applier);
     handover = new DataHandover(context);
@@ -255,7 +258,6 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
 
   private void runStartup() throws IOException {
     try {
-      GroupBootstrap bootstrap = new GroupBootstrap(context, prober);
       while (!context.lifecycle().isStopped()) {
         if (bootstrap.tryFindGroup() && recoveryBarrier.tryPass()) {
           startMember();
@@ -396,7 +398,10 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
       throw new RpcException(
           RpcException.Status.UNAVAILABLE,
           "node %s is starting and waits for its peers %s"
-              .formatted(context.getNodeId(), recoveryBarrier.getAwaitedNodeIds()));
+              .formatted(
+                  context.getNodeId(),
+                  Iterables.concat(
+                      bootstrap.getAwaitedNodes(), recoveryBarrier.getAwaitedNodeIds())));
     }
     return current;
   }

@@ -1,26 +1,31 @@
 package dev.mover.replication.recovery;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.mover.protocol.NodeAddress;
+import dev.mover.replication.RaftOptions;
 import dev.mover.replication.context.MemberContext;
 import dev.mover.replication.context.Memberships;
+import dev.mover.replication.proto.Member;
 import dev.mover.replication.proto.MemberState;
 import dev.mover.replication.proto.Membership;
 import dev.mover.replication.proto.ProbeResponse;
 import dev.mover.replication.proto.SnapshotMarker;
 import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives an empty disk its group. It adopts the group of any configured peer. Only if every peer
- * answers that it has none does the peer with the lowest node id form one.
+ * Gives an empty disk its group. It adopts the group of any configured node. Only if every founder
+ * answers that it has none does the one with the lowest node id form one. The founders are the
+ * current members if the configuration lists them, because a replaced peer never answers.
  */
 public final class GroupBootstrap {
   private static final Logger LOG = LoggerFactory.getLogger(GroupBootstrap.class);
@@ -28,6 +33,7 @@ public final class GroupBootstrap {
 
   private final MemberContext context;
   private final Prober prober;
+  private volatile List<String> awaitedNodes = List.of();
 
   public GroupBootstrap(MemberContext context, Prober prober) {
     this.context = context;
@@ -55,29 +61,76 @@ public final class GroupBootstrap {
     if (!context.getGroupId().isEmpty()) {
       return true;
     }
-    List<NodeAddress> peers = context.options().peers();
-    List<ProbeResponse> replies = prober.probeNodes(peers.stream());
-    Map<String, String> diskIds = new HashMap<>(Map.of(context.getNodeId(), context.getDiskId()));
+    List<NodeAddress> founders = listFounders();
+    List<ProbeResponse> replies =
+        prober.probeNodes(Stream.concat(context.options().peers().stream(), founders.stream()));
+    List<Member> emptyMembers = new ArrayList<>(List.of(context.getLocalMember()));
     for (ProbeResponse reply : replies) {
       if (!reply.getGroupId().isEmpty()) {
         storeGroup(reply.getGroupId(), reply.getInitialMembership());
         return true;
       }
-      diskIds.put(reply.getMember().getNodeId(), reply.getMember().getDiskId());
-    }
-    List<String> nodeIds = peers.stream().map(NodeAddress::getNodeId).sorted().toList();
-    if (!nodeIds.getFirst().equals(context.getNodeId()) || !diskIds.keySet().containsAll(nodeIds)) {
-      return false;
+      emptyMembers.add(reply.getMember());
     }
     Membership.Builder membership = Membership.newBuilder();
-    peers.forEach(
-        peer ->
-            membership.addVoters(
-                Memberships.createMember(
-                    peer, Objects.requireNonNull(diskIds.get(peer.getNodeId())))));
+    List<String> silentNodes = new ArrayList<>();
+    for (NodeAddress founder : founders) {
+      findVoter(founder, emptyMembers)
+          .ifPresentOrElse(
+              membership::addVoters,
+              () ->
+                  silentNodes.add(
+                      founder.getNodeId().isEmpty() ? founder.getAddress() : founder.getNodeId()));
+    }
+    awaitedNodes = List.copyOf(silentNodes);
+    List<String> nodeIds =
+        membership.getVotersList().stream().map(Member::getNodeId).sorted().toList();
+    if (!silentNodes.isEmpty() || !nodeIds.getFirst().equals(context.getNodeId())) {
+      return false;
+    }
     storeGroup(UUID.randomUUID().toString(), membership.build());
     LOG.info("Formed the group of {} with members {}", context.options().groupName(), nodeIds);
     return true;
+  }
+
+  /** Returns the id, or else the address, of each node that the last attempt got no answer from. */
+  public List<String> getAwaitedNodes() {
+    return context.getGroupId().isEmpty() ? awaitedNodes : List.of();
+  }
+
+  /**
+   * Returns the nodes that form a new group. A member that is known only by its address has an
+   * empty node id. A partial list of addresses must not form a smaller group.
+   */
+  private List<NodeAddress> listFounders() {
+    RaftOptions options = context.options();
+    Set<String> addresses = ImmutableSet.copyOf(options.currentAddresses());
+    if (addresses.size() != options.peers().size()
+        || !addresses.contains(options.localNode().getAddress())) {
+      return options.peers();
+    }
+    return addresses.stream()
+        .map(
+            address ->
+                Stream.concat(Stream.of(options.localNode()), options.peers().stream())
+                    .filter(node -> node.getAddress().equals(address))
+                    .findFirst()
+                    .orElse(NodeAddress.newBuilder().setAddress(address).build()))
+        .toList();
+  }
+
+  private static Optional<Member> findVoter(NodeAddress founder, List<Member> emptyMembers) {
+    return emptyMembers.stream()
+        .filter(
+            member ->
+                founder.getNodeId().isEmpty()
+                    ? member.getAddress().equals(founder.getAddress())
+                    : member.getNodeId().equals(founder.getNodeId()))
+        .findFirst()
+        .map(
+            member ->
+                Memberships.createMember(
+                    founder.toBuilder().setNodeId(member.getNodeId()).build(), member.getDiskId()));
   }
 
   private void storeGroup(String groupId, Membership membership) {

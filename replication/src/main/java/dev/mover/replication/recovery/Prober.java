@@ -60,7 +60,10 @@ public final class Prober {
     return response;
   }
 
-  /** Probes the other nodes among {@code nodes} concurrently and returns the valid replies. */
+  /**
+   * Probes the other nodes among {@code nodes} concurrently and returns the valid replies. An empty
+   * node id matches any.
+   */
   List<ProbeResponse> probeNodes(Stream<NodeAddress> nodes) {
     return probeNodes(nodes, context.getDiskId());
   }
@@ -104,7 +107,7 @@ public final class Prober {
   private boolean isExpectedNode(NodeAddress node, ProbeResponse reply) {
     String groupId = context.getGroupId();
     boolean expected =
-        reply.getMember().getNodeId().equals(node.getNodeId())
+        (node.getNodeId().isEmpty() || reply.getMember().getNodeId().equals(node.getNodeId()))
             && reply.getGroupName().equals(context.options().groupName())
             && (groupId.isEmpty()
                 || reply.getGroupId().isEmpty()

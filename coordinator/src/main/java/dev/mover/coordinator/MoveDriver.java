@@ -127,10 +127,13 @@ final class MoveDriver {
   }
 
   private String describeNonConvergence(MoveProgress progress) {
+    long writerLimit = progress.getWriterLimitBytesPerSecond();
     String cause =
-        "%s cannot converge: its writers outrun the copy although they are limited to %s/s"
-            .formatted(
-                move.getResourceName(), Sizes.format(progress.getWriterLimitBytesPerSecond()));
+        move.getResourceName()
+            + " cannot converge: its writers outrun the copy"
+            + (writerLimit == 0
+                ? ""
+                : " although they are limited to " + Sizes.format(writerLimit) + "/s");
     return maxBytesPerSecond == 0
         ? cause + "; stop some of them until it has moved"
         : "%s; raise the drain's limit of %s/s with 'mover drain update %s --max-bandwidth SIZE', or stop some of the writers"

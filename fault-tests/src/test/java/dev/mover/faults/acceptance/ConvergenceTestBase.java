@@ -40,7 +40,7 @@ abstract class ConvergenceTestBase extends ClusterTestBase {
    * Returns the writer limits that the move's status showed.
    *
    * @param raisedBytesPerSecond if present, the move must report that it cannot converge, and the
-   *     operator then sets this limit. 0 is unlimited
+   *     operator then sets this limit. 0 is unlimited. If absent, it must never report that
    */
   Set<Long> moveUnderWrites(
       String name, int maxBytesPerSecond, OptionalInt raisedBytesPerSecond, List<Writer> writers)
@@ -86,6 +86,9 @@ abstract class ConvergenceTestBase extends ClusterTestBase {
       moves
           .findValues("writerLimitBytesPerSecond")
           .forEach(limit -> writerLimits.add(limit.asLong()));
+      if (raisedBytesPerSecond.isEmpty()) {
+        assertThat(moves.toString()).doesNotContain("cannot converge");
+      }
       if (!isRaised) {
         long maxBytes = maxBytesPerSecond * stopwatch.elapsed().toMillis() / 1000 + MAX_BURST_BYTES;
         assertThat(moves.findValues("transferredBytes"))

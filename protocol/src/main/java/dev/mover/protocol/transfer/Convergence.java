@@ -1,6 +1,7 @@
 package dev.mover.protocol.transfer;
 
 import java.time.Duration;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +31,15 @@ public final class Convergence {
   private long laggingNanos;
   private long transferredBytes;
   private boolean isFallingBehind;
-  private boolean isPassLimited;
   private boolean grewDespiteLimit;
+
+  /** The limit at the start of the current pass, which a later reduction may have lowered. */
+  private long passLimitBytesPerSecond;
+
+  private long longestPassNanos;
+
+  /** Present once non-convergence is established. Each further reduction postpones it. */
+  private OptionalLong warningEndNanos = OptionalLong.empty();
 
   /** Returns the bytes that one replica has received. */
   public synchronized long getTransferredBytes() {
@@ -54,18 +62,18 @@ public final class Convergence {
   synchronized void recordRemainder(long remainingBytes, long nowNanos) {
     // Each such pass is longer than the previous one, so further reductions would take too long.
     grewDespiteLimit =
-        isPassLimited
+        passLimitBytesPerSecond > 0
             && remainingBytes > Math.max(previousRemainingBytes, NEGLIGIBLE_BYTES)
             && nowNanos - previousNanos >= MIN_GROWTH_WINDOW_NANOS;
     if (previousRemainingBytes > 0
         && remainingBytes > Math.max(previousRemainingBytes / 2, NEGLIGIBLE_BYTES)) {
-      reduceLimit(previousRemainingBytes, nowNanos - previousNanos);
+      reduceLimit(previousRemainingBytes, remainingBytes, nowNanos - previousNanos, nowNanos);
     } else {
       isFallingBehind = false;
     }
     previousRemainingBytes = remainingBytes;
     previousNanos = nowNanos;
-    isPassLimited = limitBytesPerSecond > 0;
+    passLimitBytesPerSecond = limitBytesPerSecond;
   }
 
   /**
@@ -84,19 +92,19 @@ public final class Convergence {
     if (elapsedNanos >= MIN_GROWTH_WINDOW_NANOS
         && copiedBytes > 0
         && growthBytes > Math.max(copiedBytes, NEGLIGIBLE_BYTES)) {
-      reduceLimit(copiedBytes, elapsedNanos);
+      reduceLimit(copiedBytes, growthBytes, elapsedNanos, nowNanos);
       growthBaseline = sample;
     }
   }
 
   /** Records a restore that must be repeated because the source dropped the changes after it. */
-  synchronized void recordObsoleteRestore(long copiedBytes, long elapsedNanos) {
+  synchronized void recordObsoleteRestore(long copiedBytes, long elapsedNanos, long nowNanos) {
     if (copiedBytes == 0) {
       // The members reported replicas of an earlier round, which says nothing about the copy rate.
       return;
     }
     if (copiedBytes >= previousRestoreBytes / 2) {
-      reduceLimit(copiedBytes, elapsedNanos);
+      reduceLimit(copiedBytes, copiedBytes, elapsedNanos, nowNanos);
     } else {
       isFallingBehind = false;
     }
@@ -104,9 +112,9 @@ public final class Convergence {
   }
 
   /** Records that the source dropped changes while the copy was still appending earlier ones. */
-  synchronized void recordDroppedChanges(long copiedBytes, long elapsedNanos) {
-    grewDespiteLimit = isPassLimited && elapsedNanos >= MIN_GROWTH_WINDOW_NANOS;
-    reduceLimit(copiedBytes, elapsedNanos);
+  synchronized void recordDroppedChanges(long copiedBytes, long elapsedNanos, long nowNanos) {
+    grewDespiteLimit = passLimitBytesPerSecond > 0 && elapsedNanos >= MIN_GROWTH_WINDOW_NANOS;
+    reduceLimit(copiedBytes, copiedBytes, elapsedNanos, nowNanos);
   }
 
   /**
@@ -115,7 +123,7 @@ public final class Convergence {
    */
   synchronized void reset() {
     isFallingBehind = false;
-    isPassLimited = false;
+    passLimitBytesPerSecond = 0;
     grewDespiteLimit = false;
     growthBaseline = null;
     previousRemainingBytes = 0;
@@ -132,26 +140,49 @@ public final class Convergence {
   }
 
   /**
-   * Returns whether the copy still falls behind after repeated reductions, or the remainder grew
-   * during a whole pass under a limit. No write is delayed for long, so enough concurrent writers
-   * can outrun a slow copy however they are throttled.
+   * Returns whether writers that exceed their limit keep the copy behind: after repeated
+   * reductions, or because the remainder grew during a whole pass. No write is delayed for long, so
+   * enough concurrent writers can outrun a slow copy however they are throttled. Single passes of
+   * such a copy do shrink, so the answer holds until it has gained for two of its longest passes.
    */
-  public synchronized boolean cannotConverge() {
-    return isFallingBehind && (grewDespiteLimit || reductionCount > MAX_REDUCTION_COUNT);
+  public synchronized boolean cannotConverge(long nowNanos) {
+    return warningEndNanos.isPresent()
+        && (isFallingBehind || nowNanos - warningEndNanos.getAsLong() < 0);
   }
 
-  private void reduceLimit(long copiedBytes, long elapsedNanos) {
+  /** Discards the evidence of non-convergence, because the copy may now use more bandwidth. */
+  public synchronized void recordRaisedBandwidth() {
+    warningEndNanos = OptionalLong.empty();
+    reductionCount = 0;
+    passLimitBytesPerSecond = 0;
+    grewDespiteLimit = false;
+  }
+
+  /** {@code writtenBytes} is a lower bound of what the writers added in {@code elapsedNanos}. */
+  private void reduceLimit(long copiedBytes, long writtenBytes, long elapsedNanos, long nowNanos) {
     laggingNanos += elapsedNanos;
     if (laggingNanos < GRACE_NANOS) {
       return;
     }
     long copyBytesPerSecond = (long) (copiedBytes * 1e9 / Math.max(elapsedNanos, 1));
+    // Writers that keep to their limit are slowed by this reduction, so the copy may yet converge.
+    boolean isLimitIneffective =
+        limitBytesPerSecond == MIN_LIMIT_BYTES_PER_SECOND
+            || writtenBytes * 1e9 / Math.max(elapsedNanos, 1)
+                >= 2.0 * Math.max(limitBytesPerSecond, passLimitBytesPerSecond);
     long ceiling =
         limitBytesPerSecond == 0
             ? copyBytesPerSecond
             : Math.min(copyBytesPerSecond, limitBytesPerSecond);
     limitBytesPerSecond = Math.max(ceiling / 2, MIN_LIMIT_BYTES_PER_SECOND);
     reductionCount++;
+    longestPassNanos = Math.max(longestPassNanos, elapsedNanos);
+    if (cannotConverge(nowNanos)
+        || (isLimitIneffective && (grewDespiteLimit || reductionCount > MAX_REDUCTION_COUNT))) {
+      warningEndNanos = OptionalLong.of(nowNanos + 2 * longestPassNanos);
+    } else {
+      warningEndNanos = OptionalLong.empty();
+    }
     isFallingBehind = true;
     growthBaseline = null;
   }

@@ -207,13 +207,13 @@ public final class TransferRoundProcedure {
   private void acceptRestage(long nowNanos) {
     long copiedBytes = convergence.getTransferredBytes() - stepStartBytes;
     if (restored != null) {
-      convergence.recordObsoleteRestore(copiedBytes, nowNanos - stepStartNanos);
+      convergence.recordObsoleteRestore(copiedBytes, nowNanos - stepStartNanos, nowNanos);
       action = null;
       return;
     }
     // Without an earlier remainder, a payload or a new source leader is the cause, not the writers.
     if (hadRemainder) {
-      convergence.recordDroppedChanges(copiedBytes, nowNanos - stepStartNanos);
+      convergence.recordDroppedChanges(copiedBytes, nowNanos - stepStartNanos, nowNanos);
     }
     action = planBulkCopy(nowNanos);
   }

@@ -10,6 +10,7 @@ class ConvergenceTest {
   private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Convergence convergence = new Convergence();
+  private long nowNanos;
 
   @Test
   void growthAboveTheCopyRateLimitsWritersDuringThePass() {
@@ -32,60 +33,115 @@ class ConvergenceTest {
 
   @Test
   void restoresThatDoNotShrinkLimitWritersAndAreThenReported() {
-    convergence.recordObsoleteRestore(100 * MIB, SECOND_NANOS);
+    recordObsoleteRestore(100, 1);
     // The first of these shrinks, and the other four are within the grace period.
     for (int count = 0; count < 5; count++) {
-      convergence.recordObsoleteRestore(16 * MIB, SECOND_NANOS);
+      recordObsoleteRestore(16, 1);
     }
     assertThat(convergence.getWriterLimitBytesPerSecond()).isZero();
     for (long expectedLimit = 8 * MIB; expectedLimit >= MIB; expectedLimit /= 2) {
-      assertThat(convergence.cannotConverge()).isFalse();
-      convergence.recordObsoleteRestore(16 * MIB, SECOND_NANOS);
+      assertThat(cannotConverge()).isFalse();
+      recordObsoleteRestore(16, 1);
       assertThat(convergence.getWriterLimitBytesPerSecond()).isEqualTo(expectedLimit);
     }
-    assertThat(convergence.cannotConverge()).isTrue();
+    assertThat(cannotConverge()).isTrue();
 
-    convergence.recordObsoleteRestore(4 * MIB, SECOND_NANOS);
-    assertThat(convergence.cannotConverge()).isFalse();
+    recordObsoleteRestore(4, 1);
+    assertThat(cannotConverge()).isTrue();
+    recordObsoleteRestore(1, 1);
+    assertThat(cannotConverge()).isFalse();
     assertThat(convergence.getWriterLimitBytesPerSecond()).isEqualTo(MIB);
   }
 
   @Test
   void aRemainderThatGrowsUnderALimitIsReportedAfterOnePass() {
-    convergence.recordRemainder(8 * MIB, 0);
-    convergence.recordRemainder(60 * MIB, 8 * SECOND_NANOS);
-    assertThat(convergence.cannotConverge()).isFalse();
-    convergence.recordRemainder(120 * MIB, 68 * SECOND_NANOS);
-    assertThat(convergence.cannotConverge()).isTrue();
-    convergence.recordRemainder(8 * MIB, 83 * SECOND_NANOS);
-    assertThat(convergence.cannotConverge()).isFalse();
+    recordRemainder(8, 0);
+    recordRemainder(60, 8);
+    assertThat(cannotConverge()).isFalse();
+    recordRemainder(120, 68);
+    assertThat(cannotConverge()).isTrue();
+    recordRemainder(8, 83);
+    assertThat(cannotConverge()).isTrue();
+    convergence.recordRaisedBandwidth();
+    assertThat(cannotConverge()).isFalse();
   }
 
   @Test
   void droppedChangesLimitWritersAndAreThenReported() {
-    convergence.recordRemainder(40 * MIB, 32 * SECOND_NANOS);
-    convergence.recordDroppedChanges(48 * MIB, 48 * SECOND_NANOS);
+    recordRemainder(40, 32);
+    recordDroppedChanges(48, 48);
     assertThat(convergence.getWriterLimitBytesPerSecond()).isEqualTo(MIB / 2);
-    assertThat(convergence.cannotConverge()).isFalse();
+    assertThat(cannotConverge()).isFalse();
 
-    convergence.recordRemainder(0, 64 * SECOND_NANOS);
-    convergence.recordRemainder(44 * MIB, 80 * SECOND_NANOS);
-    convergence.recordDroppedChanges(48 * MIB, 48 * SECOND_NANOS);
-    assertThat(convergence.cannotConverge()).isTrue();
+    recordRemainder(0, 64);
+    recordRemainder(44, 80);
+    recordDroppedChanges(48, 48);
+    assertThat(cannotConverge()).isTrue();
   }
 
   @Test
   void aFailedCutoverDoesNotRepeatTheReductions() {
     for (int count = 0; count < 5; count++) {
-      convergence.recordObsoleteRestore(64 * MIB, 8 * SECOND_NANOS);
+      recordObsoleteRestore(64, 8);
     }
     convergence.reset();
     assertThat(convergence.getWriterLimitBytesPerSecond()).isZero();
-    assertThat(convergence.cannotConverge()).isFalse();
+    assertThat(cannotConverge()).isTrue();
 
-    convergence.recordObsoleteRestore(64 * MIB, 8 * SECOND_NANOS);
+    recordObsoleteRestore(64, 8);
     assertThat(convergence.getWriterLimitBytesPerSecond()).isEqualTo(4 * MIB);
-    assertThat(convergence.cannotConverge()).isTrue();
+    assertThat(cannotConverge()).isTrue();
+  }
+
+  /** The cycle of a volume of 8 MiB under a bandwidth limit of 1 MiB/s. */
+  @Test
+  void warningOutlastsTheShrinkingPassesOfARepeatedRestore() {
+    recordRemainder(40, 32);
+    recordDroppedChanges(48, 48);
+    for (int cycle = 0; cycle < 4; cycle++) {
+      long startSeconds = nowNanos / SECOND_NANOS;
+      recordRemainder(0, startSeconds + 16);
+      assertThat(cannotConverge()).isEqualTo(cycle > 0);
+      recordRemainder(44, startSeconds + 32);
+      assertThat(cannotConverge()).isEqualTo(cycle > 0);
+      nowNanos = startSeconds * SECOND_NANOS;
+      recordDroppedChanges(48, 48);
+    }
+
+    recordRemainder(0, nowNanos / SECOND_NANOS + 96);
+    assertThat(cannotConverge()).isFalse();
+  }
+
+  @Test
+  void writersThatKeepToTheirLimitAreNotReportedWhileTheCopySlows() {
+    long remainingMib = 1024;
+    recordRemainder(remainingMib, 0);
+    recordRemainder(remainingMib, 10);
+    for (int pass = 0; pass < 5; pass++) {
+      // Each pass is as slow as the writers' limit, so it leaves a remainder of its own size.
+      long passSeconds = remainingMib * MIB / convergence.getWriterLimitBytesPerSecond();
+      recordRemainder(++remainingMib, nowNanos / SECOND_NANOS + passSeconds);
+      assertThat(cannotConverge()).isFalse();
+    }
+  }
+
+  private boolean cannotConverge() {
+    return convergence.cannotConverge(nowNanos);
+  }
+
+  private void recordRemainder(long remainingMib, long timeSeconds) {
+    nowNanos = timeSeconds * SECOND_NANOS;
+    convergence.recordRemainder(remainingMib * MIB, nowNanos);
+  }
+
+  private void recordObsoleteRestore(long copiedMib, long elapsedSeconds) {
+    nowNanos += elapsedSeconds * SECOND_NANOS;
+    convergence.recordObsoleteRestore(copiedMib * MIB, elapsedSeconds * SECOND_NANOS, nowNanos);
+  }
+
+  private void recordDroppedChanges(long copiedMib, long elapsedSeconds) {
+    nowNanos += elapsedSeconds * SECOND_NANOS;
+    convergence.recordDroppedChanges(copiedMib * MIB, elapsedSeconds * SECOND_NANOS, nowNanos);
   }
 
   private void recordGrowth(int timeSeconds, long sourceMib, long transferredMib) {

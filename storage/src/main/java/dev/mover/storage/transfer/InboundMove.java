@@ -78,6 +78,11 @@ final class InboundMove {
   }
 
   void setRequest(TransferRoundRequest latestRequest) {
+    long previousLimit = request.getGroupMaxBytesPerSecond();
+    long limit = latestRequest.getGroupMaxBytesPerSecond();
+    if (previousLimit > 0 && (limit == 0 || limit > previousLimit)) {
+      convergence.recordRaisedBandwidth();
+    }
     request = latestRequest;
   }
 
@@ -97,7 +102,7 @@ final class InboundMove {
   TransferRoundResponse.Builder createResponse() {
     return TransferRoundResponse.newBuilder()
         .setTransferredBytes(convergence.getTransferredBytes())
-        .setCannotConverge(convergence.cannotConverge())
+        .setCannotConverge(convergence.cannotConverge(System.nanoTime()))
         .setTotalBytes(totalBytes)
         .setWriterLimitBytesPerSecond(convergence.getWriterLimitBytesPerSecond());
   }

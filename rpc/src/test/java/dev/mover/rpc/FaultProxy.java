@@ -57,6 +57,11 @@ final class FaultProxy implements Closeable {
     frozen = true;
   }
 
+  /** Closes the connections so far, and keeps accepting new ones. */
+  void closeConnections() {
+    sockets.forEach(Connection::closeSocket);
+  }
+
   private void forwardBytes(Socket source, Socket target, long corruptionOffset) {
     byte[] buffer = new byte[65536];
     long position = 0;
@@ -82,7 +87,7 @@ final class FaultProxy implements Closeable {
   @Override
   public void close() {
     Connection.closeSocket(listener);
-    sockets.forEach(Connection::closeSocket);
+    closeConnections();
     closed.countDown();
   }
 }

@@ -2,6 +2,7 @@ package dev.mover.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
@@ -10,19 +11,24 @@ import dev.mover.rpc.RpcException.Status;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.connection.ConnectionPool;
 import dev.mover.rpc.server.HandlerPool;
+import dev.mover.rpc.server.RpcServer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class MultiplexedCallTest extends RpcFixture {
@@ -187,6 +193,45 @@ class MultiplexedCallTest extends RpcFixture {
     server = startServer(address);
     registerEcho();
     assertThat(startEcho(address, ByteString.EMPTY).join().message()).isEqualTo(REQUEST);
+  }
+
+  /** A write applies at most once only if a lost reply is reported instead of retried. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void requestIsNotResentAfterItsConnectionCloses(boolean isMultiplexed) throws Exception {
+    AtomicInteger deliveryCount = new AtomicInteger();
+    try (FaultProxy proxy = new FaultProxy(server.getPort())) {
+      RpcServer.StreamingHandler<StringValue, StringValue> handler =
+          (request, call) -> {
+            if (deliveryCount.incrementAndGet() == 2) {
+              proxy.closeConnections();
+            }
+            call.respond(request);
+          };
+      RpcMethod<StringValue, StringValue> method =
+          new RpcMethod<>("counted", StringValue.parser(), StringValue.parser());
+      server.registerStreaming(method, handler);
+      server.registerMultiplexed(
+          method, (request, exchange) -> exchange.submitHandler(pool, "key", request, handler));
+      Callable<Object> call =
+          () ->
+              isMultiplexed
+                  ? client
+                      .callMultiplexed(
+                          proxy.getAddress(), method, REQUEST, ByteString.EMPTY, TIMEOUT)
+                      .get()
+                  : client.call(proxy.getAddress(), method, REQUEST, TIMEOUT);
+
+      // The second call reuses a connection, which is where other clients retry.
+      var _ = call.call();
+      Throwable failure = catchThrowable(call::call);
+      var _ = call.call();
+
+      assertThat(isMultiplexed ? failure.getCause() : failure)
+          .isInstanceOfSatisfying(
+              RpcException.class, error -> assertThat(error.isOutcomeUnknown()).isTrue());
+      assertThat(deliveryCount).hasValue(3);
+    }
   }
 
   private void registerEcho() {

@@ -24,12 +24,15 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** A gateway with a route cache that may be stale. Each write follows a {@link ReplayProcedure}. */
 final class SimulatedGateway {
   private static final int MAX_ATTEMPTS = 12;
   private static final int MAX_REPLAY_DELAY_MILLIS = 100;
+  private static final Set<Status> INVALID_STATUSES =
+      Set.of(Status.INVALID, Status.STATUS_UNSPECIFIED, Status.UNRECOGNIZED);
 
   /** What the gateway has cached about one resource. */
   private static final class CacheEntry {
@@ -192,6 +195,10 @@ final class SimulatedGateway {
     private void acceptResponse(AccessResponse response) {
       CopyRecord record = response.getRecord();
       loop.recordEvent("gateway", "write " + response.getStatus().name(), request);
+      InvariantViolation.checkInvariant(
+          !INVALID_STATUSES.contains(response.getStatus()),
+          "a valid write was answered as invalid",
+          response);
       if (response.getStatus() == Status.OK || response.getStatus() == Status.FENCED) {
         entry.fence = record.getAttributes().getFence();
       }

@@ -37,9 +37,6 @@ final class SimulatedPieceTransfer {
   private final Set<Integer> sentPieces = new HashSet<>();
   private boolean hasMetFault;
 
-  /** A member whose disk is full relays pieces, but stores none. */
-  private int downloadCount;
-
   SimulatedPieceTransfer(
       EventLoop loop, Network network, TransferFaults faults, List<String> senders) {
     this.loop = loop;
@@ -49,7 +46,7 @@ final class SimulatedPieceTransfer {
   }
 
   void downloadPieces(String member, Runnable onSuccess, Consumer<Kind> onFailure) {
-    downloadCount++;
+    getReceiver(member).isDownloading = true;
     List<Content> results = new ArrayList<>();
     Runnable reportResults =
         () -> {
@@ -92,9 +89,7 @@ final class SimulatedPieceTransfer {
 
   private void requestFromSender(String sender, int pieceIndex, Consumer<Content> onContent) {
     checkInvariant(
-        sentPieces.add(pieceIndex) || hasMetFault || downloadCount < MEMBERS.size(),
-        "the source sent a piece twice",
-        pieceIndex);
+        sentPieces.add(pieceIndex) || hasMetFault, "the source sent a piece twice", pieceIndex);
     boolean isCorrupt = faults.isCorrupt(sender, pieceIndex);
     hasMetFault |= isCorrupt;
     sendRequest(
@@ -124,6 +119,9 @@ final class SimulatedPieceTransfer {
     private final PieceRouter<Integer> origins;
     private final SenderSelector selector = new SenderSelector();
     private final Map<Integer, Load> cache = new HashMap<>();
+
+    /** A member with a full disk or a retained replica relays pieces, but stores none. */
+    private boolean isDownloading;
 
     Receiver(String member) {
       this.member = member;
@@ -170,6 +168,7 @@ final class SimulatedPieceTransfer {
       private final int pieceIndex;
       private final PieceRouter<Integer>.Search search;
       private final List<Consumer<Content>> readers = new ArrayList<>();
+      private boolean isFromSource;
       private @Nullable Content result;
       private @Nullable Receiver awaitedRelay;
 
@@ -212,6 +211,7 @@ final class SimulatedPieceTransfer {
       }
 
       private void requestFromAnySender(List<String> candidates) {
+        isFromSource = true;
         long startNanos = loop.getTimeNanos();
         String sender = selector.beginRequest(candidates, pieceIndex, startNanos);
         requestFromSender(
@@ -242,6 +242,9 @@ final class SimulatedPieceTransfer {
         result = content;
         if (content == Content.UNAVAILABLE || network.drawFault(0.3)) {
           cache.remove(pieceIndex);
+          if (!isDownloading && isFromSource) {
+            sentPieces.remove(pieceIndex);
+          }
         }
         readers.forEach(reader -> reader.accept(content));
       }

@@ -120,6 +120,7 @@ final class CommonFaultTest extends RecoveryTestBase {
   void differentDamageIsPatchedBetweenMembersThatMergedDifferently() throws IOException {
     TestResource repository = createResource(Kind.REPOSITORY, source, 100);
     String movePath = moveResource(repository);
+    awaitCompleteReplicas(repository, destination);
     List<Path> replicas = new ArrayList<>();
     for (String nodeId : destination.getMemberIds()) {
       replicas.add(locateReplica(repository, nodeId));
@@ -133,6 +134,9 @@ final class CommonFaultTest extends RecoveryTestBase {
       waitUntil(nodeId + " has flushed", () -> repository.isReplicaComplete(replica));
     }
     awaitCompleteReplicas(repository, destination);
+    // Neither the log nor the old copy may repair a replica, and no member is intact.
+    destination.awaitTruncation();
+    source.setFailpoint("storage.serveSnapshot", Action.THROW);
     List<Long> packSizes = new ArrayList<>();
     for (int index = 0; index < replicas.size(); index++) {
       packSizes.add(Files.size(TestRepository.findLargestPack(replicas.get(index))));
@@ -143,6 +147,11 @@ final class CommonFaultTest extends RecoveryTestBase {
     sweepOldCopy(movePath, "COMPLETED");
 
     repository.assertContent();
+    StringBuilder logs = new StringBuilder();
+    for (String nodeId : destination.getMemberIds()) {
+      logs.append(readLog(nodeId));
+    }
+    assertThat(logs).contains("from the other members");
   }
 
   @ParameterizedTest

@@ -49,12 +49,18 @@ class DelayedRequestTest extends ScheduleTestBase {
     }
   }
 
+  private enum Transport {
+    STREAMED_PUSH,
+    MULTIPLEXED_PUSH,
+    BLOCK_WRITE
+  }
+
   private final Map<TestResource, String> finalNamespaces = new ConcurrentHashMap<>();
 
   /** Each schedule that holds a link has its own gateway. An election would end a pause early. */
   @Override
   ClusterSpec createSpec(Settings settings) {
-    return new ClusterSpec(2, 5, 1, 3, settings.with("log.leaderTimeout", "10s"));
+    return new ClusterSpec(2, 6, 1, 3, settings.with("log.leaderTimeout", "10s"));
   }
 
   @TestFactory
@@ -86,15 +92,19 @@ class DelayedRequestTest extends ScheduleTestBase {
     tests.add(
         Tasks.startTest(
             "push delayed in the network across A_TO_B",
-            () -> delayWriteInNetwork(Kind.REPOSITORY, RouteChange.A_TO_B, 2)));
+            () -> delayWriteInNetwork(Transport.STREAMED_PUSH, RouteChange.A_TO_B, 2)));
     tests.add(
         Tasks.startTest(
             "push delayed in the network across A_TO_B_TO_A",
-            () -> delayWriteInNetwork(Kind.REPOSITORY, RouteChange.A_TO_B_TO_A, 3)));
+            () -> delayWriteInNetwork(Transport.STREAMED_PUSH, RouteChange.A_TO_B_TO_A, 3)));
+    tests.add(
+        Tasks.startTest(
+            "multiplexed push delayed in the network across A_TO_B_TO_A",
+            () -> delayWriteInNetwork(Transport.MULTIPLEXED_PUSH, RouteChange.A_TO_B_TO_A, 5)));
     tests.add(
         Tasks.startTest(
             "block write delayed in the network across A_TO_B_TO_A",
-            () -> delayWriteInNetwork(Kind.VOLUME, RouteChange.A_TO_B_TO_A, 4)));
+            () -> delayWriteInNetwork(Transport.BLOCK_WRITE, RouteChange.A_TO_B_TO_A, 4)));
     tests.add(
         DynamicTest.dynamicTest(
             "every old copy still matches its sealed digest", this::reclaimOldCopies));
@@ -163,17 +173,22 @@ class DelayedRequestTest extends ScheduleTestBase {
   }
 
   /** The request's bytes stay queued in the proxy after the gateway has abandoned the attempt. */
-  private void delayWriteInNetwork(Kind kind, RouteChange change, int gatewayIndex)
+  private void delayWriteInNetwork(Transport transport, RouteChange change, int gatewayIndex)
       throws IOException {
-    TestResource resource = createResource(kind);
+    TestResource resource =
+        createResource(transport == Transport.BLOCK_WRITE ? Kind.VOLUME : Kind.REPOSITORY);
     ScriptedMove move = new ScriptedMove(cluster, resource);
     List<String> gatewayIds = List.of(cluster.getGatewayId(gatewayIndex));
     int key = resource.allocateKey();
+    Optional<Breakpoint> blockedRead =
+        transport == Transport.MULTIPLEXED_PUSH
+            ? Optional.of(startBlockedRead(gatewayIndex))
+            : Optional.empty();
     try (ResourceConnection connection = resource.connectWriter(gatewayIndex)) {
       // The gateway learns the source's leader and version from this write.
       resource.writeKey(connection, resource.allocateKey());
-      if (connection instanceof RepositoryConnection repository) {
-        // After the failpoint, a multiplexed push may wait for a ping and never enter the network.
+      if (transport == Transport.STREAMED_PUSH
+          && connection instanceof RepositoryConnection repository) {
         repository.enableChunkedPushes();
       }
       Breakpoint send = cluster.armFailpoint(gatewayIds, "gateway.before-send", Action.BLOCK);
@@ -200,10 +215,31 @@ class DelayedRequestTest extends ScheduleTestBase {
     faults.getNetwork().healLinks(gatewayIds, faults.getMemberIds(SOURCE));
     arrival.awaitReached();
     arrival.releaseThreads();
+    if (blockedRead.isPresent()) {
+      blockedRead.get().releaseThreads();
+    }
 
     assertThat(readOldCopy(resource)).isEqualTo(oldCopy);
     resource.assertContent();
     assertThat(readCurrentVersion(resource, change)).isEqualTo(version);
+  }
+
+  /**
+   * Makes the source's leader send keepalives on the gateway's multiplexed connection. Without them
+   * the gateway would not send a push on a silent link, or would close the connection behind it.
+   */
+  private Breakpoint startBlockedRead(int gatewayIndex) throws IOException {
+    TestResource resource = createResource(Kind.REPOSITORY);
+    Breakpoint read = cluster.blockNamespace(SOURCE, "storage.admitRead", resource);
+    var _ =
+        Tasks.startCall(
+            () -> {
+              try (ResourceConnection connection = resource.connectReader(gatewayIndex)) {
+                return connection.readValues(0);
+              }
+            });
+    read.awaitReached();
+    return read;
   }
 
   /**

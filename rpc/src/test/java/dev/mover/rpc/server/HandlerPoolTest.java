@@ -47,7 +47,11 @@ class HandlerPoolTest {
     assertThat(submitTask("a", 5250)).isTrue();
     assertThat(submitTask("a", 1)).isFalse();
     assertThat(submitTask("b", 1750)).isTrue();
-    assertThat(submitTask("c", 100)).isFalse();
+    // Only the headroom of 1,000 bytes is left. A key may take a sixteenth of three quarters of it.
+    assertThat(submitTask("b", 1)).isFalse();
+    assertThat(submitTask("c", 47)).isFalse();
+    assertThat(submitTask("c", 46)).isTrue();
+    assertThat(submitTask("c", 1)).isFalse();
   }
 
   private boolean submitTask(String key, int sizeBytes) {

@@ -200,7 +200,7 @@ which was run on both builds. Each result is from one run.
 | A drain and a removal need evidence | `NamespaceRemovalTest` | COMPLETED beside an unrecorded replica |
 | `directory rebuild`, `namespace declare-lost`, `node add` | `DirectoryRebuildTest`, `ErasedNamespaceTest`, `RedundancyTest` | No such commands |
 | A group of one member receives copies | `RedundancyTest` | The creation is not refused |
-| `node replace` removes the old member too early | `RedundancyTest`, `MembershipTest` | **Not shown.** Both need a new call, and the fault was found by reading |
+| `node replace` removes the old member too early | `RedundancyTest`, `MembershipTest` | Both need a new call, so a [port](#cases-that-were-shown-later) was run: the old member is removed while the new one's restore is blocked |
 | A damaged pack on the leader | `DamagedCloneTest`, `DamagedLeaderTest` | The clone fails for 2 of 5 kinds of damage; a volume read gets `EIO` |
 | A destination damaged before `Seal`; different damage on each member | `CommonFaultTest` | The old copy is not swept within the wait |
 | A slow clone blocks a repair | `DamagedLeaderTest` | No repair within the wait |
@@ -211,10 +211,17 @@ which was run on both builds. Each result is from one run.
 | The duration `1M` | `QuantitiesTest` | Script fails |
 | qcow2 as raw; `--overwrite` of an attached volume | `ClientProtocolAcceptanceTest` | Script fails, and the test at its first refusal |
 | A nested repository, LFS pointers, the dry run | `RepositoryImportTest` | Five scripts fail |
-| Linked work trees; a mistyped `set-head` | `RepositoryImportTest` | Not run |
+| Linked work trees; a mistyped `set-head` | `RepositoryImportTest` | Its three tests fail: the main work tree's `refs/bisect` is imported in place of the linked one's `refs/worktree`, HEAD is wrong with reftables, and `set-head` exits with 0 |
 | Details of the git protocol | `ProtocolDetailsTest`, `GitServiceTest` | Script fails |
-| Content in a removed namespace's log | `NamespaceRemovalTest` | Not shown: the test fails earlier |
+| Content in a removed namespace's log | `NamespaceRemovalTest` | The test fails earlier; in a [port](#cases-that-were-shown-later), files of the removed namespace hold a pushed ref name |
 | A name is free while a replica remains | `ReplicaUnlinkTest` | Fails in 2 of 2 variants |
+
+### Cases that were shown later
+
+Another model compiled tests in a checkout of 006c4ee and ran each once. The three import tests were copied unchanged.
+The port for `node replace` blocks the learner at `storage.apply.CREATE`, lets a move land, and then blocks it at `storage.beforeRestore` instead.
+Ten seconds later the old member was no voter at 006c4ee, and still was one in today's build. The port for `namespace remove` omits
+the refusals that come first in `NamespaceRemovalTest`, and searches the data directories for `refs/heads/`.
 
 ### Further faults
 
@@ -244,3 +251,55 @@ No loss was found by reading `namespace remove`, the erasure of logs, the rebuil
 | A reconnect beside a stopped NBD write | It no longer requires an immediate close, but completes the stale write and requires that it has no effect |
 | `AuthorizationAcceptanceTest` | As strict, with one more route |
 | A flush without free memory, in `MaintenanceTest` | Weaker: it left the pool's headroom free. Corrected |
+
+## Known weaknesses, and a second check of changed tests
+
+A model that had written none of this code fixed these. Each test was first run without its fix, once, and failed.
+
+| Weakness | Fix | Test |
+|---|---|---|
+| The read-back used the page cache for packs under 512 KiB, refs, and a volume's hashes, sums and state. A volume's data was read directly | [Drop and reread](read-back.md) | `RestoreTest`, `VolumeCopyStoreTest` |
+| Partitioned members acknowledged writes after `declare-lost` | [The gateways are fenced](lost-groups.md#members-that-are-only-cut-off) | `PartitionedNamespaceTest` |
+| An old replica was unlinked under another program's writable descriptor | [A read lease](unlink-recheck.md#open-descriptors) | `ReplicaUnlinkTest` |
+| An erased directory never formed again after `node replace` | [It forms from `directoryAddresses`](lost-groups.md#an-erased-directory-after-a-replacement) | `DirectoryRebuildTest` |
+
+### No request is resent
+
+At-most-once needs two things from the transport: an attempt arrives at most once, and a status that claims no effect is true. Reading found no fault.
+
+| Place | Finding |
+|---|---|
+| `ConnectionPool` | It reconnects only after a failed ping, before the request is written |
+| `RpcClient.callMultiplexed` | It loops only if the channel was closed and has not taken the call |
+| `MultiplexedChannel`, `FrameQueue` | A call is either held or sent, under one monitor. Only a held one fails as UNREACHABLE. A failed write closes the connection |
+| `GroupClient.call` | It does resend, and no write uses it |
+| `WriteService`, `WriteBatch`, `ProposalQueue` | An appended entry fails only with an unknown outcome. RETRY precedes the proposal or follows its rejection |
+
+`MultiplexedCallTest` now counts deliveries across a closed connection. `DelayedRequestTest` delays a multiplexed push for 25 s across two moves;
+a blocked read keeps that connection alive, because the gateway sends nothing on a silent one. Both passed without a change to the product.
+
+### The simulator's exemptions
+
+They were committed with the code that needed them, so each was removed in turn and seeds 1 to 100 were run.
+
+| Seeds | Exemption | Finding |
+|---|---|---|
+| 2, 14, 67; 17 in all | A duplicated attempt counts as an unknown outcome | Correct, given the audit above. The write is still duplicated, and must apply once |
+| 7; 4 in all | A destination may be ahead of a sealed source | Correct: a stale round reads replicas that were activated. An unsealed source is still checked |
+| 78 | Any piece may be sent twice while some member does not download | Too broad. Now only a piece that such a member fetched and then evicted |
+
+The same commit dropped the check that no valid write is answered with INVALID. It is restored.
+
+### Other tests
+
+| Test | Finding |
+|---|---|
+| `HandlerPoolTest` | It refused 100 bytes where it had refused 1, because of the pool's headroom. It now asserts the exact bound: 46 bytes fit and 47 do not |
+| Different damage on each member, in `CommonFaultTest` | The old copy or the log could have repaired it. Both are excluded now |
+| The convergence tests | They accepted "cannot converge" from a move that converged, and no longer do |
+| `CutOffGatewayTest` | Changed with the fix above, so it awaits another check: the operator now first removes the gateway that is cut off. Its assertions are unchanged |
+
+The warning flapped in all three moves that cannot converge, in one traced run. For 8 MiB under 1 MiB/s it was on for 16 s of each cycle of
+about 50 s, because any shrinking pass cleared it, and every repeated restore has one. It now lasts until the copy has gained for twice its longest pass,
+or its bandwidth is raised. The two moves that converge showed no warning in that run. By reading, four reductions gave one even if the writers kept to each limit
+and only the copy had slowed; they must now exceed it twofold, or be at the lowest limit.

@@ -30,9 +30,28 @@ it becomes lost when an established namespace returns.
 At first a restarted member waited 3 s for the directory's verdict and then served, so that no restart depended on the
 directory. Returning disks and a gateway that were both cut off from the directory could then acknowledge a push to a copy
 that had been given up. Now a member serves clients only with a verdict, which it also takes from another member. A rolling
-restart therefore needs no directory, and a restart of all members at once does (`CutOffGatewayTest`). Members that never
-stopped still serve a gateway on their side of a partition. Only a lease would prevent that, and it would stop every
-namespace during an outage of the directory.
+restart therefore needs no directory, and a restart of all members at once does (`CutOffGatewayTest`).
+
+## Members that are only cut off
+
+Members that never stopped cannot tell a partition from an outage of the directory, and kept acknowledging writes after the declaration.
+
+| Option | Result |
+|---|---|
+| A lease from the directory | Rejected: it stops every namespace during an outage of the directory |
+| A flag that says that the members have stopped | Rejected: lost hosts are silent too, so operators would always pass it |
+| Every gateway confirms that it no longer uses the namespace | Chosen: a write needs a gateway, and gateways can be listed |
+
+Heartbeats expire, so the directory's log registers each gateway, and only `node remove` unregisters one. The confirmation is needed even from a
+connected gateway, because a PENDING resource keeps its route. Not covered: a gateway that was cut off before its first heartbeat was committed, or
+since before a rebuild; an operator who removes one that still runs; and a request that was sent before the confirmation.
+
+## An erased directory after a replacement
+
+An empty group forms only when all of its `peers` answer, and a replaced one never does. Rewriting `peers` in `cluster configure` was rejected: with
+three replacements planned at once, the new nodes would know no old member. `directoryAddresses` already lists the current members, so an empty
+directory forms from those, provided that they are as many as its peers and include the node itself. It still adopts the group of any peer.
+A directory that was left with two members by `node remove` still needs an edit of `peers`. So does a namespace that should form again on erased disks.
 
 ## Recovering from an old copy
 

@@ -15,6 +15,7 @@ import dev.mover.protocol.ListChangedRoutesRequest;
 import dev.mover.protocol.ListChangedRoutesResponse;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.protocol.RouteChanges;
 import dev.mover.protocol.directory.DirectoryCommands;
 import dev.mover.protocol.directory.DirectoryStateMachine;
@@ -34,6 +35,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -277,10 +280,15 @@ final class DirectoryService implements Closeable {
   }
 
   private ClusterView getClusterView() throws IOException {
+    List<NamespaceStatus> namespaces = listNamespaces();
+    List<NodeHeartbeat> gateways = heartbeats.listNodes(NodeRole.GATEWAY);
+    Set<String> silentGatewayIds = new TreeSet<>(store.read(DirectoryStateMachine::listGatewayIds));
+    gateways.forEach(gateway -> silentGatewayIds.remove(gateway.getNode().getNodeId()));
     return ClusterView.newBuilder()
-        .addAllNamespaces(listNamespaces())
+        .addAllNamespaces(namespaces)
         .addAllCoordinators(heartbeats.listNodes(NodeRole.COORDINATOR))
-        .addAllGateways(heartbeats.listNodes(NodeRole.GATEWAY))
+        .addAllGateways(gateways)
+        .addAllSilentGatewayIds(silentGatewayIds)
         .addAllDirectoryMembers(log.getStatus().members())
         .setDirectoryVoterCount(log.getStatus().voterCount())
         .setDirectoryConfiguredReplicaCount(log.getStatus().configuredReplicaCount())

@@ -12,6 +12,7 @@ import dev.mover.protocol.StorageReport;
 import dev.mover.protocol.directory.DirectoryStateMachine;
 import dev.mover.replication.ReplicatedLog;
 import dev.mover.rpc.RpcException;
+import dev.mover.runtime.config.NodeRole;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -94,7 +95,21 @@ final class IncarnationService {
     if (isServing()) {
       response.setDirectoryId(store.read(DirectoryStateMachine::getPosition).getDirectoryId());
     }
+    if (heartbeat.getRole().equals(NodeRole.GATEWAY.toString())) {
+      registerGateway(heartbeat.getNode().getNodeId());
+    }
     return response.build();
+  }
+
+  /** A declaration of loss must also account for the gateways that are cut off. */
+  private void registerGateway(String nodeId) throws IOException {
+    if (log.getStatus().featureLevel() > FeatureLevel.BASELINE
+        && isServing()
+        && !store.read(state -> state.isGatewayRegistered(nodeId))) {
+      executor.executeCommand(
+          DirectoryCommand.newBuilder()
+              .setRegisterGateway(DirectoryCommand.Gateway.newBuilder().setNodeId(nodeId)));
+    }
   }
 
   private IncarnationVerdict registerNamespace(StorageReport report) throws IOException {

@@ -83,17 +83,37 @@ public final class Topology implements NamespaceLocator, Closeable {
             });
   }
 
-  private void mergeRecords(ClusterView latest) {
+  private synchronized void mergeRecords(ClusterView latest) {
     for (NamespaceStatus status : latest.getNamespacesList()) {
-      records.merge(
-          status.getRecord().getName(),
-          status.getRecord(),
-          (known, received) ->
-              received.getMembershipIndex() >= known.getMembershipIndex()
-                      || !received.getIncarnationId().equals(known.getIncarnationId())
-                  ? received
-                  : known);
+      NamespaceRecord received = status.getRecord();
+      NamespaceRecord known = records.get(received.getName());
+      if (known == null) {
+        records.put(received.getName(), received);
+      } else if (received.getIncarnationId().equals(known.getIncarnationId())) {
+        // Concurrent refreshes end in any order, and a declaration of loss is final.
+        if (received.getMembershipIndex() >= known.getMembershipIndex()
+            && (isDeclaredLost(received) || !isDeclaredLost(known))) {
+          records.put(received.getName(), received);
+        }
+      } else if (!known.getFencedIncarnationIdsList().contains(received.getIncarnationId())) {
+        // The presumed leader belongs to the previous incarnation, which may still run.
+        clients.remove(received.getName());
+        records.put(received.getName(), received);
+      }
     }
+  }
+
+  private static boolean isDeclaredLost(NamespaceRecord namespace) {
+    return namespace.getCondition() == NamespaceRecord.Condition.DECLARED_LOST;
+  }
+
+  @Override
+  public boolean isDeclaredLost(String namespace) {
+    return isDeclaredLost(records.getOrDefault(namespace, NamespaceRecord.getDefaultInstance()));
+  }
+
+  public List<String> listDeclaredLostNamespaces() {
+    return records.keySet().stream().filter(this::isDeclaredLost).toList();
   }
 
   /** Returns the namespaces of {@code cluster}, after asking the members of the selected ones. */

@@ -150,7 +150,7 @@ public final class GatewayNode implements Closeable {
                 settings.get(Settings.GATEWAY_SHUTDOWN_DELAY),
                 settings.get(Settings.GATEWAY_SHUTDOWN_TIMEOUT)));
     startWarmup(warmup, httpAddress);
-    startHeartbeats(directory, httpAddress);
+    startHeartbeats(directory, topology, httpAddress);
     RepositoryRenamer renamer = new RepositoryRenamer(directory, router);
     PeriodicTask renames =
         PeriodicTask.start(
@@ -190,7 +190,7 @@ public final class GatewayNode implements Closeable {
         settings.get(Settings.GATEWAY_MAX_REQUESTS));
   }
 
-  private void startHeartbeats(DirectoryClient directory, String httpAddress) {
+  private void startHeartbeats(DirectoryClient directory, Topology topology, String httpAddress) {
     NodeHeartbeat heartbeat =
         NodeHeartbeat.newBuilder()
             .setNode(
@@ -203,7 +203,13 @@ public final class GatewayNode implements Closeable {
     components
         .register(
             PeriodicTask.start(
-                "gateway-heartbeat", HEARTBEAT_INTERVAL, () -> directory.sendHeartbeat(heartbeat)))
+                "gateway-heartbeat",
+                HEARTBEAT_INTERVAL,
+                () ->
+                    directory.sendHeartbeat(
+                        heartbeat.toBuilder()
+                            .addAllDeclaredLostNamespaces(topology.listDeclaredLostNamespaces())
+                            .build())))
         .trigger();
   }
 }

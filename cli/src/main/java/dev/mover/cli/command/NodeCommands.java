@@ -123,7 +123,7 @@ final class NodeCommands extends CommandSupport {
   @Command(
       name = "remove",
       description =
-          "Remove a storage or directory node from its group, or abandon its addition. Its files are kept.")
+          "Remove a storage or directory node from its group, abandon its addition, or unregister a stopped gateway. Its files are kept.")
   void removeNode(@Parameters(paramLabel = "ID") String id) throws IOException {
     try {
       connect().post(getPath(id) + "/remove");

@@ -71,6 +71,8 @@ final class CutOffGatewayTest extends RecoveryTestBase {
     GatewayClient connected =
         new GatewayClient(
             cluster.getCluster().getGatewayUrls().getLast().toString(), gateway.token());
+    // The operator wrongly states that the gateway has stopped.
+    connected.postJson("/nodes/" + listFirstGateway().getFirst() + "/remove", Map.of());
     assertThat(connected.postJson(DECLARATION_PATH, CONSENT).get("recoveredCount").asInt())
         .isEqualTo(1);
 

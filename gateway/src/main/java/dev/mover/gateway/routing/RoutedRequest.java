@@ -203,6 +203,12 @@ final class RoutedRequest {
 
   /** Updates the presumed leader before the result completes, and so before the next attempt. */
   private CompletableFuture<Answer> sendToLeader(AttemptSender sender) throws RpcException {
+    String namespace = procedure.getRoute().getNamespace();
+    if (context.namespaces().isDeclaredLost(namespace)) {
+      // Members that are cut off from the directory would still acknowledge the request.
+      throw new RpcException(
+          RpcException.Status.LOST, "namespace " + namespace + " is declared lost");
+    }
     GroupClient group = getGroupClient();
     String address = group.getLeaderAddress();
     long storageTimeMillis = System.currentTimeMillis() + clockOffsetMillis;

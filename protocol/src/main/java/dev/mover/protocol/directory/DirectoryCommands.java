@@ -24,6 +24,7 @@ public final class DirectoryCommands {
           BEGIN_REMOVAL,
           DECLARE_LOST,
           FINISH_REMOVAL,
+          REMOVE_GATEWAY,
           RECORD_EVENT,
           RECORD_SWEEP ->
           true;
@@ -41,6 +42,7 @@ public final class DirectoryCommands {
           RECORD_DELETED,
           RECORD_DIVERGED,
           REGISTER_NAMESPACE,
+          REGISTER_GATEWAY,
           RECOVER_RESOURCE,
           DROP_LOST_COPIES,
           REVOKE_TOKEN,

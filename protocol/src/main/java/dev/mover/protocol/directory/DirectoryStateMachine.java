@@ -103,6 +103,14 @@ public final class DirectoryStateMachine {
     return !tables.namespaces.listAfter("", 1).isEmpty();
   }
 
+  public boolean isGatewayRegistered(String nodeId) {
+    return tables.gateways.contains(nodeId);
+  }
+
+  public List<String> listGatewayIds() {
+    return tables.gateways.listAll("");
+  }
+
   /** Returns the evidence that this directory has lost its state, until it is rebuilt. */
   public Optional<String> findLoss() {
     return incarnations.findLoss();
@@ -175,6 +183,15 @@ public final class DirectoryStateMachine {
       case RECOVER_RESOURCE -> removals.recoverResource(command);
       case DROP_LOST_COPIES -> removals.dropLostCopies(command);
       case FINISH_REMOVAL -> removals.finishRemoval(command);
+      case REGISTER_GATEWAY -> {
+        String nodeId = command.getRegisterGateway().getNodeId();
+        tables.gateways.put(nodeId, nodeId);
+      }
+      case REMOVE_GATEWAY -> {
+        String nodeId = command.getRemoveGateway().getNodeId();
+        tables.gateways.delete(nodeId);
+        tables.appendEvent(command, "node.remove", nodeId, "");
+      }
       case REVOKE_TOKEN -> revokeToken(command);
       case RECORD_EVENT -> {
         AuditEvent event = command.getRecordEvent();

@@ -44,6 +44,9 @@ final class DirectoryTables {
   /** By namespace and resource id. */
   final Table<DrainFailure> drainFailures;
 
+  /** The node id of each gateway that has sent a heartbeat and was not removed, by node id. */
+  final Table<String> gateways;
+
   final Table<TokenRevocation> revocations;
   final Table<AuditEvent> events;
   final Table<SweepRecord> sweeps;
@@ -83,6 +86,7 @@ final class DirectoryTables {
     drainNamespaces = Table.ofStrings(store, "drain-namespace");
     drainTargets = Table.ofStrings(store, "drain-target");
     drainFailures = Table.ofMessages(store, "drain-failure", DrainFailure.parser());
+    gateways = Table.ofStrings(store, "gateway");
     revocations = Table.ofMessages(store, "revocation", TokenRevocation.parser());
     events = Table.ofMessages(store, "event", AuditEvent.parser());
     sweeps = Table.ofMessages(store, "sweep", SweepRecord.parser());

@@ -48,6 +48,8 @@ final class ResultBuilder {
       case RESTORE_RESOURCE -> addResource(command.getRestoreResource().getResource().getId());
       case BEGIN_REBUILD,
           FINISH_REBUILD,
+          REGISTER_GATEWAY,
+          REMOVE_GATEWAY,
           REVOKE_TOKEN,
           RECORD_EVENT,
           RECORD_SWEEP,

@@ -11,4 +11,9 @@ public interface NamespaceLocator {
 
   /** Returns the shared client that tracks the leader of {@code namespace}. */
   GroupClient getClient(String namespace);
+
+  /** Returns whether the members of {@code namespace} must get no client request. Never blocks. */
+  default boolean isDeclaredLost(String namespace) {
+    return false;
+  }
 }

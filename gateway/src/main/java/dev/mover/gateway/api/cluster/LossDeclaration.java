@@ -64,6 +64,8 @@ record LossDeclaration(
   LossView declareLoss(boolean skipUnreadableCopies) throws IOException {
     checkGone();
     checkCoordinators();
+    GatewayFence gateways = new GatewayFence(directory, namespace.getName());
+    gateways.checkGateways();
     // A move that the fence aborts takes its resource out of the second listing.
     Map<String, ResourceRecord> resources = listResources();
     DirectoryCalls.executeOrThrow(
@@ -74,6 +76,7 @@ record LossDeclaration(
                 DirectoryCommand.FenceNamespace.newBuilder()
                     .setNamespace(namespace.getName())
                     .setIncarnationId(namespace.getIncarnationId())));
+    gateways.awaitConfirmations();
     resources.putAll(listResources());
     LostResourceSettler settler = createSettler();
     LossView report =

@@ -12,6 +12,8 @@ import dev.mover.gateway.api.request.LongPoll;
 import dev.mover.gateway.api.request.Page;
 import dev.mover.gateway.api.request.Parameters;
 import dev.mover.gateway.http.HttpError;
+import dev.mover.protocol.ClusterView;
+import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.NamespaceStatus;
@@ -33,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -120,11 +123,40 @@ public final class NodeRoutes {
 
   private Map<String, String> removeNode(ApiRequest request) throws IOException {
     String nodeId = request.pathVariable();
+    if (tryRemoveGateway(request)) {
+      return Map.of("id", nodeId);
+    }
     RemoveMemberRequest removal = RemoveMemberRequest.newBuilder().setNodeId(nodeId).build();
     findMember(nodeId).group().call(GroupMethods.REMOVE_MEMBER, removal, CALL_TIMEOUT);
     DirectoryCalls.recordCompletedAction(directory, request, "node.remove", nodeId, "");
     awaitRegistration(nodeId, false);
     return Map.of("id", nodeId);
+  }
+
+  /** Records that a gateway has stopped. Returns false if the node is not a registered gateway. */
+  private boolean tryRemoveGateway(ApiRequest request) throws IOException {
+    String nodeId = request.pathVariable();
+    Predicate<ClusterView> isRunning =
+        cluster ->
+            cluster.getGatewaysList().stream()
+                .anyMatch(gateway -> gateway.getNode().getNodeId().equals(nodeId));
+    if (findStorageMember(nodeId).isPresent()) {
+      return false; // Its removal works without the directory.
+    }
+    ClusterView view =
+        LongPoll.waitUntil(REGISTRATION_TIMEOUT, directory::getClusterView, isRunning.negate());
+    if (isRunning.test(view)) {
+      throw HttpError.refused("gateway " + nodeId + " is running; stop it first");
+    }
+    if (!view.getSilentGatewayIdsList().contains(nodeId)) {
+      return false;
+    }
+    DirectoryCalls.executeOrThrow(
+        directory,
+        request
+            .createCommand()
+            .setRemoveGateway(DirectoryCommand.Gateway.newBuilder().setNodeId(nodeId)));
+    return true;
   }
 
   private Map<String, String> addStorageNode(ApiRequest request) throws IOException {

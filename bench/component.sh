@@ -6,7 +6,7 @@ export LC_ALL=C.UTF-8
 
 exit_with_usage() {
   echo "usage: component.sh directory NEW_DIRECTORY RESOURCE_COUNT" >&2
-  echo "       component.sh replication NEW_DIRECTORY {load|stall|failover|catch-up|idle}..." >&2
+  echo "       component.sh replication NEW_DIRECTORY {load|stall|failover|catch-up|idle|latency}..." >&2
   exit 2
 }
 

@@ -1,5 +1,7 @@
 package dev.mover.replication;
 
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.ListValue;
 import com.google.protobuf.StringValue;
@@ -28,7 +30,7 @@ import java.util.stream.LongStream;
  * generator.
  */
 final class BenchmarkNode implements ReplicatedStateMachine<Long> {
-  /** The request holds the client count, the command size (0 for reads) and the duration in ms. */
+  /** The request holds the client count, the command size (0 for reads), the duration in ms, and the upper bound in ms of a random pause after each request. */
   static final RpcMethod<ListValue, StringValue> RUN_LOAD =
       new RpcMethod<>("benchmark.runLoad", ListValue.parser(), StringValue.parser());
 
@@ -59,7 +61,7 @@ final class BenchmarkNode implements ReplicatedStateMachine<Long> {
                       log,
                       (int) request.getValues(0).getNumberValue(),
                       (int) request.getValues(1).getNumberValue(),
-                      (long) request.getValues(2).getNumberValue())));
+                      (long) request.getValues(2).getNumberValue(), (long) request.getValues(3).getNumberValue())));
       System.in.transferTo(OutputStream.nullOutputStream());
     }
   }
@@ -88,10 +90,11 @@ final class BenchmarkNode implements ReplicatedStateMachine<Long> {
   }
 
   private static String runLoad(
-      ReplicatedLog<Long> log, int clientCount, int sizeBytes, long durationMillis)
+      ReplicatedLog<Long> log, int clientCount, int sizeBytes, long durationMillis, long maxPauseMillis)
       throws IOException {
     ByteString command = ByteString.copyFrom(new byte[sizeBytes]);
     Queue<long[]> samples = new ConcurrentLinkedQueue<>();
+    long startIndex = log.awaitReadIndex();
     long startNanos = System.nanoTime();
     ParallelTasks.runAll(
         IntStream.range(0, clientCount).boxed().toList(),
@@ -103,18 +106,19 @@ final class BenchmarkNode implements ReplicatedStateMachine<Long> {
               nowNanos = System.nanoTime()) {
             var _ = sizeBytes == 0 ? log.awaitReadIndex() : log.proposeDeferrable(command);
             latencies.add(System.nanoTime() - nowNanos);
+            LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(maxPauseMillis * 1_000_000 + 1));
           }
           samples.add(latencies.build().toArray());
         });
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     long[] nanos = samples.stream().flatMapToLong(Arrays::stream).sorted().toArray();
-    return "%.0f/s, %.0f MB/s, p50 %.2f ms, p99 %.2f ms, max %.0f ms, term %d"
+    return "%.0f/s, %.0f MB/s, p50 %.2f ms, p99 %.2f ms, max %.0f ms, %.2f entries each, term %d"
         .formatted(
             nanos.length / seconds,
             nanos.length / seconds * sizeBytes / 1e6,
             nanos[nanos.length / 2] / 1e6,
             nanos[(int) (nanos.length * 0.99)] / 1e6,
             nanos[nanos.length - 1] / 1e6,
-            log.getStatus().term());
+            (double) (log.awaitReadIndex() - startIndex) / nanos.length, log.getStatus().term());
   }
 }

@@ -30,28 +30,32 @@ import java.util.stream.IntStream;
 /**
  * Measures three member processes with 512 MB heaps. The arguments are an empty scratch directory
  * and any of the phases {@code load}, {@code stall}, {@code failover}, {@code catch-up}, {@code
- * idle}.
+ * idle}, {@code latency}. If {@code latency} is among them, the links have a round trip of 6 ms.
  */
 final class LogBenchmark {
   private final Path directory;
   private final RpcClient client;
   private final List<NodeConfig.Peer> peers = new ArrayList<>();
+  private final List<String> listenAddresses = new ArrayList<>();
   private final Map<Integer, Process> processes = new TreeMap<>();
 
-  private LogBenchmark(Path directory) throws IOException {
+  private LogBenchmark(Path directory, boolean delayLinks) throws IOException {
     this.directory = Files.createDirectories(directory);
     ClusterSecret secret = ClusterSecret.generate();
     secret.save(directory.resolve("secret"));
     client = new RpcClient(secret);
     for (int node = 0; node < 3; node++) {
       try (RpcServer server = RpcServer.start("127.0.0.1:0", secret)) {
-        peers.add(new NodeConfig.Peer("n" + node, server.getAddress()));
+        int port = server.getPort();
+        String address = delayLinks ? new TestLink(() -> port, () -> false, Duration.ofMillis(3)).getAddress() : server.getAddress();
+        listenAddresses.add(server.getAddress());
+        peers.add(new NodeConfig.Peer("n" + node, address));
       }
     }
   }
 
   public static void main(String[] arguments) throws Exception {
-    LogBenchmark benchmark = new LogBenchmark(Path.of(arguments[0]).toAbsolutePath());
+    LogBenchmark benchmark = new LogBenchmark(Path.of(arguments[0]).toAbsolutePath(), List.of(arguments).contains("latency"));
     try {
       for (int node = 0; node < 3; node++) {
         benchmark.startNode(node);
@@ -75,6 +79,7 @@ final class LogBenchmark {
         runLoad("4 writers, 8 MiB", 4, 8 << 20, 2000);
         runLoad("64 readers", 64, 0, 2000);
       }
+      case "latency" -> runLoad("16 writers that pause, 4 KiB", 16, 4096, 3000, 40);
       case "stall" -> {
         measureStall(List.of(waitForLeader(-1)));
         measureStall(List.of(0, 1, 2));
@@ -144,8 +149,12 @@ final class LogBenchmark {
   }
 
   private void runLoad(String label, int clientCount, int sizeBytes, int durationMillis) {
+    runLoad(label, clientCount, sizeBytes, durationMillis, 0);
+  }
+
+  private void runLoad(String label, int clientCount, int sizeBytes, int durationMillis, int maxPauseMillis) {
     ListValue.Builder request = ListValue.newBuilder();
-    IntStream.of(clientCount, sizeBytes, durationMillis)
+    IntStream.of(clientCount, sizeBytes, durationMillis, maxPauseMillis)
         .forEach(value -> request.addValues(Value.newBuilder().setNumberValue(value)));
     try {
       System.out.println(
@@ -211,7 +220,7 @@ final class LogBenchmark {
     NodeConfig.Peer peer = peers.get(node);
     Path configFile = directory.resolve(peer.id() + ".json");
     NodeConfig.builder(peer.id(), NodeRole.DIRECTORY, directory.resolve(peer.id()))
-        .setListenAddress(peer.address())
+        .setListenAddress(listenAddresses.get(node)).setAdvertisedAddress(peer.address())
         .setPeers(peers)
         .setDirectoryAddresses(List.of(peer.address()))
         .setClusterSecretFile(directory.resolve("secret"))

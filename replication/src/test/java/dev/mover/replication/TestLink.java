@@ -1,5 +1,8 @@
 package dev.mover.replication;
 
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import com.google.protobuf.ByteString;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.replication.context.Lifecycle;
 import java.io.Closeable;
@@ -12,13 +15,27 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 
-/** A loopback proxy with a stable address, which can silently hold all traffic. */
+/** A loopback proxy with a stable address, which can delay or silently hold all traffic. */
 final class TestLink implements Closeable {
   private final ServerSocket listener = new ServerSocket(0, 256, InetAddress.getLoopbackAddress());
   private final IntSupplier targetPort;
   private final BooleanSupplier partitioned;
+  private final Duration delay;
+
+  /** Bytes that wait for their delay. An empty chunk ends the stream. */
+  private record Chunk(ByteString content, long dueNanos) {}
+
+  private interface ChunkConsumer {
+    void acceptChunk(Chunk chunk) throws IOException;
+  }
 
   TestLink(IntSupplier targetPort, BooleanSupplier partitioned) throws IOException {
+    this(targetPort, partitioned, Duration.ZERO);
+  }
+
+  /** {@code delay} applies to each direction. */
+  TestLink(IntSupplier targetPort, BooleanSupplier partitioned, Duration delay) throws IOException {
+    this.delay = delay;
     this.targetPort = targetPort;
     this.partitioned = partitioned;
     startThread(
@@ -56,15 +73,42 @@ final class TestLink implements Closeable {
     try (source;
         target) {
       target.setTcpNoDelay(true);
-      byte[] buffer = new byte[64 << 10];
-      InputStream input = source.getInputStream();
-      for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
-        while (partitioned.getAsBoolean() && !listener.isClosed()) {
-          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
-        }
-        target.getOutputStream().write(buffer, 0, count);
+      if (delay.isZero()) {
+        readChunks(source, chunk -> writeChunk(chunk, target));
+        return;
+      }
+      BlockingQueue<Chunk> chunks = new LinkedBlockingQueue<>();
+      startThread(
+          () -> {
+            try {
+              readChunks(source, chunks::add);
+            } finally {
+              chunks.add(new Chunk(ByteString.EMPTY, 0));
+            }
+          });
+      for (Chunk chunk = Uninterruptibles.takeUninterruptibly(chunks);
+          !chunk.content().isEmpty();
+          chunk = Uninterruptibles.takeUninterruptibly(chunks)) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(chunk.dueNanos() - System.nanoTime()));
+        writeChunk(chunk, target);
       }
     }
+  }
+
+  private void readChunks(Socket source, ChunkConsumer consumer) throws IOException {
+    byte[] buffer = new byte[64 << 10];
+    InputStream input = source.getInputStream();
+    for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
+      consumer.acceptChunk(
+          new Chunk(ByteString.copyFrom(buffer, 0, count), System.nanoTime() + delay.toNanos()));
+    }
+  }
+
+  private void writeChunk(Chunk chunk, Socket target) throws IOException {
+    while (partitioned.getAsBoolean() && !listener.isClosed()) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
+    }
+    chunk.content().writeTo(target.getOutputStream());
   }
 
   private static void startThread(Lifecycle.IoAction action) {

@@ -1,7 +1,5 @@
 package dev.mover.replication;
 
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.locks.LockSupport;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.ListValue;
 import com.google.protobuf.StringValue;
@@ -22,6 +20,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -30,7 +30,10 @@ import java.util.stream.LongStream;
  * generator.
  */
 final class BenchmarkNode implements ReplicatedStateMachine<Long> {
-  /** The request holds the client count, the command size (0 for reads), the duration in ms, and the upper bound in ms of a random pause after each request. */
+  /**
+   * The request holds the client count, the command size (0 for reads), the duration in ms, and the
+   * upper bound in ms of a random pause after each request.
+   */
   static final RpcMethod<ListValue, StringValue> RUN_LOAD =
       new RpcMethod<>("benchmark.runLoad", ListValue.parser(), StringValue.parser());
 
@@ -61,7 +64,8 @@ final class BenchmarkNode implements ReplicatedStateMachine<Long> {
                       log,
                       (int) request.getValues(0).getNumberValue(),
                       (int) request.getValues(1).getNumberValue(),
-                      (long) request.getValues(2).getNumberValue(), (long) request.getValues(3).getNumberValue())));
+                      (long) request.getValues(2).getNumberValue(),
+                      (long) request.getValues(3).getNumberValue())));
       System.in.transferTo(OutputStream.nullOutputStream());
     }
   }
@@ -90,7 +94,11 @@ final class BenchmarkNode implements ReplicatedStateMachine<Long> {
   }
 
   private static String runLoad(
-      ReplicatedLog<Long> log, int clientCount, int sizeBytes, long durationMillis, long maxPauseMillis)
+      ReplicatedLog<Long> log,
+      int clientCount,
+      int sizeBytes,
+      long durationMillis,
+      long maxPauseMillis)
       throws IOException {
     ByteString command = ByteString.copyFrom(new byte[sizeBytes]);
     Queue<long[]> samples = new ConcurrentLinkedQueue<>();
@@ -106,7 +114,8 @@ final class BenchmarkNode implements ReplicatedStateMachine<Long> {
               nowNanos = System.nanoTime()) {
             var _ = sizeBytes == 0 ? log.awaitReadIndex() : log.proposeDeferrable(command);
             latencies.add(System.nanoTime() - nowNanos);
-            LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(maxPauseMillis * 1_000_000 + 1));
+            LockSupport.parkNanos(
+                ThreadLocalRandom.current().nextLong(maxPauseMillis * 1_000_000 + 1));
           }
           samples.add(latencies.build().toArray());
         });
@@ -119,6 +128,7 @@ final class BenchmarkNode implements ReplicatedStateMachine<Long> {
             nanos[nanos.length / 2] / 1e6,
             nanos[(int) (nanos.length * 0.99)] / 1e6,
             nanos[nanos.length - 1] / 1e6,
-            (double) (log.awaitReadIndex() - startIndex) / nanos.length, log.getStatus().term());
+            (double) (log.awaitReadIndex() - startIndex) / nanos.length,
+            log.getStatus().term());
   }
 }

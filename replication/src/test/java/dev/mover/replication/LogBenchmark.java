@@ -47,7 +47,10 @@ final class LogBenchmark {
     for (int node = 0; node < 3; node++) {
       try (RpcServer server = RpcServer.start("127.0.0.1:0", secret)) {
         int port = server.getPort();
-        String address = delayLinks ? new TestLink(() -> port, () -> false, Duration.ofMillis(3)).getAddress() : server.getAddress();
+        String address =
+            delayLinks
+                ? new TestLink(() -> port, () -> false, Duration.ofMillis(3)).getAddress()
+                : server.getAddress();
         listenAddresses.add(server.getAddress());
         peers.add(new NodeConfig.Peer("n" + node, address));
       }
@@ -55,7 +58,9 @@ final class LogBenchmark {
   }
 
   public static void main(String[] arguments) throws Exception {
-    LogBenchmark benchmark = new LogBenchmark(Path.of(arguments[0]).toAbsolutePath(), List.of(arguments).contains("latency"));
+    LogBenchmark benchmark =
+        new LogBenchmark(
+            Path.of(arguments[0]).toAbsolutePath(), List.of(arguments).contains("latency"));
     try {
       for (int node = 0; node < 3; node++) {
         benchmark.startNode(node);
@@ -152,7 +157,8 @@ final class LogBenchmark {
     runLoad(label, clientCount, sizeBytes, durationMillis, 0);
   }
 
-  private void runLoad(String label, int clientCount, int sizeBytes, int durationMillis, int maxPauseMillis) {
+  private void runLoad(
+      String label, int clientCount, int sizeBytes, int durationMillis, int maxPauseMillis) {
     ListValue.Builder request = ListValue.newBuilder();
     IntStream.of(clientCount, sizeBytes, durationMillis, maxPauseMillis)
         .forEach(value -> request.addValues(Value.newBuilder().setNumberValue(value)));
@@ -220,7 +226,8 @@ final class LogBenchmark {
     NodeConfig.Peer peer = peers.get(node);
     Path configFile = directory.resolve(peer.id() + ".json");
     NodeConfig.builder(peer.id(), NodeRole.DIRECTORY, directory.resolve(peer.id()))
-        .setListenAddress(listenAddresses.get(node)).setAdvertisedAddress(peer.address())
+        .setListenAddress(listenAddresses.get(node))
+        .setAdvertisedAddress(peer.address())
         .setPeers(peers)
         .setDirectoryAddresses(List.of(peer.address()))
         .setClusterSecretFile(directory.resolve("secret"))

@@ -1,9 +1,7 @@
 package dev.mover.replication;
 
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import com.google.protobuf.ByteString;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import dev.mover.replication.context.Lifecycle;
 import java.io.Closeable;
 import java.io.IOException;
@@ -12,6 +10,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 
@@ -89,7 +89,8 @@ final class TestLink implements Closeable {
       for (Chunk chunk = Uninterruptibles.takeUninterruptibly(chunks);
           !chunk.content().isEmpty();
           chunk = Uninterruptibles.takeUninterruptibly(chunks)) {
-        Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(chunk.dueNanos() - System.nanoTime()));
+        Uninterruptibles.sleepUninterruptibly(
+            Duration.ofNanos(chunk.dueNanos() - System.nanoTime()));
         writeChunk(chunk, target);
       }
     }

@@ -21,9 +21,9 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The leader's side of log replication. MicroRaft decides when to send; the content comes from the
- * {@link LogStore}, which reaches back much further than MicroRaft's log. Confined to the Raft
- * thread.
+ * The leader's side of log replication. MicroRaft reports when there is something to send, and a
+ * {@link SendWindow} limits the requests in flight. The content comes from the {@link LogStore},
+ * which reaches back much further than MicroRaft's log. Confined to the Raft thread.
  *
  * <p>The leader and one follower are a majority, so only the follower that acknowledged first gets
  * each entry at once. The other follower's entries, and commit indexes that accompany no entry, are
@@ -31,19 +31,12 @@ import org.jspecify.annotations.Nullable;
  * deferred request is a delayed message.
  */
 public final class Replicator {
-  private static final long MAX_REQUEST_BYTES = 8 << 20;
   private static final Duration DEFERRAL_INTERVAL = Duration.ofMillis(5);
-  private static final long NO_REQUEST = -1;
 
   /** The flow control of one follower in one term. */
   private static final class Flow {
-    boolean blocked;
-
-    /** The sequence number of an unanswered request with entries, or 0. */
-    long outstandingSequence;
-
-    /** The sequence number of the deferred request, which is 0 if it has no entries. */
-    long deferredSequence = NO_REQUEST;
+    final SendWindow window = new SendWindow();
+    boolean deferred;
 
     /** The index that the last request without {@code defer_apply} told the follower to apply. */
     long announcedIndex;
@@ -81,14 +74,15 @@ public final class Replicator {
   }
 
   /** Sends or defers the request that MicroRaft has decided on. */
-  public void sendRequest(Endpoint follower, long flowSequence) {
+  public void sendRequest(Endpoint follower) {
     Flow flow = getFlow(follower);
     boolean due =
         urgentIndex.getAsLong() > flow.announcedIndex || System.nanoTime() - flow.dueNanos >= 0;
-    if (due || (flowSequence != 0 && (fastestVoter == null || follower.equals(fastestVoter)))) {
-      transmitRequest(follower, flowSequence, !due);
+    if (due
+        || ((fastestVoter == null || follower.equals(fastestVoter)) && canSendEntries(follower))) {
+      transmitRequest(follower, !due);
     } else {
-      flow.deferredSequence = Math.max(flow.deferredSequence, flowSequence);
+      flow.deferred = true;
       scheduleTimer(flow);
     }
   }
@@ -104,46 +98,49 @@ public final class Replicator {
   private void sendDeferred() {
     timerScheduled = false;
     for (Endpoint follower : List.copyOf(flows.keySet())) {
-      long flowSequence = getFlow(follower).deferredSequence;
-      if (flowSequence != NO_REQUEST && core.isLeaderOf(follower)) {
-        transmitRequest(follower, flowSequence, false);
+      if (getFlow(follower).deferred && core.isLeaderOf(follower)) {
+        transmitRequest(follower, false);
       }
     }
   }
 
   /**
-   * Sends the follower's next entries. While earlier ones are unanswered it sends a heartbeat,
-   * whose response reveals a loss, so that a slow link never carries duplicates.
+   * Sends the entries that follow those in flight, or else a heartbeat. Its response reveals a
+   * loss, so that a slow link never carries duplicates.
    */
-  private void transmitRequest(Endpoint follower, long flowSequence, boolean deferApply) {
+  private void transmitRequest(Endpoint follower, boolean deferApply) {
     Flow flow = getFlow(follower);
-    flow.deferredSequence = NO_REQUEST;
-    boolean mayCarryEntries = flowSequence != 0 && !flow.blocked && flow.outstandingSequence == 0;
+    flow.deferred = false;
+    long acknowledgedIndex = core.getNextIndex(follower) - 1;
+    Optional<LogStore.Suffix> suffix =
+        canSendEntries(follower)
+            ? store.findSuffix(
+                flow.window.getSentIndex(acknowledgedIndex),
+                RaftCore.MAX_PENDING_ENTRIES,
+                SendWindow.MAX_BYTES)
+            : store.findSuffix(acknowledgedIndex, 0, 0);
+    List<StoredEntry> entries = suffix.map(LogStore.Suffix::entries).orElse(List.of());
+    long nowNanos = System.nanoTime();
+    if (entries.isEmpty() && !flow.window.permitsHeartbeat(nowNanos)) {
+      return;
+    }
     AppendRequest.Builder request =
         AppendRequest.newBuilder()
             .setCommitIndex(core.getCommitIndex())
-            .setFlowSequence(flowSequence)
             .setDeferApply(deferApply)
             .setRetentionIndex(retention.getRetentionIndex());
-    Optional<LogStore.Suffix> suffix =
-        store.findSuffix(
-            core.getNextIndex(follower) - 1,
-            mayCarryEntries ? RaftCore.MAX_PENDING_ENTRIES : 0,
-            MAX_REQUEST_BYTES);
     if (suffix.isPresent()) {
       request.setPrevious(suffix.get().previous());
     } else {
       SnapshotMarker base = store.getState().getBase();
       request.setPrevious(base.getPosition()).setSnapshotMembership(base.getMembership());
     }
-    List<StoredEntry> entries = suffix.map(LogStore.Suffix::entries).orElse(List.of());
-    if (!entries.isEmpty()) {
-      flow.outstandingSequence = flowSequence;
-    }
+    request.setFlowSequence(
+        flow.window.recordRequest(request.getPrevious().getIndex(), entries.size(), nowNanos));
     if (!deferApply) {
       flow.announcedIndex =
           Math.min(core.getCommitIndex(), request.getPrevious().getIndex() + entries.size());
-      flow.dueNanos = System.nanoTime() + DEFERRAL_INTERVAL.toNanos();
+      flow.dueNanos = nowNanos + DEFERRAL_INTERVAL.toNanos();
     }
     transport.send(
         follower.member(),
@@ -164,11 +161,7 @@ public final class Replicator {
   }
 
   private void updateProgress(Endpoint follower, AppendResponse response) {
-    Flow flow = getFlow(follower);
-    flow.blocked = response.getBlocked();
-    if (response.getFlowSequence() >= flow.outstandingSequence) {
-      flow.outstandingSequence = 0;
-    }
+    getFlow(follower).window.recordResponse(response);
     if (response.getSuccess()
         && response.getIndex() > highestAcknowledgedIndex
         && Memberships.isVoter(store.getLatestMembership(), follower.member().getDiskId())) {
@@ -183,10 +176,17 @@ public final class Replicator {
   }
 
   private boolean needsRequest(Endpoint follower, AppendResponse response) {
-    boolean lacksEntries = core.getNextIndex(follower) <= store.getLastIndex();
     boolean missedCommit =
-        response.getFlowSequence() != 0 && response.getCommitIndex() < store.getCommitIndex();
-    return !response.getBlocked() && (lacksEntries || missedCommit);
+        getFlow(follower).window.isEmpty() && response.getCommitIndex() < core.getCommitIndex();
+    return !response.getBlocked() && (canSendEntries(follower) || missedCommit);
+  }
+
+  private boolean canSendEntries(Endpoint follower) {
+    SendWindow window = getFlow(follower).window;
+    long acknowledgedIndex = core.getNextIndex(follower) - 1;
+    long sentIndex = window.getSentIndex(acknowledgedIndex);
+    return sentIndex < store.getLastIndex()
+        && window.permitsEntries(store.getSizeBytes(acknowledgedIndex, sentIndex));
   }
 
   private Flow getFlow(Endpoint follower) {

@@ -3,12 +3,14 @@ package dev.mover.replication.apply;
 import com.google.common.base.Preconditions;
 import com.google.protobuf.ByteString;
 import dev.mover.replication.microraft.RaftCore;
+import dev.mover.replication.microraft.RaftExecutor;
 import dev.mover.replication.store.LogStore;
 import dev.mover.replication.store.StoredEntry;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcException.Status;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,9 +20,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
- * Holds commands from their proposal until they are applied, and combines them into entries.
- * Commands that arrive while an entry is being committed form the next, so each member syncs once
- * per round trip. Thread-safe.
+ * Holds commands from their proposal until they are applied, and combines them into entries. While
+ * an entry is uncommitted, the next follows it after {@link #ENTRY_INTERVAL}. On a fast network
+ * each member therefore syncs once per round trip, and on a slow one a command does not wait for
+ * the previous round trip. Thread-safe.
  */
 public final class ProposalQueue<R> {
   public static final int MAX_COMMAND_BYTES = 32 << 20;
@@ -31,6 +34,12 @@ public final class ProposalQueue<R> {
   /** Added to each command's size, so that the byte limit also bounds their number. */
   private static final int OVERHEAD_BYTES = 1024;
 
+  /** Each entry costs the members messages and a sync, which a shorter interval would multiply. */
+  private static final Duration ENTRY_INTERVAL = Duration.ofMillis(2);
+
+  private static final int MAX_UNCOMMITTED_ENTRIES = 16;
+  private static final long MAX_UNCOMMITTED_BYTES = 8 << 20;
+
   private record Proposal<R>(ByteString command, boolean urgent, CompletableFuture<R> result) {}
 
   private record AppendedBatch<R>(int term, List<CompletableFuture<R>> results) {}
@@ -39,13 +48,15 @@ public final class ProposalQueue<R> {
   private final Map<Long, AppendedBatch<R>> appended = new ConcurrentHashMap<>();
 
   /** Set while the Raft executor will call {@link #appendQueued} without being woken. */
-  private volatile boolean awaitingCommit;
+  private volatile boolean appendScheduled;
 
-  /** Confined to the Raft executor. */
+  // Confined to the Raft executor.
   private long urgentIndex;
+  private long nextEntryNanos = System.nanoTime();
+  private boolean timerScheduled;
 
-  public boolean isAwaitingCommit() {
-    return awaitingCommit;
+  public boolean isAppendScheduled() {
+    return appendScheduled;
   }
 
   /** Returns the index of the last entry with an urgent command. */
@@ -71,15 +82,28 @@ public final class ProposalQueue<R> {
   }
 
   /** Appends the queued commands, or refuses them on a follower. Called on the Raft executor. */
-  public void appendQueued(RaftCore core, LogStore store) {
+  public void appendQueued(RaftCore core, LogStore store, RaftExecutor executor) {
     while (true) {
-      awaitingCommit = core.isLeader() && store.getLastIndex() > core.getCommitIndex();
-      if (awaitingCommit || queued.isEmpty()) {
+      long lastIndex = store.getLastIndex();
+      long uncommittedCount = core.isLeader() ? lastIndex - core.getCommitIndex() : 0;
+      appendScheduled =
+          uncommittedCount > 0
+              && (timerScheduled
+                  || uncommittedCount >= MAX_UNCOMMITTED_ENTRIES
+                  || store.getSizeBytes(core.getCommitIndex(), lastIndex) >= MAX_UNCOMMITTED_BYTES);
+      if (appendScheduled || queued.isEmpty()) {
         return;
-      } else if (core.isLeader()) {
-        appendBatch(core, store.getLastIndex() + 1);
-      } else {
+      }
+      long nowNanos = System.nanoTime();
+      if (!core.isLeader()) {
         failQueued(core.createNotLeaderException());
+      } else if (uncommittedCount > 0 && nowNanos - nextEntryNanos < 0) {
+        timerScheduled = true;
+        executor.schedule(
+            () -> timerScheduled = false, Duration.ofNanos(nextEntryNanos - nowNanos));
+      } else {
+        nextEntryNanos = nowNanos + ENTRY_INTERVAL.toNanos();
+        appendBatch(core, lastIndex + 1);
       }
     }
   }

@@ -135,7 +135,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
   private R commitCommand(ByteString command, boolean urgent) throws IOException {
     RaftMember member = getRunning().member();
     CompletableFuture<R> result = proposals.addCommand(command, urgent);
-    if (!proposals.isAwaitingCommit()) {
+    if (!proposals.isAppendScheduled()) {
       member.wakeUp();
     }
     if (context.lifecycle().isStopped()) {

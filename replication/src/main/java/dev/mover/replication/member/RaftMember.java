@@ -247,16 +247,15 @@ public final class RaftMember implements PeerTransport.Receiver, Closeable {
 
   private void sendMessage(Endpoint target, RaftMessage message) {
     parts.reads().publishState(core);
-    if (message instanceof AppendEntriesRequest request) {
-      replicator.sendRequest(target, request.getFlowControlSequenceNumber());
-    } else if (message instanceof InstallSnapshotRequest request) {
-      replicator.sendRequest(target, request.getFlowControlSequenceNumber());
+    if (message instanceof AppendEntriesRequest || message instanceof InstallSnapshotRequest) {
+      replicator.sendRequest(target);
     } else {
       Envelope.Builder builder = MessageCodec.encodeMessage(message);
       if (builder.hasAppendResponse()) {
         context.flushLog(); // A former leader may acknowledge entries that it has not flushed.
         builder
             .getAppendResponseBuilder()
+            .setMergesRequests(true)
             .setLastIndex(store.getLastIndex())
             .setCommitIndex(core.getCommitIndex())
             .setBlocked(appendReceiver.isBlocked());
@@ -284,7 +283,7 @@ public final class RaftMember implements PeerTransport.Receiver, Closeable {
     }
     parts.status().publishState(core);
     if (transferCount.get() == 0) {
-      parts.proposals().appendQueued(core, store);
+      parts.proposals().appendQueued(core, store, executor);
     }
     flusher.flushIfNeeded();
   }

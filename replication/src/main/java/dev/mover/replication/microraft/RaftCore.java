@@ -17,6 +17,8 @@ import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.impl.task.FlushTask;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
@@ -259,7 +261,7 @@ public final class RaftCore {
     progress.matchIndex(Math.min(progress.matchIndex(), nextIndex - 1));
   }
 
-  /** Sends the next request to {@code follower}, unless one is outstanding. */
+  /** Hands a request for {@code follower} to the sender. */
   public void sendAppendRequest(Endpoint follower) {
     node.sendAppendEntriesRequest(follower);
   }
@@ -315,7 +317,10 @@ public final class RaftCore {
 
     @Override
     public void send(RaftEndpoint target, RaftMessage message) {
-      if (message instanceof VoteResponse response && response.isGranted()) {
+      if (message instanceof AppendEntriesRequest || message instanceof InstallSnapshotRequest) {
+        // MicroRaft would wait for the response. The sender has its own flow control.
+        state.leaderState().getFollowerState(target).resetRequestBackoff();
+      } else if (message instanceof VoteResponse response && response.isGranted()) {
         Duration timeout = clock.toRealDuration(node.getConfig().getLeaderElectionTimeoutMillis());
         earliestPreVoteNanos = System.nanoTime() + timeout.toNanos();
       } else if (message instanceof PreVoteResponse response && response.isGranted()) {

@@ -1,11 +1,7 @@
 package dev.mover.replication.transport;
 
-import com.google.common.io.ByteStreams;
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Empty;
-import com.google.protobuf.UnsafeByteOperations;
-import dev.mover.replication.apply.ProposalQueue;
 import dev.mover.replication.context.MemberContext;
 import dev.mover.replication.proto.Envelope;
 import dev.mover.replication.proto.Member;
@@ -21,7 +17,6 @@ import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +34,8 @@ public final class PeerTransport implements Closeable {
       new RpcMethod<>("raft.stream", StreamHeader.parser(), Empty.parser());
   public static final RpcMethod<TermRequest, TermResponse> GET_TERM =
       new RpcMethod<>("raft.getTerm", TermRequest.parser(), TermResponse.parser());
-  private static final int MAX_MESSAGE_BYTES = ProposalQueue.MAX_COMMAND_BYTES + (1 << 20);
+  private static final int WINDOW_BYTES =
+      EnvelopeReader.MAX_MESSAGE_BYTES + EnvelopeReader.MAX_MERGED_BYTES;
   private static final int MIN_MESSAGE_WEIGHT_BYTES = 16 << 10;
   private static final Duration RECEIVE_TIMEOUT = Duration.ofSeconds(30);
 
@@ -127,7 +123,9 @@ public final class PeerTransport implements Closeable {
                 "raft-receive-" + sender.getNodeId(),
                 () -> {
                   try {
-                    readMessages(header, exchange.getRequestBody());
+                    readMessages(
+                        header,
+                        new EnvelopeReader(exchange.getRequestBody(), exchange::hasRequestInput));
                   } catch (IOException e) {
                     failure.set(e);
                   }
@@ -149,21 +147,24 @@ public final class PeerTransport implements Closeable {
     linksByDiskId.values().forEach(PeerLink::close);
   }
 
-  private void readMessages(StreamHeader header, InputStream input) throws IOException {
-    Semaphore windowBytes = new Semaphore(MAX_MESSAGE_BYTES);
-    for (int firstByte = input.read(); firstByte >= 0; firstByte = input.read()) {
-      readMessage(header, input, CodedInputStream.readRawVarint32(firstByte, input), windowBytes);
+  private void readMessages(StreamHeader header, EnvelopeReader reader) throws IOException {
+    Semaphore windowBytes = new Semaphore(WINDOW_BYTES);
+    for (Envelope envelope = reader.readEnvelope();
+        envelope != null;
+        envelope = reader.readEnvelope()) {
+      context.lifecycle().checkRunning();
+      if (envelope.getAppendRequest().getEntriesCount() > 0) {
+        // Requests that queued in the Raft executor instead of the socket would each need a sync.
+        acquireBytes(windowBytes, WINDOW_BYTES);
+        windowBytes.release(WINDOW_BYTES);
+        envelope = reader.mergeArrivedRequests(envelope);
+      }
+      deliverMessage(header, envelope, windowBytes);
     }
   }
 
-  private void readMessage(
-      StreamHeader header, InputStream input, int length, Semaphore windowBytes)
+  private void deliverMessage(StreamHeader header, Envelope envelope, Semaphore windowBytes)
       throws IOException {
-    context.lifecycle().checkRunning();
-    if (length < 0 || length > MAX_MESSAGE_BYTES) {
-      throw new IOException("invalid message length " + length);
-    }
-    Envelope envelope = readEnvelope(input, length);
     Receiver current = findReceiver(header.getGroupId(), header.getTargetDiskId());
     if (current == null) {
       return;
@@ -172,10 +173,9 @@ public final class PeerTransport implements Closeable {
     if (link != null) {
       link.recordOffsets(envelope);
     }
+    int length = envelope.getSerializedSize();
     int weightBytes = Math.max(length, MIN_MESSAGE_WEIGHT_BYTES);
-    if (!Uninterruptibles.tryAcquireUninterruptibly(windowBytes, weightBytes, RECEIVE_TIMEOUT)) {
-      throw new IOException("the Raft executor does not accept messages");
-    }
+    acquireBytes(windowBytes, weightBytes);
     MemoryBudget.PROCESS.addUsage(MemoryPool.LOG, length);
     current.receiveMessage(
         header.getSender(),
@@ -193,11 +193,9 @@ public final class PeerTransport implements Closeable {
     return groupId.equals(state.getGroupId()) && diskId.equals(state.getDiskId()) ? current : null;
   }
 
-  private static Envelope readEnvelope(InputStream input, int length) throws IOException {
-    byte[] content = new byte[length];
-    ByteStreams.readFully(input, content);
-    CodedInputStream decoder = UnsafeByteOperations.unsafeWrap(content).newCodedInput();
-    decoder.enableAliasing(true);
-    return Envelope.parseFrom(decoder);
+  private static void acquireBytes(Semaphore windowBytes, int byteCount) throws IOException {
+    if (!Uninterruptibles.tryAcquireUninterruptibly(windowBytes, byteCount, RECEIVE_TIMEOUT)) {
+      throw new IOException("the Raft executor does not accept messages");
+    }
   }
 }

@@ -17,6 +17,11 @@ public sealed interface RpcExchange<R extends MessageLite> permits StreamExchang
    */
   InputStream getRequestBody();
 
+  /** Returns true only if more of the request body has begun to arrive. For the body's reader. */
+  default boolean hasRequestInput() throws IOException {
+    return false;
+  }
+
   /**
    * Buffers the response. It is sent when the handler returns or, on a dedicated connection, when
    * the response body is flushed or fills the buffer.

@@ -44,6 +44,17 @@ final class StreamExchange<R extends MessageLite> implements RpcExchange<R> {
   }
 
   @Override
+  public boolean hasRequestInput() throws IOException {
+    readerLock.lock();
+    try {
+      checkOpen();
+      return connection.reader.getRemainingBytes() > 0 || connection.hasInput();
+    } finally {
+      readerLock.unlock();
+    }
+  }
+
+  @Override
   public void respond(R response) throws IOException {
     Preconditions.checkState(!responded, "respond was already called");
     checkOpen();

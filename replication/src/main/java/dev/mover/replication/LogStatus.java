@@ -12,6 +12,7 @@ import java.util.Set;
  * @param members the voters and learners, each node once
  * @param voterIds the node ids of the voters
  * @param membershipIndex the log index of this membership
+ * @param lastIndex includes uncommitted entries
  * @param firstRetainedIndex entries below it will not be applied again here or sent to any member
  * @param incarnationId identifies the group since its formation from empty disks; empty before that
  * @param featureLevel the {@link dev.mover.protocol.FeatureLevel} that every member supports
@@ -26,6 +27,7 @@ public record LogStatus(
     Set<String> voterIds,
     long membershipIndex,
     long appliedIndex,
+    long lastIndex,
     long firstRetainedIndex,
     String incarnationId,
     int featureLevel,

@@ -122,6 +122,7 @@ public final class StatusTracker {
         currentMembers.voterIds(),
         currentMembers.membership().getIndex(),
         appliedIndex,
+        Math.max(appliedIndex, context.store().getLastIndex()),
         context.store().getFirstRetainedIndex(),
         getIncarnationId(),
         context.getFeatureLevel(),

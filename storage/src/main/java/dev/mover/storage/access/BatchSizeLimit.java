@@ -5,9 +5,9 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the size of a copy's batches. The log commits one entry at a time, so a push waits for the
- * entry before it. A bulk writer therefore gets small entries while other copies have small writes,
- * and large ones, which need fewer round trips, otherwise. Thread-safe.
+ * Limits the size of a copy's batches. The log sends and commits its entries in order, so a push
+ * waits for the entry before it. A bulk writer therefore gets small entries while other copies have
+ * small writes, and large ones, which need fewer round trips, otherwise. Thread-safe.
  */
 final class BatchSizeLimit {
   static final int EXCLUSIVE_BYTES = 6 << 20;

@@ -41,7 +41,7 @@ public final class PayloadCollector {
     if (isShortOfSpace() && getLastAppliedPayloadIndex() > durableIndex.getAsLong()) {
       group.getLog().requestCheckpoint();
     }
-    payloads.deleteUnusedPayloads(status.firstRetainedIndex(), status.appliedIndex());
+    payloads.deleteUnusedPayloads(status.firstRetainedIndex(), status.lastIndex());
   }
 
   /** If space is short, waits until the payloads of the entries applied so far are deleted. */

@@ -101,7 +101,7 @@ public final class PayloadStore implements PayloadFiles {
    * Deletes the payloads of truncated entries, and those that no entry has referred to for five
    * minutes.
    */
-  synchronized void deleteUnusedPayloads(long firstRetainedIndex, long appliedIndex)
+  synchronized void deleteUnusedPayloads(long firstRetainedIndex, long lastIndex)
       throws IOException {
     for (Map.Entry<String, Reference> entry : List.copyOf(references.entrySet())) {
       if (heldIds.contains(entry.getKey())) {
@@ -110,11 +110,10 @@ public final class PayloadStore implements PayloadFiles {
       Reference reference = entry.getValue();
       if (reference.index() == 0) {
         if (System.nanoTime() - reference.createdNanos() > UNREFERENCED_TIMEOUT_NANOS) {
-          // An uncommitted entry may refer to it. That entry is settled before the log moves on.
+          // Any uncommitted entry may refer to it, so it is kept as long as the last of them.
           references.computeIfPresent(
               entry.getKey(),
-              (_, current) ->
-                  current.index() == 0 ? raiseIndex(current, appliedIndex + 1) : current);
+              (_, current) -> current.index() == 0 ? raiseIndex(current, lastIndex + 1) : current);
         }
       } else if (reference.index() < firstRetainedIndex
           && references.remove(entry.getKey(), reference)) {

@@ -17,11 +17,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Merges the queued writes of one session into batches and keeps a few batches in flight. The
- * connections' windows bound the queue.
- *
- * <p>Storage commits one entry of a volume at a time, so small batches in flight together would
- * each wait for two commits. A sender therefore waits for the batch in flight, and then briefly for
- * the writes with which the client replaces the acknowledged ones.
+ * connections' windows bound the queue. {@link GatherPolicy} decides when a small batch is sent.
  */
 final class WriteBatcher {
   static final int MAX_BATCHES_IN_FLIGHT = 8;
@@ -43,11 +39,6 @@ final class WriteBatcher {
    */
   private static final int BULK_BATCH_BYTES = 1 << 20;
 
-  private static final long MAX_IN_FLIGHT_WAIT_NANOS = Duration.ofMillis(10).toNanos();
-
-  /** The wait for replacement writes also ends after half the latency of the last batch. */
-  private static final long MAX_REFILL_WAIT_NANOS = Duration.ofMillis(2).toNanos();
-
   private record QueuedWrite(
       BlockWrite write,
       BooleanSupplier cancelled,
@@ -58,15 +49,11 @@ final class WriteBatcher {
   private final Queue<QueuedWrite> queue = new ArrayDeque<>();
   private final Lock lock = new ReentrantLock();
   private final Condition batchReady = lock.newCondition();
+  private final GatherPolicy gathering = new GatherPolicy(System.nanoTime());
   private long queuedBytes;
   private int senderCount;
   private int maxSenderCount = MAX_BATCHES_IN_FLIGHT;
   private int inFlightBatchCount;
-
-  /** The writes that the last batch acknowledged, plus those that were queued at that time. */
-  private int expectedWriteCount;
-
-  private long sendDeadlineNanos = System.nanoTime();
 
   WriteBatcher(WriteSession session) {
     this.session = session;
@@ -98,6 +85,7 @@ final class WriteBatcher {
     lock.lock();
     try {
       queue.add(write);
+      gathering.recordArrival(write.queuedNanos);
       queuedBytes += write.write.data().size();
       if (senderCount == inFlightBatchCount) {
         startSender();
@@ -125,7 +113,7 @@ final class WriteBatcher {
 
   private boolean isBatchReady() {
     return queuedBytes >= BULK_BATCH_BYTES
-        || (inFlightBatchCount == 0 && queue.size() >= expectedWriteCount);
+        || gathering.isBatchComplete(queue.size(), inFlightBatchCount);
   }
 
   private void sendBatches() {
@@ -162,9 +150,9 @@ final class WriteBatcher {
     lock.lock();
     try {
       maxSenderCount = latencyNanos > SLOW_BATCH_LATENCY.toNanos() ? 1 : MAX_BATCHES_IN_FLIGHT;
+      gathering.recordCompletion(System.nanoTime());
       if (--inFlightBatchCount == 0) {
-        expectedWriteCount = writeCount + queue.size();
-        sendDeadlineNanos = System.nanoTime() + Math.min(latencyNanos / 2, MAX_REFILL_WAIT_NANOS);
+        gathering.startRefill(writeCount + queue.size(), latencyNanos);
         batchReady.signalAll();
       }
     } finally {
@@ -189,7 +177,7 @@ final class WriteBatcher {
         queuedBytes -= batch.getLast().write.data().size();
       }
       inFlightBatchCount++;
-      sendDeadlineNanos = System.nanoTime() + MAX_IN_FLIGHT_WAIT_NANOS;
+      gathering.recordSend(System.nanoTime());
       if (!queue.isEmpty()) {
         startSender();
       }
@@ -207,7 +195,7 @@ final class WriteBatcher {
     while (!queue.isEmpty()
         && senderCount == inFlightBatchCount + 1
         && senderCount <= getSenderLimit()) {
-      long remainingNanos = sendDeadlineNanos - System.nanoTime();
+      long remainingNanos = gathering.getDeadlineNanos() - System.nanoTime();
       if (remainingNanos <= 0 || isBatchReady()) {
         return true;
       }

@@ -71,8 +71,12 @@ final class ChangeApplier {
     for (Change change : changes) {
       byteCount += change.getPayloadsCount() > 0 ? MAX_INLINE_BYTES : change.getSerializedSize();
     }
+    CopyStore store = files.findOpenStore();
     boolean canApplyInline =
-        files.isOpen() && byteCount < MAX_INLINE_BYTES && !applyLock.isLocked();
+        store != null
+            && !store.needsSyncToApply()
+            && byteCount < MAX_INLINE_BYTES
+            && !applyLock.isLocked();
     return canApplyInline || pendingChanges.isHalfFull();
   }
 

@@ -132,6 +132,11 @@ public interface CopyStore extends Closeable {
    */
   default void verifyStructure() throws IOException {}
 
+  /** Returns whether the next {@link #apply} is expected to wait for an fsync. Does not block. */
+  default boolean needsSyncToApply() {
+    return false;
+  }
+
   /**
    * Returns whether a crash may have left changes above the flushed version in the files. Until
    * they are applied again, {@link #verify} reports them as differences.

@@ -36,7 +36,7 @@ final class DirtyMarker {
   private final Path file;
 
   /** Non-null once the marker is durable. */
-  private @Nullable SparseFile openFile;
+  private volatile @Nullable SparseFile openFile;
 
   /** Unknown changes reached the files before the replica was opened. */
   private boolean inherited;
@@ -60,6 +60,11 @@ final class DirtyMarker {
 
   static boolean isPresent(Path directory) {
     return !Files.notExists(directory.resolve(FILE_NAME));
+  }
+
+  /** Does not wait for a creation in progress. */
+  boolean isDurable() {
+    return openFile != null;
   }
 
   synchronized boolean isInherited() {
@@ -126,7 +131,7 @@ final class DirtyMarker {
     }
   }
 
-  /** The apply thread may be waiting, so this does not join a sync of the whole file system. */
+  /** The next write waits for it, so this does not join a sync of the whole file system. */
   private SparseFile createDurably() throws IOException {
     SparseFile created = SparseFile.open(file, SparseFile.Mode.CREATE);
     try (SparseFile parent = SparseFile.open(directory, SparseFile.Mode.READ_ONLY)) {

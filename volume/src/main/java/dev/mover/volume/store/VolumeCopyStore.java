@@ -203,6 +203,11 @@ final class VolumeCopyStore implements CopyStore {
   }
 
   @Override
+  public boolean needsSyncToApply() {
+    return !dirtyMarker.isDurable();
+  }
+
+  @Override
   public boolean needsRedo() {
     return dirtyMarker.isInherited();
   }

@@ -82,6 +82,19 @@ class VolumeCopyStoreTest extends TemporaryDirectoryTest {
     }
   }
 
+  @Example
+  void onlyTheFirstChangeToCleanFilesNeedsASync() throws IOException {
+    try (TestVolume volume = TestVolume.create(directory, SIZE_BYTES)) {
+      for (int round = 1; round <= 2; round++) {
+        assertThat(volume.getStore().needsSyncToApply()).isTrue();
+        volume.write(TestVolume.createWrite(0, CHUNK_BYTES, round));
+        assertThat(volume.getStore().needsSyncToApply()).isFalse();
+        volume.getStore().flush();
+        volume.getStore().runMaintenance(false);
+      }
+    }
+  }
+
   @Property(tries = 30, seed = "2")
   void redoConvergesFromTornFilesAndKeepsEveryDigestExact(@ForAll long seed) throws IOException {
     Random random = new Random(seed);

@@ -128,3 +128,95 @@ Three alternating runs on a quiet 32-core machine, `bench shard push` at 1,000 p
 
 The volume pays about 30% of its rate, and only while other resources are written. A single request of 4 MiB is still one entry, and
 the checkpoints are unchanged.
+
+## Pipelining
+
+### Problem
+
+With one uncommitted entry (change B), a command waits for half a round trip on average before its own begins. On loopback that is
+under a millisecond. During a drain the source's links queue for milliseconds, and volume write p50 rose from 8 to 28 ms.
+
+### Design
+
+MicroRaft is not patched. `Replicator` already built every request from the store, so it now also keeps the flow control (`SendWindow`),
+and resets the library's back-off at each send. Commit decisions still use only the acknowledged indexes.
+
+| Part | Why |
+|---|---|
+| An entry follows an uncommitted one after 2 ms; at most 16 entries or 8 MiB | An entry for each command would undo change B. A commit on loopback takes less than 2 ms, so nothing changes there |
+| The follower merges the consecutive requests that are in its socket | Otherwise 16 requests cost 16 syncs, and a slow disk would be slower than before |
+| The reader waits for the Raft executor before it merges | Requests that queue in the executor are not merged, and such a queue would sustain itself |
+| A response says whether the follower merges | A member of 0.1.0 does not, and gets one request at a time. No feature level is needed |
+| One request at a time after a rejected or withheld one | A request behind a missing payload is rejected, and would be resent on every round trip |
+
+Rejected without building it: a follower that appends at once and syncs on another thread. It could then apply entries that it has not
+synced, and the check of a volume's torn writes relies on their being in its log.
+
+**One place had assumed a single uncommitted entry.** A payload without a known reference was kept until the entry after the applied
+index was truncated. It is now kept until the entry after the last index is. This was found by reading, and no test reproduces the loss.
+
+### Measurements
+
+`bench/component.sh replication NEW_DIRECTORY latency`: 16 writers with random pauses, and proxies that add 6 ms to a round trip. Three
+alternating runs of three 3 s rounds, at a load average of 150 to 180. Each cell is the median round of a run.
+
+| | p50, ms | p99, ms | Entries per command |
+|---|---|---|---|
+| One uncommitted entry | 21.6, 16.3, 15.2 | 96, 64, 45 | 0.20–0.23 |
+| Pipelined | 12.6, 10.4, 9.7 | 35, 21, 50 | 0.64–0.68 |
+
+The price is three times the entries on such a link, bounded by 500 more per second and group. On loopback (`load`, two alternating runs,
+load average 75 to 137, median rounds) nothing changed beyond the noise:
+
+| | One writer, p50 | 64 writers, commands/s | Entries per command | 8 MiB commands, MB/s |
+|---|---|---|---|---|
+| One uncommitted entry | 1.35, 0.71 ms | 19,200, 33,600 | 0.03 | 390, 504 |
+| Pipelined | 0.98, 0.78 ms | 25,800, 34,500 | 0.03 | 432, 501 |
+
+A cutover still needs `Append`, `Seal` and `Activate` in series, for the reasons in [cutover.md](cutover.md#rejected). Each now waits at most
+2 ms for the entry before it instead of half a round, so the held write waits for about 3 rounds instead of 4.5 (counted, not measured).
+
+### The batchers
+
+**The guess that pipelining makes the batchers redundant was wrong.** Each has a job that the log does not do:
+
+| Batcher | Why it stays |
+|---|---|
+| `WriteQueue` | A change is decided against the version before it, so one copy has one batch in flight. Lifting that needs the guard in [volume-speed.md](volume-speed.md#sequential-writes) |
+| `WriteBatcher` | One call and one receipt for 32 writes, and no second commit for half of them |
+| `ProposalQueue` | One sync and one message for the writes of many copies |
+
+Two waits were removed, neither with a measurement of its own:
+
+- The gateway gathered every client's writes, for up to 10 ms behind the batch in flight and 2 ms after it. That pays only if the client replaces
+  each acknowledged write at once. `GatherPolicy` detects that, and sends other clients' writes immediately.
+- The first change to a volume's clean files syncs the dirty marker and its directory. It now runs on the replica's own apply task, like a large
+  change, so neither its acknowledgement nor other copies wait for the two syncs. The volume's second write still does.
+
+## One write at depth 1
+
+A trace of the system calls of the gateway and three storage nodes (`perf record -e raw_syscalls:*`), at a load average above 200, so the
+waits are inflated. This is one of the fastest writes of a cluster that had served about 700: 10.6 ms from request to request.
+
+| Part of the critical path | ms |
+|---|---|
+| Java code: gateway 0.4 and 0.3; leader 0.8 to parse, 0.4 to decide and propose, 0.4 for the response, 0.5 to apply and reply; follower 0.4 | 3.2 |
+| The follower's direct write and `fdatasync`; the leader's own ran 1.5 ms late, because its thread was preempted | 1.5, and 1.0 more |
+| Waiting for a processor after seven wake-ups, and fio | the rest |
+
+There is no timer, no ReadIndex round and no second sync in series, and the leader sends before it syncs. The floor of this design on an idle
+machine is one sync of 0.23 ms and eight wake-ups of 20 to 100 µs, or 0.4 to 1.0 ms before any code runs (computed). The target of 1 ms
+therefore leaves almost nothing for code, of which the largest part is slow because it is cold: it runs once per commit, and the optimizing
+compiler waits for 5,000 calls. The profile is flat; no Java method has more than 0.4%.
+
+Single runs in jobs of 4 to 5 s, at a load average of 72 to 88. CPU time is that of the gateway and the three members, without the compilers.
+
+| JVM options | Depth 1, writes/s | CPU per write, ms |
+|---|---|---|
+| Default, two runs | 158–183 | 5.6–7.1 |
+| `-XX:-AOTReplayTraining` | 109–180 | 5.5–7.9 |
+| `CompileThresholdScaling` of 0.1 for the packages on the write path | 199–212 | 4.7–5.4 |
+| The [lower thresholds](volume-speed.md#the-timeline-of-a-small-write) for all code | 225–326 | 3.0–4.2 |
+
+The last row also used about 40% more compiler time in its first 10 s. Compilation is part of the stall at the start of a drain, so the defaults
+are unchanged. **Both targets for small writes remain missed.**

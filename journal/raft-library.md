@@ -45,6 +45,7 @@ check each when the library is upgraded.
 | Timers, message handlers, proposals and sends catch every exception and log it, and a failure that the library calls fatal stops only the Raft node | * `RaftFailureGuard` calls the body of each task itself, watches the futures and the reports, and halts |
 | `nextIndex` falls by one per round trip, and never to `matchIndex`, so a rolled-back follower stalls | * The failure response carries the follower's last and commit index; the leader sets both |
 | After a response that acknowledges nothing new, waiting entries are not sent until the next heartbeat or proposal | * The leader sends at once |
+| One request to a follower is in flight | * Its back-off is reset at each send, and `SendWindow` [pipelines](commit-path.md#pipelining) the requests |
 | An unanswered request is resent whole | The resend is a heartbeat; its response reveals whether the entries were lost |
 | The leader's fsync blocks the Raft thread | * `LeaderFlusher` syncs on another thread. Measured: during a 500 ms stall of the leader's disk, the slowest write took 6–9 ms |
 | A former leader can acknowledge entries that it has not flushed | Every response is preceded by a flush |
@@ -66,10 +67,6 @@ leaders lost leadership without any injected fault. The likely cause is that aft
 waiting messages. The clock now advances by at most 1.5 heartbeat intervals between two readings.
 
 ## Not done
-
-Each follower has one request in flight, so a large entry's transfer and fsync do not overlap. The store alone appends
-900–1,200 MB/s; three members on one disk reach 285–419 MB/s, which is about a third of that. On separate disks,
-pipelining requests is the next step.
 
 An idle member uses about 1.1% of a core, against 0.3% in the design study; extrapolated, 180 members use 2 cores. By thread,
 about two thirds is the 250 ms heartbeat and the rest is RPC timers and keepalives. A longer heartbeat interval is untried.

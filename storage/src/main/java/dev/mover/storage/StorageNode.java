@@ -278,11 +278,18 @@ public final class StorageNode implements Closeable {
         "unlink",
         HOUSEKEEPING_INTERVAL,
         () -> {
-          snapshots.closeExpiredSessions();
-          relays.closeIdleRelays();
           reclaimer.finishAllDeletions();
           payloadCollector.collectPayloads();
         });
+    // A member that is not ready also opens sessions, and its state transfer waits for their end.
+    tasks.add(
+        PeriodicTask.start(
+            "session-expiry",
+            HOUSEKEEPING_INTERVAL,
+            () -> {
+              snapshots.closeExpiredSessions();
+              relays.closeIdleRelays();
+            }));
     tasks.add(
         PeriodicTask.start("close-idle", HOUSEKEEPING_INTERVAL, maintenance::closeIdleReplicas));
     List<PeriodicTask> frequentTasks = List.copyOf(tasks);

@@ -9,6 +9,10 @@ import dev.mover.faults.injection.FaultCluster;
 import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
 import dev.mover.protocol.GroupStatus;
+import dev.mover.protocol.namespace.Copies;
+import dev.mover.storage.peer.OpenSnapshotRequest;
+import dev.mover.storage.peer.OpenSnapshotResponse;
+import dev.mover.storage.peer.PeerMethods;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -139,6 +143,41 @@ final class MemberRecoveryTest extends RecoveryTestBase {
     for (TestResource resource : Iterables.concat(idleResources, busyResources)) {
       awaitCompleteReplicas(resource, source);
     }
+  }
+
+  @Test
+  void abandonedSnapshotSessionDoesNotBlockAStateTransfer() throws IOException {
+    TestResource resource = createResource(Kind.REPOSITORY, source, 100);
+    awaitCompleteReplicas(resource, source);
+    source.awaitTruncation();
+    String resourceId =
+        gateway.getJson("/repositories/show?name=" + resource.getName()).get("id").asText();
+    String nodeId = source.awaitFollower();
+    cluster.killNode(nodeId);
+    resource.writeData(100);
+    source.awaitTruncation(nodeId);
+    network.partitionNodes(List.of(nodeId), source.getPeerIds(nodeId));
+    cluster.startNode(nodeId);
+    OpenSnapshotRequest request =
+        OpenSnapshotRequest.newBuilder()
+            .setSessionId("abandoned")
+            .setCopy(Copies.createId(resourceId, 1))
+            .build();
+    String address = cluster.getCluster().getNode(nodeId).getConfig().listenAddress();
+    waitUntil(
+        nodeId + " has opened a snapshot",
+        () ->
+            cluster
+                    .getRpcClient()
+                    .call(address, PeerMethods.OPEN_SNAPSHOT, request, OBSERVATION_TIME)
+                    .getStatus()
+                == OpenSnapshotResponse.Status.OPEN);
+
+    network.healAllLinks();
+    source.startMembers();
+
+    assertThat(readLog(nodeId)).contains(STATE_TRANSFER_MESSAGE);
+    awaitCompleteReplicas(resource, source);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.mover.storage.replica;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.Payload;
 import dev.mover.protocol.replica.ReplicaFault;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.memory.MemoryBudget;
@@ -15,6 +16,7 @@ import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.storage.spi.WriteDecision;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -138,7 +140,9 @@ final class ChangeApplier {
       long version = store.getVersionedDigest().version();
       do {
         Change change = pendingChanges.peekChangeAfter(version);
-        if (change != null && (version < targetVersion || diskSpace.isWritable())) {
+        if (change != null && !hasPayloads(change)) {
+          pendingChanges.dropThrough(version + 1);
+        } else if (change != null && (version < targetVersion || diskSpace.isWritable())) {
           version = applyChange(store, change);
           pendingChanges.dropThrough(version);
         } else if (version < targetVersion) {
@@ -208,6 +212,16 @@ final class ChangeApplier {
       journal.dropExcess();
     }
     return result.version();
+  }
+
+  /** While a replica is not usable, the log may be truncated past its pending changes. */
+  private boolean hasPayloads(Change change) {
+    for (Payload payload : change.getPayloadsList()) {
+      if (Files.notExists(payloads.getPath(payload))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private long getPendingBaseVersion() {

@@ -3,11 +3,15 @@ package dev.mover.storage.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.Payload;
+import dev.mover.protocol.Receipt;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.replica.ReplicaFault;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,6 +59,24 @@ final class ReplicaRestoreTest {
     assertThat(directory.resolve("copies", unfinished, "damaged")).exists();
     assertThat(directory.resolve("copies", finished, "complete")).exists();
     assertThat(directory.resolve("rebase")).isEmptyDirectory();
+  }
+
+  @Test
+  void restoreBehindAChangeWhosePayloadIsDeletedLeavesTheReplicaIncomplete() throws IOException {
+    Replica replica = loadReplica();
+    Change change =
+        Change.newBuilder()
+            .setReceipt(Receipt.newBuilder().setVersion(11))
+            .addPayloads(Payload.newBuilder().setId("f".repeat(32)))
+            .build();
+    replica.advance(replica.getRecord().toBuilder().setVersion(11).build(), List.of(change));
+
+    restoreVersion(replica, 10);
+
+    assertThatThrownBy(replica::flush).hasMessageContaining("it has version 10 of 11");
+    assertThat(replica.getFault()).map(ReplicaFault::kind).contains(ReplicaFault.Kind.INCOMPLETE);
+    restoreVersion(replica, 11);
+    assertThat(replica.getFault()).isEmpty();
   }
 
   private void restoreVersion(Replica replica, long version) throws IOException {

@@ -19,6 +19,7 @@ public final class HistoryChecker {
     PauseChecker.checkCalls(calls, violations::add);
     CutoverChecker.checkCalls(calls, violations::add);
     RepairChecker.checkCalls(calls, violations::add);
+    FeedChecker.checkCalls(calls, violations::add);
     return violations;
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The arguments and the returned values of a call. Every write has a unique value. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
@@ -18,6 +19,7 @@ import java.util.Map;
   @JsonSubTypes.Type(Operation.StartMove.class),
   @JsonSubTypes.Type(Operation.ApiRequest.class),
   @JsonSubTypes.Type(Operation.FinalizeImport.class),
+  @JsonSubTypes.Type(Operation.FeedRead.class),
   @JsonSubTypes.Type(Operation.Pause.class),
   @JsonSubTypes.Type(Operation.RollForward.class),
   @JsonSubTypes.Type(Operation.Corruption.class),
@@ -86,6 +88,9 @@ public sealed interface Operation {
 
   /** A run of {@code repo import --finalize}. */
   record FinalizeImport() implements Operation {}
+
+  /** A page of the feed of changes. It is {@code complete} if it has reached the feed's end. */
+  record FeedRead(Set<String> resourceIds, boolean resync, boolean complete) implements Operation {}
 
   /**
    * An interval in which linearizable reads showed a copy PAUSED under one pause number.

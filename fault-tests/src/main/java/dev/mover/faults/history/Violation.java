@@ -12,6 +12,7 @@ public record Violation(Promise promise, String evidence) {
     SAFE_CLEANUP,
     NO_PHANTOM_WRITES,
     ATOMIC_WRITES,
+    COMPLETE_FEED,
     MOVES_END,
     EQUAL_REPLICAS,
     RECOVERY,

@@ -41,6 +41,7 @@ public final class Workload implements Closeable {
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration LIFECYCLE_THINK_TIME = Duration.ofMillis(200);
   private static final Duration SOURCE_THINK_TIME = Duration.ofMillis(400);
+  private static final Duration FEED_THINK_TIME = Duration.ofMillis(200);
   private static final Duration OPERATOR_THINK_TIME = Duration.ofSeconds(1);
   private static final Duration SETUP_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration STOP_TIMEOUT = Duration.ofMinutes(4);
@@ -118,6 +119,7 @@ public final class Workload implements Closeable {
       startLoop(OPERATOR_THINK_TIME, createOperator(names)::runMove);
     }
     startLoop(OPERATOR_THINK_TIME, createOperator(names)::runDrain);
+    startLoop(FEED_THINK_TIME, new FeedClient(context.forkContext())::readPage);
     for (Gateway gateway : context.gateways()) {
       ClientContext sweeper =
           new ClientContext(List.of(gateway), context.history(), context.forkContext().random());

@@ -69,6 +69,8 @@ public record RunReport(
       case Operation.BlockRead read
           when read.firstBlock() % groupBlocks + read.sequences().size() > groupBlocks ->
           "CrossGroupRead";
+      case Operation.FeedRead page when page.resync() -> "FeedResync";
+      case Operation.FeedRead page when page.complete() -> "CompleteFeedRead";
       default -> call.operation().getClass().getSimpleName();
     };
   }

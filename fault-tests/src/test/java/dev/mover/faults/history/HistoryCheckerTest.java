@@ -11,6 +11,7 @@ import dev.mover.faults.history.Violation.Promise;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Each test checks a valid history, then adds the call that breaks one promise. */
@@ -284,6 +285,25 @@ final class HistoryCheckerTest {
     addCall(4, 5, createRefRead("b"), OK);
     addCall(6, 7, createRefRead("a"), OK);
     assertThat(findBrokenPromises()).containsExactly(Promise.MONOTONIC_READS);
+  }
+
+  @Test
+  void detectsPushThatTheFeedOmits() {
+    appendCall(new Operation.FeedRead(Set.of("resource"), false, true), OK);
+    appendCall(createPush(ABSENT_REF, "a"), OK);
+    appendCall(new Operation.FeedRead(Set.of("other"), false, false), OK);
+    assertViolation(new Operation.FeedRead(Set.of(), false, true), OK, Promise.COMPLETE_FEED);
+  }
+
+  @Test
+  void acceptsFeedThatReportsAPushBeforeItsAcknowledgementOrAsksForAResync() {
+    addCall(0, 5, createPush(ABSENT_REF, "a"), OK);
+    addCall(1, 2, new Operation.FeedRead(Set.of(), false, true), OK);
+    addCall(3, 4, new Operation.FeedRead(Set.of("resource"), false, false), OK);
+    addCall(6, 7, new Operation.FeedRead(Set.of(), false, true), OK);
+    appendCall(createPush("a", "b"), OK);
+    appendCall(new Operation.FeedRead(Set.of(), true, true), OK);
+    assertThat(findBrokenPromises()).isEmpty();
   }
 
   private void addSourcePush(long startSeconds, long endSeconds, Operation push, Outcome outcome) {

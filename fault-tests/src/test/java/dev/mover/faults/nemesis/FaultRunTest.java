@@ -34,7 +34,12 @@ final class FaultRunTest {
     assertThat(report.faultCount()).isPositive();
     assertThat(report.callCounts())
         .containsKeys(
-            "RefWrite OK", "RefRead OK", "BlockWrite OK", "BlockRead OK", "FinalizeImport OK");
+            "RefWrite OK",
+            "RefRead OK",
+            "BlockWrite OK",
+            "BlockRead OK",
+            "FinalizeImport OK",
+            "CompleteFeedRead OK");
     assertThat(report.moveCounts()).containsKey("COMPLETED");
   }
 }

@@ -20,6 +20,7 @@ export GIT_CONFIG_NOSYSTEM=1 GIT_CONFIG_GLOBAL="$WORK_DIRECTORY/gitconfig" GIT_T
 clean_up() {
   jobs -p | xargs --no-run-if-empty kill -KILL 2>/dev/null || true
   mover cluster down >/dev/null || true
+  chmod -R u+w "$WORK_DIRECTORY"
   rm -rf "$WORK_DIRECTORY"
 }
 trap clean_up EXIT
@@ -84,7 +85,7 @@ run_writer() {
       echo "acknowledged${urls[index]:+ by mover}"
     elif [[ "$output" =~ has\ moved\ to\ ([^[:space:]]+) ]]; then
       urls[index]="${BASH_REMATCH[1]}"
-      [[ "$output" == *"pre-receive hook declined"* ]] && echo "moved" || echo "moved, after pre-receive"
+      [[ "$output" =~ pre-receive\ hook\ declined|hidden\ ref ]] && echo "moved" || echo "moved, after pre-receive"
     elif [[ "$output" == *"briefly read-only"* ]]; then
       [[ "$output" == *"pre-receive hook declined"* ]] && echo "blocked" || echo "blocked, after pre-receive"
     else

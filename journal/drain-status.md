@@ -33,6 +33,16 @@ which 40 hold 1.5 MB and the rest are empty, with the source's leader killed and
 
 The console showed the data's age 2.4–2.9 s after the gateway was suspended (three trials); its timers bound that at 4.25 s.
 
+## Waiting without a listing
+
+`drain finish` read the status, which lists every old copy, every 500 ms for the whole retention. Now a status carries a token: a hash of its
+other inputs, and the end of the last retention. The command polls that token, and polls nothing during its own sweep.
+A cached listing was rejected, because the verdict would still visit every copy.
+
+With 3,000 old copies and a load average of 129, the medians of 15 calls were 96 ms for the status and 13 ms for the token.
+A `drain finish` of 112 s, which included the rest of a retention of 45 s, read 4 statuses and 76 tokens, and ran one sweep.
+Copies whose retention ends earlier than the last one's wait for that, or for a periodic sweep.
+
 ## Throughput under a limit
 
 The counters were not too high in total, but early. A receiver counted each piece and then waited in the limiter, so 40 moves of

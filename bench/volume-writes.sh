@@ -13,7 +13,7 @@ launcher="${MOVER_LAUNCHER:-$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/../b
 
 mkdir "$directory"
 export MOVER_CLUSTER="$directory/cluster"
-trap '"$launcher" cluster down >&2; rm -rf "$directory"' EXIT
+trap '"$launcher" cluster down >/dev/null; rm -rf "$directory"' EXIT
 "$launcher" cluster up --namespaces 1 --gateways 1 >/dev/null
 
 # A job file keeps the exports' tokens out of the arguments.

@@ -186,12 +186,20 @@ A cutover still needs `Append`, `Seal` and `Activate` in series, for the reasons
 | `WriteBatcher` | One call and one receipt for 32 writes, and no second commit for half of them |
 | `ProposalQueue` | One sync and one message for the writes of many copies |
 
-Two waits were removed, neither with a measurement of its own:
+Two waits were removed, and the gain of neither was measured:
 
 - The gateway gathered every client's writes, for up to 10 ms behind the batch in flight and 2 ms after it. That pays only if the client replaces
-  each acknowledged write at once. `GatherPolicy` detects that, and sends other clients' writes immediately.
+  each acknowledged write at once. `GatherPolicy` detects that, and sends other clients' writes immediately if at most 4 are outstanding.
 - The first change to a volume's clean files syncs the dirty marker and its directory. It now runs on the replica's own apply task, like a large
   change, so neither its acknowledgement nor other copies wait for the two syncs. The volume's second write still does.
+
+**The first `GatherPolicy` had no limit of 4, which was a mistake.** On a busy host the replacements at depth 32 come late, so it stopped gathering.
+The table has the third 4 s job of three alternating runs, each series against `a2f7b61`, at load averages of 19 to 107. The new builds include pipelining.
+
+| Depth 32 | Writes/s, before | After | CPU per write, µs, before | After |
+|---|---|---|---|---|
+| Without the limit | 2,342, 3,254, 2,676 | 4,041, 1,740, 2,148 | 603, 527, 518 | 484, 716, 744 |
+| With it | 3,978, 4,483, 3,448 | 4,225, 4,431, 3,127 | 522, 603, 635 | 587, 598, 571 |
 
 ## One write at depth 1
 

@@ -7,14 +7,17 @@ import java.time.Duration;
  *
  * <p>Storage commits one entry of a volume at a time. If a client replaces each acknowledged write
  * at once, small batches in flight together would each wait for two commits. Its writes therefore
- * wait for the batch in flight, and then briefly for the replacements. Any other client's write is
- * sent at once, so that it is at the leader when the previous commit ends.
+ * wait for the batch in flight, and then briefly for the replacements. Sparse writes of other
+ * clients are sent at once, so that they are at the leader when the previous commit ends.
  */
 final class GatherPolicy {
   private static final long MAX_IN_FLIGHT_WAIT_NANOS = Duration.ofMillis(10).toNanos();
 
   /** A write that follows an acknowledgement within this time counts as its replacement. */
   private static final long MAX_REFILL_WAIT_NANOS = Duration.ofMillis(2).toNanos();
+
+  /** More concurrent writes are always gathered, because a busy host delays replacements. */
+  private static final int MAX_SPARSE_WRITE_COUNT = 4;
 
   private boolean clientReplacesWrites = true;
   private boolean awaitingReplacement;
@@ -27,7 +30,10 @@ final class GatherPolicy {
   }
 
   boolean isBatchComplete(int queuedWriteCount, int inFlightBatchCount) {
-    return !clientReplacesWrites
+    boolean isSparse =
+        Math.max(expectedWriteCount, queuedWriteCount + inFlightBatchCount)
+            <= MAX_SPARSE_WRITE_COUNT;
+    return (isSparse && !clientReplacesWrites)
         || (inFlightBatchCount == 0 && queuedWriteCount >= expectedWriteCount);
   }
 

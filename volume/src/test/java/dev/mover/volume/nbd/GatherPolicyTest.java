@@ -22,6 +22,15 @@ class GatherPolicyTest {
   }
 
   @Test
+  void deepQueueIsGatheredAlthoughItsReplacementsAreLate() {
+    policy.recordCompletion(0);
+    policy.startRefill(32, 20 * MILLISECOND_NANOS);
+    policy.recordArrival(5 * MILLISECOND_NANOS);
+
+    assertThat(policy.isBatchComplete(1, 1)).isFalse();
+  }
+
+  @Test
   void independentWritesDoNotWaitUntilTheClientReplacesOne() {
     policy.recordCompletion(0);
     policy.startRefill(1, 20 * MILLISECOND_NANOS);

@@ -1,5 +1,6 @@
 package dev.mover.cli;
 
+import dev.mover.runtime.file.SecretFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.runtime.config.NodeConfig;
@@ -33,7 +34,7 @@ class DeploymentTest {
     assertThat(config.advertisedAddress()).isEqualTo("host-2.example.com:7101");
     assertThat(config.directoryAddresses()).hasSize(3);
     assertThat(config.loadTlsContext()).isNotNull();
-    SecurityChecks.requireOwnerOnly(config.clusterSecretFile());
+    SecretFiles.requireOwnerOnly(config.clusterSecretFile());
     assertThat(PemFiles.readCertificates(installed.resolve("tls/node-cert.pem")).toString())
         .contains("DNSName: git.example.com");
   }

@@ -1,5 +1,6 @@
 package dev.mover.cli.node;
 
+import dev.mover.runtime.file.SecretFiles;
 import com.google.common.io.Closer;
 import dev.mover.coordinator.CoordinatorNode;
 import dev.mover.directory.DirectoryClient;
@@ -41,7 +42,7 @@ public final class RunningNode implements Closeable {
   /** Returns once the node listens; it does not wait for other nodes. */
   public static RunningNode start(NodeConfig config) throws IOException {
     SecurityChecks.requireProtectedTransport(config);
-    SecurityChecks.requireOwnerOnly(config.clusterSecretFile());
+    SecretFiles.requireOwnerOnly(config.clusterSecretFile());
     RunningNode node = new RunningNode(config);
     try {
       node.components.register(DataDirectory.open(config));

@@ -1,5 +1,6 @@
 package dev.mover.faults.acceptance;
 
+import dev.mover.runtime.file.SecretFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -59,7 +60,7 @@ class TlsAcceptanceTest {
             secretFile.resolveSibling("admin.token"),
             tlsDirectory.resolve("ca-key.pem"),
             tlsDirectory.resolve("node-key.pem"))) {
-      SecurityChecks.requireOwnerOnly(file);
+      SecretFiles.requireOwnerOnly(file);
     }
     String keyLine = Files.readAllLines(tlsDirectory.resolve("node-key.pem")).get(2);
     for (JsonNode node : cluster.listNodes()) {

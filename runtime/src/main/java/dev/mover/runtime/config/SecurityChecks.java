@@ -3,13 +3,10 @@ package dev.mover.runtime.config;
 import com.google.common.net.InetAddresses;
 import dev.mover.runtime.text.Addresses;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Refuses configurations that would expose traffic or secrets. */
+/** Refuses configurations that would expose traffic. */
 public final class SecurityChecks {
   private SecurityChecks() {}
 
@@ -34,16 +31,6 @@ public final class SecurityChecks {
           "node %s uses the non-loopback address %s without TLS; set tlsDirectory, or the setting %s=true on a trusted network"
               .formatted(
                   config.id(), exposedAddress.get(), Settings.SECURITY_ALLOW_PLAINTEXT.key()));
-    }
-  }
-
-  /** Fails if the group or others have any permission on {@code secretFile}. */
-  public static void requireOwnerOnly(Path secretFile) throws IOException {
-    String mode = PosixFilePermissions.toString(Files.getPosixFilePermissions(secretFile));
-    if (!mode.endsWith("------")) {
-      throw new IOException(
-          "%s holds a secret but has mode %s; make it owner-only with 'chmod 600'"
-              .formatted(secretFile, mode));
     }
   }
 

@@ -1,6 +1,6 @@
 package dev.mover.runtime.tls;
 
-import dev.mover.runtime.config.SecurityChecks;
+import dev.mover.runtime.file.SecretFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -46,7 +46,7 @@ public final class PemFiles {
    */
   public static PrivateKey readPrivateKey(Path file, X509Certificate certificate)
       throws IOException {
-    SecurityChecks.requireOwnerOnly(file);
+    SecretFiles.requireOwnerOnly(file);
     Matcher block = PRIVATE_KEY.matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
     if (!block.find()) {
       throw new IOException(

@@ -106,6 +106,34 @@ With TLS a gateway had one selector per core, so none had enough requests to bat
 pair, both backlogged, the selectors went from 0.88 cores and 4,000 switches/s to 0.62 and 1,600 with that pool, but the gateway's total
 only from 1.54 to 1.47 cores.
 
+## `HeapPrefaulter` against `-XX:+AlwaysPreTouch`
+
+The JVM's option would save a class that parses a diagnostic command. It touches every committed page, at the start and at each
+expansion, so it was tried with two initial heaps.
+
+`bench push` at 1,000 pushes/s for 30 s, with two namespaces and one gateway; three alternating runs each, measured on the shared 32-core
+machine at load averages of 40 to 198. That makes latencies useless, so the tables give the system time inside pauses, which is what the
+class was written for. Pauses are those of the six storage nodes, and RSS is the median of their peaks.
+
+| Pushes of 1.5 KiB; no heap grows | System time in pauses, s | Longest young pause, ms | RSS, MiB | Cluster start, s |
+|---|---|---|---|---|
+| Neither, `-Xms1g` | 3.21, 2.29, 1.13 | 106, 80, 108 | 338–352 | 5.4, 7.6, 7.0 |
+| `HeapPrefaulter`, `-Xms1g` | 0.81, 0.45, 0.31 | 69, 56, 84 | 432–450 | 5.4, 5.6, 6.9 |
+| `AlwaysPreTouch`, `-Xms1g` | 0.16, 0.22, 0.23 | 36, 31, 40 | 1,166–1,168 | 8.4, 5.8, 7.3 |
+| `AlwaysPreTouch`, 256 MiB | 0.09, 0.08, 0.08 | 43, 41, 40 | 385–391 | 6.9, 6.2, 5.9 |
+
+**Wrong guess:** that the last row settles it. Its heaps hardly had to expand. With larger pushes they grow past 800 MiB, and G1 touches
+each expansion inside a pause:
+
+| Pushes of 32 KiB | System time in pauses, s | Longest young pause, ms | RSS, MiB | Load average at the start |
+|---|---|---|---|---|
+| `HeapPrefaulter`, `-Xms1g` | 1.19, 1.42, 1.15 | 76, 305, 183 | 855–892 | 40, 112, 190 |
+| `AlwaysPreTouch`, 256 MiB | 4.18, 10.45, 11.78 | 471, 736, 531 | 770–830 | 67, 168, 198 |
+
+**`HeapPrefaulter` stays.** With a small initial heap the option lengthens pauses while a node's load rises. With 1 GiB it has the shorter
+pauses, but a storage node holds 1.1 GiB from its start instead of 200 MiB, which is 10 GiB for the default local cluster. The start times
+do not differ by more than the noise. On a dedicated host, `-XX:+AlwaysPreTouch` with `-Xms` equal to `-Xmx` should beat both; that was not run.
+
 ## What remains
 
 The servers' CPU time per push is unchanged. About a third of the storage nodes' time is per commit, a tenth per read index round, and a

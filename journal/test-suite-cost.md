@@ -36,3 +36,40 @@ the backlog that it starts with depends on how fast the host accepts pushes.
 One volume move had once taken almost 5 minutes. That was not reproduced, not even with `move.pauseBudget=20ms`. The code
 showed a possible cause: catching up erased the count of reductions before the cutover had succeeded, so each failed pause
 repeated all passes. The count is now kept. Only `ConvergenceTest` covers that change.
+
+## Process tests that the simulator replaces
+
+A process test can go only if the simulator runs the same production code on the same schedule. That holds for a crash of the
+coordinator, which stores nothing and decides in `MoveProcedure` and `SweepProcedure`. The simulator now records each accepted step
+whose reply finds its coordinator crashed, and `SimulatorTest` fails if its 500 seeds stop reaching one of the rows below.
+`ConvergenceChecker` then requires every move to end and the directory to agree with the namespaces.
+
+| Removed from `StatelessNodeCrashTest` | Crashes in seeds 1 to 500 | Mutation run against the process test |
+|---|---|---|
+| `before.Pin`, `before.Stage` (the two steps are concurrent) | 73 after Stage, 64 after Pin | |
+| `before.TransferRound` | The same | A: fails |
+| `after.Activate`, `after.CommitMove` | 21, 30 | |
+| `after.Retire` | 24 | A: fails |
+| `before.Abort` | Not counted: the successor has the same empty view as after any earlier step | |
+| `after.Discard` | 31 | A: **passes**, since one attempt to discard suffices |
+| `after.Inspect`, `after.RecordDeleted` | 189, 97 | |
+| `after.Reclaim` | 19 | B: fails |
+
+| Mutation | Failing seeds of 500 | Violation |
+|---|---|---|
+| A: `MoveProcedure` ignores the record in a rejected Pin, Retire or Discard | 139 | A move did not end |
+| B: `SweepProcedure` skips a copy that is DELETED when first read | 482 | The directory disagrees with a namespace |
+| C: `Convergence` never limits the writers | **0** | |
+
+Eight of the 19 cases remain: one per phase, since the simulator does not run the coordinator's dispatcher and sweeper, and
+`after.AppendRemainder`. The 19 took 68 s at a load average of about 70; the 11 removed ones took 35 s of that.
+
+**Wrong guess:** that the seeds reach every step often. They crash 9 times after Pause, 5 after AppendRemainder, 10 after Purge and
+never after Resume (4 times in 3,000 seeds), so those cases stay.
+
+| Kept | Reason |
+|---|---|
+| The convergence tests | Mutation C: the simulator has no bandwidth, so no writer outruns a copy |
+| Crashes of storage and directory leaders | They test Raft's redo and the real files, which the simulator replaces by models |
+| Crashes of the gateway, `DelayedRequestTest` | The simulator runs `ReplayProcedure`, but not the NBD session or the HTTP handlers |
+| `ConcurrentSweepTest`, `MoveInterleavingTest` | Not examined by mutation. The seeds freeze sweepers and replay writes, so some cases may be redundant |

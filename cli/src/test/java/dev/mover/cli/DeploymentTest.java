@@ -1,10 +1,9 @@
 package dev.mover.cli;
 
-import dev.mover.runtime.file.SecretFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.runtime.config.NodeConfig;
-import dev.mover.runtime.config.SecurityChecks;
+import dev.mover.runtime.file.SecretFiles;
 import dev.mover.runtime.tls.PemFiles;
 import java.io.IOException;
 import java.nio.file.Files;

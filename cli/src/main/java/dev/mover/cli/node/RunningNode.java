@@ -1,6 +1,5 @@
 package dev.mover.cli.node;
 
-import dev.mover.runtime.file.SecretFiles;
 import com.google.common.io.Closer;
 import dev.mover.coordinator.CoordinatorNode;
 import dev.mover.directory.DirectoryClient;
@@ -14,6 +13,7 @@ import dev.mover.rpc.server.RpcServer;
 import dev.mover.runtime.config.DataDirectory;
 import dev.mover.runtime.config.NodeConfig;
 import dev.mover.runtime.config.SecurityChecks;
+import dev.mover.runtime.file.SecretFiles;
 import dev.mover.storage.StorageNode;
 import dev.mover.volume.store.VolumeResourceStore;
 import java.io.Closeable;

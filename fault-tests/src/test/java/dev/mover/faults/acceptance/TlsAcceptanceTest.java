@@ -1,6 +1,5 @@
 package dev.mover.faults.acceptance;
 
-import dev.mover.runtime.file.SecretFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,7 +8,7 @@ import dev.mover.faults.fixture.GitClient;
 import dev.mover.faults.fixture.Processes;
 import dev.mover.faults.fixture.QemuIo;
 import dev.mover.faults.fixture.TestCluster;
-import dev.mover.runtime.config.SecurityChecks;
+import dev.mover.runtime.file.SecretFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

@@ -6,34 +6,21 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 
-/** A crash of the only coordinator or the only gateway at each of its steps. */
+/** Crashes of the only coordinator and of the only gateway. */
 class StatelessNodeCrashTest extends CrashTestBase {
-  /** A coordinator stores nothing, so a crash before a step equals one after the previous step. */
+  /**
+   * One crash in each phase, and those within a pause, which few seeds reach. {@code SimulatorTest}
+   * requires a crash after each of the other steps.
+   */
   @TestFactory
   Stream<DynamicTest> operationsSurviveACrashOfTheCoordinator() {
     return Streams.concat(
-        createCoordinatorTests(
-            Phase.COPY,
-            "before.Pin",
-            "before.Stage",
-            "before.TransferRound",
-            "after.TransferRound"),
+        createCoordinatorTests(Phase.COPY, "after.TransferRound"),
         createCoordinatorTests(Phase.PAUSE, "after.Pause"),
-        createCoordinatorTests(
-            Phase.CUTOVER,
-            "after.AppendRemainder",
-            "after.Seal",
-            "after.Activate",
-            "after.CommitMove",
-            "after.Retire"),
+        createCoordinatorTests(Phase.CUTOVER, "after.AppendRemainder", "after.Seal"),
         createCoordinatorTests(Phase.RESUME, "after.Resume"),
-        createCoordinatorTests(Phase.CANCEL, "before.Abort", "after.Abort", "after.Discard"),
-        createCoordinatorTests(
-            Phase.RECLAIM,
-            "after.Inspect",
-            "after.Quarantine",
-            "after.Reclaim",
-            "after.RecordDeleted"),
+        createCoordinatorTests(Phase.CANCEL, "after.Abort"),
+        createCoordinatorTests(Phase.RECLAIM, "after.Quarantine"),
         createCoordinatorTests(Phase.PURGE, "after.Purge"));
   }
 

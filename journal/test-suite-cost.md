@@ -50,7 +50,6 @@ whose reply finds its coordinator crashed, and `SimulatorTest` fails if its 500 
 | `before.TransferRound` | The same | A: fails |
 | `after.Activate`, `after.CommitMove` | 21, 30 | |
 | `after.Retire` | 24 | A: fails |
-| `before.Abort` | Not counted: the successor has the same empty view as after any earlier step | |
 | `after.Discard` | 31 | A: **passes**, since one attempt to discard suffices |
 | `after.Inspect`, `after.RecordDeleted` | 189, 97 | |
 | `after.Reclaim` | 19 | B: fails |
@@ -61,8 +60,8 @@ whose reply finds its coordinator crashed, and `SimulatorTest` fails if its 500 
 | B: `SweepProcedure` skips a copy that is DELETED when first read | 482 | The directory disagrees with a namespace |
 | C: `Convergence` never limits the writers | **0** | |
 
-Eight of the 19 cases remain: one per phase, since the simulator does not run the coordinator's dispatcher and sweeper, and
-`after.AppendRemainder`. The 19 took 68 s at a load average of about 70; the 11 removed ones took 35 s of that.
+Nine of the 19 cases remain: one per phase, since the simulator does not run the coordinator's dispatcher and sweeper,
+`after.AppendRemainder`, and `before.Abort`, which no event counts. The 19 took 68 s at load averages of 40 to 80; the 10 removed ones took 31 s of that.
 
 **Wrong guess:** that the seeds reach every step often. They crash 9 times after Pause, 5 after AppendRemainder, 10 after Purge and
 never after Resume (4 times in 3,000 seeds), so those cases stay.

@@ -19,7 +19,7 @@ class StatelessNodeCrashTest extends CrashTestBase {
         createCoordinatorTests(Phase.PAUSE, "after.Pause"),
         createCoordinatorTests(Phase.CUTOVER, "after.AppendRemainder", "after.Seal"),
         createCoordinatorTests(Phase.RESUME, "after.Resume"),
-        createCoordinatorTests(Phase.CANCEL, "after.Abort"),
+        createCoordinatorTests(Phase.CANCEL, "before.Abort", "after.Abort"),
         createCoordinatorTests(Phase.RECLAIM, "after.Quarantine"),
         createCoordinatorTests(Phase.PURGE, "after.Purge"));
   }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mover.protocol.GroupStatus;
+import dev.mover.protocol.ReplaceMemberRequest;
 import dev.mover.replication.recovery.GroupRebuilder;
+import dev.mover.rpc.service.GroupMethods;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -91,6 +93,32 @@ final class GroupRebuilderTest {
 
       group.waitForVoters(group.members);
       group.waitForNames(expected);
+    }
+  }
+
+  @Test
+  void survivorWithTwoConfiguredPeersKeepsAReplicaCountOfThree() throws IOException {
+    try (TestGroup group = TestGroup.start(directory, 2, Map.of())) {
+      group.spare.start();
+      group
+          .createGroupClient()
+          .call(
+              GroupMethods.REPLACE_MEMBER,
+              ReplaceMemberRequest.newBuilder().setNewNode(group.getAddress(group.spare)).build(),
+              TestGroup.TIMEOUT);
+      TestNode survivor = group.members.getFirst();
+      List<TestNode> nodes = List.of(survivor, group.members.getLast(), group.spare);
+      group.waitForVoters(nodes);
+      group.waitForNames(group.proposeNames("a", 1));
+      for (TestNode node : nodes) {
+        node.crash();
+      }
+
+      GroupRebuilder.rebuildGroup(survivor.createOptions(), 0, group.client);
+      survivor.start();
+      group.proposeNames("b", 1);
+
+      assertThat(survivor.getLog().getStatus().configuredReplicaCount()).isEqualTo(3);
     }
   }
 

@@ -82,6 +82,13 @@ public final class GroupBootstrap {
                   silentNodes.add(
                       founder.getNodeId().isEmpty() ? founder.getAddress() : founder.getNodeId()));
     }
+    if (!silentNodes.isEmpty() && !silentNodes.equals(awaitedNodes)) {
+      LOG.info(
+          "{} has an empty data directory and waits for its configured peers {}; if they have all"
+              + " left the group, use 'mover node replace' on this node",
+          context.getNodeId(),
+          silentNodes);
+    }
     awaitedNodes = List.copyOf(silentNodes);
     List<String> nodeIds =
         membership.getVotersList().stream().map(Member::getNodeId).sorted().toList();

@@ -67,7 +67,15 @@ public final class GroupRebuilder {
       }
       startNewGroup(store, durableIndex);
       long lastIndex = store.getLastIndex();
-      commitSoleVoter(store, Memberships.createMember(options.localNode(), diskId), lostNodes);
+      // Without the recorded count, the group would take the size of the survivor's peer list.
+      Member survivor =
+          Memberships.createMember(options.localNode(), diskId).toBuilder()
+              .setConfiguredReplicaCount(
+                  Memberships.streamMembers(membership)
+                      .mapToInt(Member::getConfiguredReplicaCount)
+                      .reduce(0, Math::max))
+              .build();
+      commitSoleVoter(store, survivor, lostNodes);
       return new Result(lastIndex, lostNodes.stream().map(NodeAddress::getNodeId).toList());
     }
   }

@@ -91,6 +91,7 @@ public record ShardDrainLoad(
     try (probes;
         PeriodicTask _ = population.startHealthChecks();
         LoadGenerator load = new LoadGenerator(population, traffic, seed, timeline)) {
+      load.setRampDuration(Duration.ofSeconds(traffic.warmupSeconds() * 2L / 3));
       load.startClients(pushRate, scratchDirectory);
       probes.startProbes(traffic.probeCount());
       Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(traffic.warmupSeconds()));

@@ -36,6 +36,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final ZipfSampler<TrackedRepository> otherSampler;
   private final List<OpenLoop> loops = new ArrayList<>();
   private final List<Thread> stockGitThreads = new ArrayList<>();
+  private Duration rampDuration = Duration.ZERO;
   private volatile boolean stopped;
 
   public LoadGenerator(Population population, Traffic traffic, long seed, Timeline timeline) {
@@ -54,6 +55,14 @@ public final class LoadGenerator implements AutoCloseable {
         others.isEmpty()
             ? sourceSampler
             : new ZipfSampler<>(others, traffic.zipfExponent(), seeds.nextLong());
+  }
+
+  /**
+   * Makes the clients that start later reach their rates gradually. A cold generator that starts at
+   * its full rate opens a TLS connection for each late operation, and falls further behind.
+   */
+  public void setRampDuration(Duration duration) {
+    rampDuration = duration;
   }
 
   /** Starts all clients. Reads are offered in proportion to {@code pushRate}. */
@@ -94,7 +103,7 @@ public final class LoadGenerator implements AutoCloseable {
   }
 
   private void startLoop(double ratePerSecond, OpenLoop.ArrivalFactory factory) {
-    loops.add(new OpenLoop(ratePerSecond, seeds.nextLong(), timeline, factory));
+    loops.add(new OpenLoop(ratePerSecond, rampDuration, seeds.nextLong(), timeline, factory));
   }
 
   private Arrival createPush(RandomGenerator random, long offsetNanos) {

@@ -40,12 +40,24 @@ public final class OpenLoop implements AutoCloseable {
   }
 
   private final Semaphore permits = new Semaphore(MAX_OUTSTANDING_OPERATIONS);
+  private final long rampNanos;
   private final Timeline timeline;
   private final Thread scheduler;
   private volatile boolean stopped;
 
   /** Starts the loop. The sequence of operations depends only on {@code seed}. */
   public OpenLoop(double ratePerSecond, long seed, Timeline timeline, ArrivalFactory factory) {
+    this(ratePerSecond, Duration.ZERO, seed, timeline, factory);
+  }
+
+  /** The rate rises linearly from a twentieth during {@code rampDuration}. */
+  OpenLoop(
+      double ratePerSecond,
+      Duration rampDuration,
+      long seed,
+      Timeline timeline,
+      ArrivalFactory factory) {
+    this.rampNanos = rampDuration.toNanos();
     this.timeline = timeline;
     scheduler =
         Thread.ofPlatform()
@@ -78,7 +90,9 @@ public final class OpenLoop implements AutoCloseable {
         LockSupport.parkNanos(Math.min(delayNanos + tickDelayNanos, MAX_PARK_NANOS));
       } else {
         startOperation(startNanos + offsetNanos, factory.createArrival(random, offsetNanos));
-        offsetNanos += Math.round(random.nextExponential() * 1e9 / ratePerSecond);
+        double rateFraction =
+            offsetNanos < rampNanos ? Math.max(0.05, (double) offsetNanos / rampNanos) : 1;
+        offsetNanos += Math.round(random.nextExponential() * 1e9 / (ratePerSecond * rateFraction));
       }
     }
   }

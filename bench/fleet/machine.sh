@@ -186,6 +186,8 @@ run_benchmark() {
   [[ "$role" != source ]] || shape_uplink
   ! "$is_live_member" || measure_uplink
   await_hosts uplink-measured
+  # The sweep keeps every old copy until the operator has removed the dead member.
+  [[ "$host" != "${clients[0]}" ]] || ((dead_member == 0)) || "$generator" node remove "ns-1-$dead_member" >&2
   ! "$is_live_member" || measure_disk
   await_hosts disk-measured
   ! "$runs_peers" || run_peers

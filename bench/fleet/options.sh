@@ -15,7 +15,7 @@ HOSTS is a comma-separated list, and each host is in one list. See docs/benchmar
   --link-rate RATE[,RATE,RATE]
                             uplink of all source members or of each: a tc rate, or none
                             (default: 400mbit on one host, otherwise none)
-  --dead-member 1|2|3       kill this source member before the traffic starts
+  --dead-member 1|2|3       kill this source member, and remove it from ns-1, before the traffic starts
   --faults SECONDS:TARGET:KIND[,...]
                             fail one machine at each time after the drain request. TARGET is source-leader,
                             source-follower, destination-leader, relay, directory-leader or coordinator.

@@ -70,6 +70,9 @@ In the chosen variant, seconds after the fourth had a push p99 of 34–81 ms (me
 for the first time, set the p99 of so short a drain. With clients that suddenly take 72% of a simulated link, undoing reductions at the highest growth rate
 made a queue of 6 ms, so the committed version undoes them at half that rate.
 
+After a destination host's restart, moves to one of its namespaces took 13–40 s while the host was mostly idle. The cause was not established. A simulated link then showed one way to it:
+a constant delay between half the target and the target began one hold after another, each a tenth lower. A hold that does not remove the delay is now abandoned.
+
 A first set of machines with 5 cores for each destination host was short of CPU time at 1,000 pushes/s, and gave no usable latencies.
 
 ## The load generator

@@ -16,13 +16,14 @@ import java.util.Map;
  * again.
  */
 public final class SenderSelector {
-  private static final double DECAY_NANOS = 5e9;
+  private static final double DECAY_NANOS = 2e9;
   private static final double SAMPLE_WEIGHT = 0.25;
 
   /** Below this, response times say nothing about a sender's load. */
   private static final double MIN_RESPONSE_NANOS = 2e6;
 
-  private static final long FAILURE_PENALTY_NANOS = 30_000_000_000L;
+  /** It decays to a busy sender's cost in about 7 s, which is the time of a restart. */
+  private static final long FAILURE_PENALTY_NANOS = 10_000_000_000L;
 
   private static final class Load {
     int outstandingCount;

@@ -46,7 +46,7 @@ class SenderSelectorTest {
   @Test
   void failedSenderIsTheLastChoiceUntilItsPenaltyDecays() {
     selector.recordFailure("a", 0);
-    assertThat(selector.rankSenders(SENDERS, 0, 10_000 * MILLISECOND)).endsWith("a");
+    assertThat(selector.rankSenders(SENDERS, 0, 4_000 * MILLISECOND)).endsWith("a");
     assertThat(selector.rankSenders(SENDERS, 0, 60_000 * MILLISECOND)).startsWith("a");
   }
 }

@@ -6,14 +6,18 @@ package dev.mover.runtime.background;
  *
  * <p>It alternates between a probe, which has no limit and ends when a queue persists, and a hold
  * below the highest rate that was recently used. Holds lengthen while probes find no more capacity.
+ * A hold that does not remove the delay is abandoned, since the rate is then not its cause.
  */
 final class Headroom {
-  private static final double HELD_FRACTION = 0.9;
+  static final double HELD_FRACTION = 0.9;
   private static final double MIN_HOLD_SECONDS = 0.5;
   private static final double MAX_HOLD_SECONDS = 8;
 
   /** Both the time constant of {@link #usedBytesPerSecond}, and the age of a persistent queue. */
   private static final double USAGE_SECONDS = 0.1;
+
+  /** A hold is abandoned when the delay persists for this long in spite of it. */
+  private static final double MAX_HELD_QUEUED_SECONDS = 0.2;
 
   private static final double MIN_GROWTH_FACTOR = 1.05;
 
@@ -27,6 +31,8 @@ final class Headroom {
   private double queuedSeconds;
   private double holdSeconds = MIN_HOLD_SECONDS;
   private double remainingHoldSeconds;
+  private double heldQueuedSeconds;
+  private double remainingBypassSeconds;
 
   boolean isHolding() {
     return remainingHoldSeconds > 0;
@@ -42,8 +48,21 @@ final class Headroom {
         usedBytesPerSecond * Math.exp(-elapsedSeconds / USAGE_SECONDS)
             + grantedBytes / USAGE_SECONDS;
     remainingHoldSeconds -= elapsedSeconds;
+    remainingBypassSeconds -= elapsedSeconds;
     if (isHolding()) {
-      return limitBytesPerSecond;
+      heldQueuedSeconds =
+          Math.max(
+              0,
+              heldQueuedSeconds
+                  + Math.min(elapsedSeconds, USAGE_SECONDS / 4) * (hasQueue ? 1 : -0.5));
+      if (heldQueuedSeconds < MAX_HELD_QUEUED_SECONDS) {
+        return limitBytesPerSecond;
+      }
+      remainingHoldSeconds = 0;
+      remainingBypassSeconds = holdSeconds;
+    }
+    if (remainingBypassSeconds > 0) {
+      return Double.POSITIVE_INFINITY;
     }
     peakBytesPerSecond = Math.max(peakBytesPerSecond, usedBytesPerSecond);
     boolean isFull = hasQueue && usedBytesPerSecond > MIN_USED_FRACTION * permittedBytesPerSecond;
@@ -65,5 +84,6 @@ final class Headroom {
     previousPeakBytesPerSecond = peakBytesPerSecond;
     peakBytesPerSecond = 0;
     queuedSeconds = 0;
+    heldQueuedSeconds = 0;
   }
 }

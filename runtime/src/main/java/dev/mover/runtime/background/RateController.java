@@ -97,6 +97,7 @@ final class RateController {
           Math.max(capacityBytesPerSecond * Math.exp(growth * stepSeconds), minBytesPerSecond);
     }
     if (headroom != null) {
+      boolean wasHolding = headroom.isHolding();
       double limitBytesPerSecond =
           headroom.updateLimit(
               grantedBytes,
@@ -107,6 +108,8 @@ final class RateController {
         capacityBytesPerSecond = Math.max(limitBytesPerSecond, minBytesPerSecond);
         // The next probe begins without acceleration.
         queueFreeSeconds = 0;
+      } else if (wasHolding && !headroom.isHolding()) {
+        capacityBytesPerSecond /= Headroom.HELD_FRACTION;
       }
     }
     return Math.max(

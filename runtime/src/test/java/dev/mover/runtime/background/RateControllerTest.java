@@ -27,6 +27,7 @@ class RateControllerTest {
   private final Map<RateController, Long> grantedBytes = new HashMap<>();
   private double meanNoiseNanos;
   private boolean keepsHeadroom;
+  private long extraDelayNanos;
 
   @Test
   void findsTheCapacityOfAnyLink() {
@@ -96,6 +97,15 @@ class RateControllerTest {
   }
 
   @Test
+  void delayBelowTheTargetThatTheRateDoesNotCauseDoesNotHoldItDown() {
+    keepsHeadroom = true;
+    extraDelayNanos = 600_000;
+    List<RateController> controllers = createControllers(1);
+    runLink(controllers, 125e6, 0, 40);
+    assertThat(runLink(controllers, 125e6, 0, 20).utilization()).isGreaterThan(0.88);
+  }
+
+  @Test
   void rateDoesNotRiseWhileTheProbesAreUnanswered() {
     RateController controller = createControllers(1).getFirst();
     double rate = controller.updateRate(0, nowNanos);
@@ -144,7 +154,7 @@ class RateControllerTest {
       for (RateController controller : controllers) {
         if (step % PROBE_STEP_COUNT == 0) {
           long noiseNanos = (long) (random.nextExponential() * meanNoiseNanos);
-          controller.recordDelay(delayNanos + noiseNanos, nowNanos);
+          controller.recordDelay(delayNanos + noiseNanos + extraDelayNanos, nowNanos);
         }
         double rate = controller.updateRate(grantedBytes.getOrDefault(controller, 0L), nowNanos);
         grantedBytes.put(controller, (long) rate / 1000);

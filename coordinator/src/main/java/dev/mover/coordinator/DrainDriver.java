@@ -1,6 +1,7 @@
 package dev.mover.coordinator;
 
 import com.google.common.annotations.VisibleForTesting;
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
@@ -86,7 +87,8 @@ final class DrainDriver {
   /** Drives a move of this drain, whichever coordinator began it. */
   synchronized void driveMove(MoveRecord move) {
     scheduler.adoptMove(move);
-    moves.startDriver(move, this::getBandwidth, () -> finishMove(move.getId()));
+    Stopwatch sinceStart = Stopwatch.createStarted();
+    moves.startDriver(move, this::getBandwidth, () -> finishMove(move.getId(), sinceStart.elapsed()));
   }
 
   void requestStop() {
@@ -174,7 +176,8 @@ final class DrainDriver {
     }
   }
 
-  private synchronized void finishMove(String moveId) {
+  private synchronized void finishMove(String moveId, Duration duration) {
+    scheduler.recordDuration(moveId, duration);
     scheduler.finishMove(moveId);
     beginMoves();
     if (isIdle()) {

@@ -1,6 +1,7 @@
 package dev.mover.protocol.plan;
 
 import dev.mover.protocol.plan.DrainScheduler.Candidate;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The order of a drain, which proceeds from both ends. The largest resources start only as fast as
  * keeps the links busy. They therefore end one after another, and the sweep checks them while later
  * ones are copied. The smallest get the part of the concurrency that per-move work has in the
- * remaining work, so that it overlaps the transfers and comes in no burst.
+ * remaining work, so that it overlaps the transfers and comes in no burst. The {@link
+ * DrainWindow} bounds them too.
  */
 final class DrainQueue {
   /** The fixed work of a move costs the nodes about as much as copying this. */
@@ -27,6 +29,7 @@ final class DrainQueue {
   private final NavigableSet<Candidate> candidates =
       new TreeSet<>(
           Comparator.comparingLong(Candidate::sizeBytes).thenComparing(Candidate::resourceId));
+  private final DrainWindow window = new DrainWindow();
   private long queuedBytes;
 
   void add(Candidate candidate) {
@@ -57,17 +60,32 @@ final class DrainQueue {
             .summaryStatistics();
     double fixedWorkFraction =
         (double) candidates.size() * MOVE_COST_BYTES / (queuedBytes + large.getSum());
+    boolean hasLarge = largestBytes >= MOVE_COST_BYTES;
     Candidate next;
-    if (largestBytes < MOVE_COST_BYTES) {
-      next = candidates.removeFirst();
-    } else if (large.getCount() < MIN_LARGE_CONCURRENCY || large.getSum() < MAX_CONCURRENT_BYTES) {
+    if (hasLarge && (large.getCount() < MIN_LARGE_CONCURRENCY || large.getSum() < MAX_CONCURRENT_BYTES)) {
       next = candidates.removeLast();
-    } else if (moving.size() - large.getCount() < fixedWorkFraction * concurrency) {
+    } else if (countSmall(moving) < window.getSize()
+        && (!hasLarge || moving.size() - large.getCount() < fixedWorkFraction * concurrency)) {
       next = candidates.removeFirst();
     } else {
       return null;
     }
     queuedBytes -= next.sizeBytes();
     return next;
+  }
+
+  /** Takes the duration of the move of {@code candidate}, which {@code moving} still includes. */
+  void recordDuration(Candidate candidate, Duration duration, List<Candidate> moving) {
+    if (isSmall(candidate)) {
+      window.recordMove(duration, countSmall(moving));
+    }
+  }
+
+  private static int countSmall(List<Candidate> moving) {
+    return (int) moving.stream().filter(DrainQueue::isSmall).count();
+  }
+
+  private static boolean isSmall(Candidate candidate) {
+    return candidate.sizeBytes() < MOVE_COST_BYTES;
   }
 }

@@ -10,6 +10,7 @@ import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.directory.Placement;
 import dev.mover.protocol.directory.Redundancy;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -78,9 +79,7 @@ public final class DrainScheduler {
     Placement placement = new Placement(permitted.stream().map(this::addAssignedLoad).toList());
     while (!queue.isEmpty()) {
       Candidate candidate =
-          queue.pollNext(
-              assignmentsByMoveId.values().stream().map(Assignment::candidate).toList(),
-              drain.getConcurrency());
+queue.pollNext(listMoving(), drain.getConcurrency());
       if (candidate == null) {
         break;
       }
@@ -127,6 +126,14 @@ public final class DrainScheduler {
         move.getId(), new Assignment(candidate, move.getDestination().getNamespace()));
   }
 
+  /** Takes the duration of a move that has ended, before {@link #finishMove}. */
+  public void recordDuration(String moveId, Duration duration) {
+    Assignment assignment = assignmentsByMoveId.get(moveId);
+    if (assignment != null) {
+      queue.recordDuration(assignment.candidate(), duration, listMoving());
+    }
+  }
+
   public void finishMove(String moveId) {
     assignmentsByMoveId.remove(moveId);
   }
@@ -162,6 +169,10 @@ public final class DrainScheduler {
     long destinationCount =
         assignmentsByMoveId.values().stream().map(Assignment::destination).distinct().count();
     return Math.max(1, drain.getMaxBytesPerSecond() / Math.max(1, destinationCount));
+  }
+
+  private List<Candidate> listMoving() {
+    return assignmentsByMoveId.values().stream().map(Assignment::candidate).toList();
   }
 
   private static boolean hasCapacity(DrainRecord drain, long activeCount) {

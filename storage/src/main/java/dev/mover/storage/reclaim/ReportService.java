@@ -3,6 +3,7 @@ package dev.mover.storage.reclaim;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.ReplicaReport;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.storage.peer.InspectReplicaRequest;
 import dev.mover.storage.peer.InspectReplicasRequest;
 import dev.mover.storage.peer.NamespaceGroup;
@@ -11,9 +12,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Answers a leader's requests for this member's reports. */
 public final class ReportService {
+  /** An inspection mostly waits for the disk, and the whole batch waits for the last one. */
+  private static final int CONCURRENCY = 8;
+
   private final NamespaceGroup group;
   private final InspectionService inspector;
   private final ReplicaReclaimer reclaimer;
@@ -26,7 +31,7 @@ public final class ReportService {
   }
 
   /**
-   * Inspects one replica after another. A failure affects only that replica's report. A DELETED
+   * Inspects the replicas concurrently. A failure affects only that replica's report. A DELETED
    * copy is MISSING only once its files are unlinked.
    */
   public ReplicaReports inspectReplicas(InspectReplicasRequest batch) throws IOException {
@@ -37,11 +42,12 @@ public final class ReportService {
       ids.add(request.getRequest().getCopy());
     }
     reclaimer.finishDeletions(ids);
-    ReplicaReports.Builder reports = ReplicaReports.newBuilder();
-    for (InspectReplicaRequest request : batch.getRequestsList()) {
-      reports.addReports(createReport(request.getRequest()));
-    }
-    return reports.build();
+    ReplicaReport[] reports = new ReplicaReport[ids.size()];
+    ParallelTasks.runAll(
+        IntStream.range(0, reports.length).boxed().toList(),
+        CONCURRENCY,
+        index -> reports[index] = createReport(batch.getRequests(index).getRequest()));
+    return ReplicaReports.newBuilder().addAllReports(List.of(reports)).build();
   }
 
   static ReplicaReport reportFailure(String nodeId, IOException failure) {

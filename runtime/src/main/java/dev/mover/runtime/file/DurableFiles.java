@@ -37,6 +37,9 @@ public final class DurableFiles {
   private static final int UNLINK_COST_BYTES = 64 << 10;
   private static final int TRUNCATION_COST_BYTES = 2 << 20;
 
+  /** Each grant needs a thread switch, which takes longer than an unlink on a busy host. */
+  private static final int UNLINKS_PER_GRANT = 8;
+
   private DurableFiles() {}
 
   /** Flushes the content and metadata of {@code file}, but not its directory entry. */
@@ -156,6 +159,14 @@ public final class DurableFiles {
     Files.walkFileTree(
         path,
         new DeletingVisitor() {
+          private long unlinkCount;
+
+          private void awaitUnlink() {
+            if (unlinkCount++ % UNLINKS_PER_GRANT == 0) {
+              BackgroundScheduler.PROCESS.awaitDisk((long) UNLINKS_PER_GRANT * UNLINK_COST_BYTES);
+            }
+          }
+
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
               throws IOException {
@@ -166,14 +177,14 @@ public final class DurableFiles {
                 && (int) Files.getAttribute(file, "unix:nlink") == 1) {
               truncateGradually(file);
             }
-            BackgroundScheduler.PROCESS.awaitDisk(UNLINK_COST_BYTES);
+            awaitUnlink();
             return super.visitFile(file, attributes);
           }
 
           @Override
           public FileVisitResult postVisitDirectory(Path directory, @Nullable IOException failure)
               throws IOException {
-            BackgroundScheduler.PROCESS.awaitDisk(UNLINK_COST_BYTES);
+            awaitUnlink();
             return super.postVisitDirectory(directory, failure);
           }
         });

@@ -45,6 +45,7 @@ final class DrainDriver {
   private final ClusterAccess cluster;
   private final MoveRegistry moves;
   private final Map<String, Long> sizesBytes = new HashMap<>();
+  private final Stopwatch sinceStart = Stopwatch.createStarted();
   private final Wakeup wakeup = new Wakeup();
   private volatile DrainRecord drain;
   private volatile boolean stopRequested;
@@ -87,8 +88,8 @@ final class DrainDriver {
   /** Drives a move of this drain, whichever coordinator began it. */
   synchronized void driveMove(MoveRecord move) {
     scheduler.adoptMove(move);
-    Stopwatch sinceStart = Stopwatch.createStarted();
-    moves.startDriver(move, this::getBandwidth, () -> finishMove(move.getId(), sinceStart.elapsed()));
+    Stopwatch moveTime = Stopwatch.createStarted();
+    moves.startDriver(move, this::getBandwidth, () -> finishMove(move.getId(), moveTime.elapsed()));
   }
 
   void requestStop() {
@@ -151,7 +152,7 @@ final class DrainDriver {
     List<NamespaceStatus> namespaces = cluster.topology().getNamespaces();
     while (!stopRequested && pendingCommandCount < MAX_PENDING_COMMANDS) {
       Optional<DirectoryCommand> command =
-          scheduler.planNext(drain, namespaces, RandomIds.generateId());
+          scheduler.planNext(drain, namespaces, RandomIds.generateId(), sinceStart.elapsed());
       if (command.isEmpty()) {
         return;
       }

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The order of a drain, which proceeds from both ends. The largest resources start only as fast as
  * keeps the links busy. They therefore end one after another, and the sweep checks them while later
  * ones are copied. The smallest get the part of the concurrency that per-move work has in the
- * remaining work, so that it overlaps the transfers and comes in no burst. The {@link
- * DrainWindow} bounds them too.
+ * remaining work, so that it overlaps the transfers and comes in no burst. Small and
+ * large moves each have a {@link DrainWindow}.
  */
 final class DrainQueue {
   /** The fixed work of a move costs the nodes about as much as copying this. */
@@ -29,7 +29,8 @@ final class DrainQueue {
   private final NavigableSet<Candidate> candidates =
       new TreeSet<>(
           Comparator.comparingLong(Candidate::sizeBytes).thenComparing(Candidate::resourceId));
-  private final DrainWindow window = new DrainWindow();
+  private final DrainWindow smallWindow = new DrainWindow(/* initialSize= */ 2);
+  private final DrainWindow largeWindow = new DrainWindow(/* initialSize= */ 1);
   private long queuedBytes;
 
   void add(Candidate candidate) {
@@ -48,7 +49,7 @@ final class DrainQueue {
   }
 
   /** Removes the candidate to start beside {@code moving}, or returns null if none may start. */
-  @Nullable Candidate pollNext(List<Candidate> moving, int concurrency) {
+  @Nullable Candidate pollNext(List<Candidate> moving, int concurrency, Duration drainAge) {
     if (candidates.isEmpty()) {
       return null;
     }
@@ -60,12 +61,14 @@ final class DrainQueue {
             .summaryStatistics();
     double fixedWorkFraction =
         (double) candidates.size() * MOVE_COST_BYTES / (queuedBytes + large.getSum());
-    boolean hasLarge = largestBytes >= MOVE_COST_BYTES;
+    boolean hasLarge = !isSmall(candidates.last());
     Candidate next;
-    if (hasLarge && (large.getCount() < MIN_LARGE_CONCURRENCY || large.getSum() < MAX_CONCURRENT_BYTES)) {
+    if (hasLarge
+        && (large.getCount() < MIN_LARGE_CONCURRENCY || large.getSum() < MAX_CONCURRENT_BYTES)
+        && fitsWindow(candidates.last(), moving, drainAge)) {
       next = candidates.removeLast();
-    } else if (countSmall(moving) < window.getSize()
-        && (!hasLarge || moving.size() - large.getCount() < fixedWorkFraction * concurrency)) {
+    } else if ((!hasLarge || moving.size() - large.getCount() < fixedWorkFraction * concurrency)
+        && fitsWindow(candidates.first(), moving, drainAge)) {
       next = candidates.removeFirst();
     } else {
       return null;
@@ -76,13 +79,19 @@ final class DrainQueue {
 
   /** Takes the duration of the move of {@code candidate}, which {@code moving} still includes. */
   void recordDuration(Candidate candidate, Duration duration, List<Candidate> moving) {
-    if (isSmall(candidate)) {
-      window.recordMove(duration, countSmall(moving));
-    }
+    getWindow(candidate).recordMove(duration, countSizeClass(candidate, moving));
   }
 
-  private static int countSmall(List<Candidate> moving) {
-    return (int) moving.stream().filter(DrainQueue::isSmall).count();
+  private boolean fitsWindow(Candidate candidate, List<Candidate> moving, Duration drainAge) {
+    return countSizeClass(candidate, moving) < getWindow(candidate).getSize(drainAge);
+  }
+
+  private DrainWindow getWindow(Candidate candidate) {
+    return isSmall(candidate) ? smallWindow : largeWindow;
+  }
+
+  private static int countSizeClass(Candidate candidate, List<Candidate> moving) {
+    return (int) moving.stream().filter(each -> isSmall(each) == isSmall(candidate)).count();
   }
 
   private static boolean isSmall(Candidate candidate) {

@@ -63,9 +63,11 @@ public final class DrainScheduler {
   /**
    * Returns BeginMove or FailDrainResource for the next resource, or empty if the drain has to
    * wait. A move counts toward the concurrency until it is rejected or {@link #finishMove}.
+   *
+   * @param drainAge the time since this scheduler took over the drain
    */
   public Optional<DirectoryCommand> planNext(
-      DrainRecord drain, List<NamespaceStatus> namespaces, String moveId) {
+      DrainRecord drain, List<NamespaceStatus> namespaces, String moveId, Duration drainAge) {
     if (!hasCapacity(drain, assignmentsByMoveId.size())
         || queue.isEmpty()
         || namespaces.isEmpty()) {
@@ -79,7 +81,7 @@ public final class DrainScheduler {
     Placement placement = new Placement(permitted.stream().map(this::addAssignedLoad).toList());
     while (!queue.isEmpty()) {
       Candidate candidate =
-queue.pollNext(listMoving(), drain.getConcurrency());
+queue.pollNext(listMoving(), drain.getConcurrency(), drainAge);
       if (candidate == null) {
         break;
       }

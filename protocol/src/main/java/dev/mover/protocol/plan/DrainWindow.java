@@ -6,30 +6,39 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * The number of small moves that a drain runs at once. A small move is a sequence of commits, so it
- * waits in the same queues as clients' writes: for processors, disks and logs. Once more concurrency
- * only lengthens the moves, it adds latency for clients and no throughput. Not thread-safe.
+ * The number of moves of one size class that a drain runs at once. A move waits in the same queues
+ * as clients' writes: for processors, disks and logs. Once more concurrency only lengthens the moves,
+ * it adds latency for clients and no throughput. Not thread-safe.
  */
 final class DrainWindow {
-  /** Also the initial size, because the nodes have not yet compiled the code of a move. */
-  static final int MIN_SIZE = 16;
+  /** The size after the slow start, and from then on the lowest. */
+  static final int MIN_SIZE = 24;
+
+  /** The first moves cost several times as much, as the nodes compile code and grow their heaps. */
+  private static final double SLOW_START_DOUBLING_SECONDS = 1.5;
 
   /** The window grows while moves take less than this multiple of their base duration. */
   private static final double TARGET_DURATION_FACTOR = 1.5;
 
   private static final double MAX_GROWTH_FACTOR = 1.25;
 
+  private final int initialSize;
   private final List<Long> roundDurationsNanos = new ArrayList<>();
   private double baseDurationNanos;
   private int maxConcurrentCount;
   private int size = MIN_SIZE;
 
-  int getSize() {
-    return size;
+  DrainWindow(int initialSize) {
+    this.initialSize = initialSize;
+  }
+
+  int getSize(Duration drainAge) {
+    double doublingCount = drainAge.toMillis() / 1e3 / SLOW_START_DOUBLING_SECONDS;
+    return (int) Math.min(size, initialSize * Math.pow(2, doublingCount));
   }
 
   /**
-   * Takes a small move that has ended as one of {@code concurrentCount}. The size changes once per
+   * Takes a move that has ended as one of {@code concurrentCount}. The size changes once per
    * round of that many moves, and grows only as far as it is used.
    */
   void recordMove(Duration duration, int concurrentCount) {

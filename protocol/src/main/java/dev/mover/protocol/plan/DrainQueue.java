@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The order of a drain, which proceeds from both ends. The largest resources start only as fast as
  * keeps the links busy. They therefore end one after another, and the sweep checks them while later
  * ones are copied. The smallest get the part of the concurrency that per-move work has in the
- * remaining work, so that it overlaps the transfers and comes in no burst. Small and
- * large moves each have a {@link DrainWindow}.
+ * remaining work, so that it overlaps the transfers and comes in no burst. Small and large moves
+ * each have a {@link DrainWindow}.
  */
 final class DrainQueue {
   /** The fixed work of a move costs the nodes about as much as copying this. */

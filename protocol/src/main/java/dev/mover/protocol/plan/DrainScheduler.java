@@ -80,8 +80,7 @@ public final class DrainScheduler {
     }
     Placement placement = new Placement(permitted.stream().map(this::addAssignedLoad).toList());
     while (!queue.isEmpty()) {
-      Candidate candidate =
-queue.pollNext(listMoving(), drain.getConcurrency(), drainAge);
+      Candidate candidate = queue.pollNext(listMoving(), drain.getConcurrency(), drainAge);
       if (candidate == null) {
         break;
       }

@@ -7,8 +7,8 @@ import java.util.List;
 
 /**
  * The number of moves of one size class that a drain runs at once. A move waits in the same queues
- * as clients' writes: for processors, disks and logs. Once more concurrency only lengthens the moves,
- * it adds latency for clients and no throughput. Not thread-safe.
+ * as clients' writes: for processors, disks and logs. Once more concurrency only lengthens the
+ * moves, it adds latency for clients and no throughput. Not thread-safe.
  */
 final class DrainWindow {
   /** The size after the slow start, and from then on the lowest. */
@@ -24,7 +24,7 @@ final class DrainWindow {
 
   private final int initialSize;
   private final List<Long> roundDurationsNanos = new ArrayList<>();
-  private double baseDurationNanos;
+  private long baseDurationNanos;
   private int maxConcurrentCount;
   private int size = MIN_SIZE;
 
@@ -38,8 +38,8 @@ final class DrainWindow {
   }
 
   /**
-   * Takes a move that has ended as one of {@code concurrentCount}. The size changes once per
-   * round of that many moves, and grows only as far as it is used.
+   * Takes a move that has ended as one of {@code concurrentCount}. The size changes once per round
+   * of that many moves, and grows only as far as it is used.
    */
   void recordMove(Duration duration, int concurrentCount) {
     roundDurationsNanos.add(Math.max(1, duration.toNanos()));
@@ -52,7 +52,7 @@ final class DrainWindow {
     // The minimum size measures the base again, in case the cluster is slow for another reason.
     baseDurationNanos = size == MIN_SIZE ? medianNanos : Math.min(baseDurationNanos, medianNanos);
     double factor =
-        Math.min(TARGET_DURATION_FACTOR * baseDurationNanos / medianNanos, MAX_GROWTH_FACTOR);
+        Math.min(TARGET_DURATION_FACTOR * (double) baseDurationNanos / (double) medianNanos, MAX_GROWTH_FACTOR);
     size = Math.max(MIN_SIZE, (int) (Math.min(size, maxConcurrentCount) * factor));
     roundDurationsNanos.clear();
     maxConcurrentCount = 0;

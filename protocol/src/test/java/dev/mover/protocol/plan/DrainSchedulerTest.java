@@ -10,6 +10,7 @@ import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.PlanDrainRequest;
 import dev.mover.protocol.PlanDrainResponse;
 import dev.mover.protocol.plan.DrainScheduler.Candidate;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -29,7 +30,11 @@ final class DrainSchedulerTest {
           .setMaxBytesPerSecond(1_000)
           .build();
 
+  private static final Duration DRAIN_AGE = Duration.ofMinutes(1);
+
   private final DrainScheduler scheduler = new DrainScheduler();
+  private DrainRecord drain = DRAIN;
+  private Duration drainAge = DRAIN_AGE;
   private int moveCount;
 
   @Test
@@ -55,7 +60,7 @@ final class DrainSchedulerTest {
         .forEach(size -> queue.add(new Candidate(Long.toString(size), 1, size)));
     int concurrency = (int) (2 * largeBytes / DrainQueue.MOVE_COST_BYTES);
     List<Candidate> moving = new ArrayList<>();
-    for (Candidate next; (next = queue.pollNext(moving, concurrency)) != null; ) {
+    for (Candidate next; (next = queue.pollNext(moving, concurrency, DRAIN_AGE)) != null; ) {
       moving.add(next);
     }
 
@@ -70,9 +75,38 @@ final class DrainSchedulerTest {
     int minCount = DrainQueue.MIN_LARGE_CONCURRENCY;
     moving = new ArrayList<>(moving.subList(16, 20));
     moving.addAll(Collections.nCopies(minCount, huge));
-    assertThat(queue.pollNext(moving, concurrency)).isNull();
+    assertThat(queue.pollNext(moving, concurrency, DRAIN_AGE)).isNull();
     moving.removeLast();
-    assertThat(queue.pollNext(moving, concurrency)).isNotNull();
+    assertThat(queue.pollNext(moving, concurrency, DRAIN_AGE)).isNotNull();
+  }
+
+  @Test
+  void eachSizeClassStartsSlowlyAndHasItsOwnWindow() {
+    drain = DRAIN.toBuilder().setConcurrency(256).build();
+    long largeBytes = DrainQueue.MOVE_COST_BYTES;
+    setCandidates(
+        LongStream.concat(LongStream.range(1, 200), LongStream.range(largeBytes, largeBytes + 200))
+            .toArray());
+    NamespaceStatus destination = createStatus("ns-2", 1L << 40, 0);
+    drainAge = Duration.ZERO;
+    List<BeginMove> moves = new ArrayList<>(beginMoves(destination));
+    assertThat(moves)
+        .extracting(BeginMove::getResourceId)
+        .containsExactly(Long.toString(largeBytes + 199), "1", "2");
+
+    drainAge = DRAIN_AGE;
+    moves.addAll(beginMoves(destination));
+    assertThat(moves).hasSize(2 * DrainWindow.MIN_SIZE);
+
+    for (BeginMove move : moves) {
+      if (Long.parseLong(move.getResourceId()) < largeBytes) {
+        scheduler.recordDuration(move.getMoveId(), Duration.ofMillis(100));
+        scheduler.finishMove(move.getMoveId());
+      }
+    }
+    assertThat(beginMoves(destination))
+        .hasSizeGreaterThan(DrainWindow.MIN_SIZE)
+        .allMatch(move -> Long.parseLong(move.getResourceId()) < largeBytes);
   }
 
   @Test
@@ -167,7 +201,7 @@ final class DrainSchedulerTest {
 
   private List<DirectoryCommand> planCommands(NamespaceStatus... namespaces) {
     return Stream.generate(
-            () -> scheduler.planNext(DRAIN, List.of(namespaces), "move-" + moveCount++))
+            () -> scheduler.planNext(drain, List.of(namespaces), "move-" + moveCount++, drainAge))
         .takeWhile(Optional::isPresent)
         .map(Optional::orElseThrow)
         .toList();

@@ -62,6 +62,6 @@ Making the leader wait for the slowest follower was rejected: one slow disk woul
 
 **Wrong guess:** that the drain's own jitter raised the disk's target. A tighter target lowered the median and slowed the reclaim, but stalls of seconds remained.
 Ref listings, which need no disk, stalled too. The likely cause is therefore the CPU time of 256 small moves that start at once, which the pacer
-and the slow start had limited and the scheduler does not measure. That was not confirmed by a profile.
+and the slow start had limited and the scheduler does not measure. That was not confirmed by a profile. [drain-window.md](drain-window.md) has the profile and the fix.
 
 At 8,000 pushes/s, `43ee5d3` had a p99 of 62 ms, which misses the 50 ms, and used 2.01 ms of CPU time per push.

@@ -52,7 +52,9 @@ final class DrainWindow {
     // The minimum size measures the base again, in case the cluster is slow for another reason.
     baseDurationNanos = size == MIN_SIZE ? medianNanos : Math.min(baseDurationNanos, medianNanos);
     double factor =
-        Math.min(TARGET_DURATION_FACTOR * (double) baseDurationNanos / (double) medianNanos, MAX_GROWTH_FACTOR);
+        Math.min(
+            TARGET_DURATION_FACTOR * (double) baseDurationNanos / (double) medianNanos,
+            MAX_GROWTH_FACTOR);
     size = Math.max(MIN_SIZE, (int) (Math.min(size, maxConcurrentCount) * factor));
     roundDurationsNanos.clear();
     maxConcurrentCount = 0;

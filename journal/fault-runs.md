@@ -1,6 +1,55 @@
-# Fault runs before 0.1.0
+# Fault runs
 
 [The manual](../docs/guarantees.md#the-random-run) has the method.
+
+## All kinds of fault, after 0.1.0
+
+The run of 0.1.0, [below](#the-random-run), lacked force pushes, deletions, multi-ref pushes, overlapping writes, reads across chunk groups,
+corruption, node replacement, relay failures, directory rebuilds, imports, the feed and TLS.
+[Another entry](fault-testing.md#more-operations-and-faults) has the checkers of most.
+
+| Addition | Problem | Choice |
+|---|---|---|
+| Live import | An import may skip a source's push, and reads the source's refs one at a time | A push that the source accepts is UNKNOWN at the destination, and one that it refuses is REFUSED. After `--finalize` succeeds, one more push is tried, and each ref's last accepted push becomes OK. The existing checker then needs no new rule |
+| Feed | A busy repository is on every page, which would hide an omission | Each push must be named between its start and the first complete page that began after it. The cold resources make that sensitive |
+| Rare kinds | With fixed weights, seeds 1001 and 1002 drew no directory rebuild | A third of the rounds draw from the kinds that the run still lacks |
+
+Measured with 4 minutes of faults each, on a virtual machine with 32 cores whose load average was 35 to 230, from seed 1011 on confined to 8 of them.
+That load cut the rate of writes, so these runs say nothing about the peak rate. A rebuild forgets the moves that have ended, so their counts are lower bounds.
+
+| Commit | Seed; options | Faults; kinds of 24 | Acknowledged writes | Completed moves | Finalized imports | Violations |
+|---|---|---|---|---|---|---|
+| `0eccd09` | 1001; 50 cold | 182; 23 | 37,375 | 473 | | 0 |
+| `0eccd09` | 1002; 50 cold | 165; 22 | 49,882 | 560 | | 0 |
+| `13c69c5` | 1011; 50 cold | 177; 24 | 35,412 | 119 | 6 | 0 |
+| `13c69c5` | 1012; 50 cold, TLS | 110; 24 | 10,241 | 174 | 2 | 0 |
+| `13c69c5` | 1013; 600 cold | 126; 24 | 23,693 | 212 | 3 | **1** |
+| A merge of branches close to `c47c231f` | 1021; 100 cold | 133; 24 | 27,159 | | 5 | **2** |
+| The same | 1022; 100 cold | 144; 24 | 26,963 | 467 | 5 | 0 |
+| `f121a94d` | 1031; 50 cold | 138; 24 | 19,712 | 271 | 5 | 0 |
+| `f121a94d` | 1032; 50 cold, TLS | 117; 24 | 11,547 | 155 | 3 | 0 |
+| `f121a94d` | 1033; 600 cold | 120; 24 | 25,871 | 1,032 | 3 | 0 |
+
+Seeds 1011 to 1013 and 1031 to 1033 were runs of `bin/check-guarantees`, whose 20,000 and 10,000 simulator seeds passed. Its last step, the upgrade,
+has no result: a formatting error stopped it in the first run, and the second was ended there, after 24 minutes. The feed was checked from seed 1021 on.
+
+No client saw a lost write or a wrong value. Each violation was a defect of the servers, and has a test that fails without its fix. No checker was changed.
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 1013 | A coordinator halted | Its drain's thread required the drain's record, which a rebuild had forgotten | `c5ac72c9` |
+| 1021 | A restarted member stayed CATCHING_UP for the remaining 4 minutes | A move's destination had opened a snapshot session on it. The session held the replica that the state transfer had to replace, and sessions expired only on a ready member | `87035e11` |
+| 1021 | An undamaged replica was reported UNREADABLE, and then repaired | The log and its payloads were truncated during a slow restore, and a pending change still named one. In a sealed copy, that report would have counted as divergence | `9ae8f023` |
+
+Both causes of seed 1021 are inferred from the logs; the tests construct those states. We first suspected the pipelining of the log, which was new in that merge, and neither involves it.
+
+| Other check | Commit | Faults | Acknowledged writes | Completed moves | Replicas compared | Violations |
+|---|---|---|---|---|---|---|
+| `check-machines`, seed 1003, 120 s, in four network namespaces | Just before `13c69c5` | 3 SIGKILLs of all servers, 2 partitions. No power loss | 8,267 | 252 | 363 | 0 |
+| `check-power-loss`, ext4 without `syncfs`, seed 1025, 100 s | The merge above | 2 power losses of all members, 2 of one member of each group | 5,766 | 190 | 201 | 0 |
+
+The random run does not rename or export repositories, declare a namespace lost, fill a disk or mix versions. Scripted tests cover those.
+The remaining sections describe runs before 0.1.0.
 
 ## The random run
 

@@ -53,6 +53,7 @@ stage_sources() {
 
 compile_jars() {
   local staging_directory="$1" output_directory="$2" jars
+  rm -f "$staging_directory"/bench/target/mover-bench-*.jar # It may be of an earlier version.
   (cd "$staging_directory" &&
     MAVEN_OPTS="${MAVEN_OPTS:-} -Djansi.noreset=true" \
       mvn --batch-mode --quiet --threads 1C -Dmaven.test.skip=true \

@@ -303,3 +303,7 @@ The warning flapped in all three moves that cannot converge, in one traced run. 
 about 50 s, because any shrinking pass cleared it, and every repeated restore has one. It now lasts until the copy has gained for twice its longest pass,
 or its bandwidth is raised. The two moves that converge showed no warning in that run. By reading, four reductions gave one even if the writers kept to each limit
 and only the copy had slowed; they must now exceed it twofold, or be at the lowest limit.
+
+## Two changed tests, checked by a model that wrote neither
+
+`RecoveryTest` now waits for the election that a forced recovery causes, and `CutOffGatewayTest` first removes the cut-off gateway. Both keep every earlier assertion.

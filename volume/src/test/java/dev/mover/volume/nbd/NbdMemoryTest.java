@@ -6,6 +6,7 @@ import static dev.mover.volume.nbd.NbdProtocol.CMD_WRITE;
 import static dev.mover.volume.nbd.NbdProtocol.MAX_PAYLOAD_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.runtime.time.Conditions;
 import dev.mover.volume.TestVolume;
@@ -46,18 +47,22 @@ class NbdMemoryTest extends AbstractNbdTest {
 
     transferLongestPayload();
 
-    for (Socket client : clients) {
-      DataInputStream input = new DataInputStream(client.getInputStream());
-      BitSet answered = new BitSet();
-      for (int count = 0; count < READ_COUNT; count++) {
-        input.skipNBytes(Integer.BYTES);
-        assertThat(input.readInt()).isZero();
-        int cookie = (int) input.readLong();
-        assertThat(input.readNBytes(READ_BYTES)).isEqualTo(createBytes(READ_BYTES, cookie + 1));
-        answered.set(cookie);
-      }
-      assertThat(answered.cardinality()).isEqualTo(READ_COUNT);
+    // All resume at once. One that stays paused while the others exhaust the memory is
+    // disconnected.
+    ParallelTasks.runAll(clients, CLIENT_COUNT, NbdMemoryTest::receiveAllReplies);
+  }
+
+  private static void receiveAllReplies(Socket client) throws IOException {
+    DataInputStream input = new DataInputStream(client.getInputStream());
+    BitSet answered = new BitSet();
+    for (int count = 0; count < READ_COUNT; count++) {
+      input.skipNBytes(Integer.BYTES);
+      assertThat(input.readInt()).isZero();
+      int cookie = (int) input.readLong();
+      assertThat(input.readNBytes(READ_BYTES)).isEqualTo(createBytes(READ_BYTES, cookie + 1));
+      answered.set(cookie);
     }
+    assertThat(answered.cardinality()).isEqualTo(READ_COUNT);
   }
 
   @Test

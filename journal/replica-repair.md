@@ -77,3 +77,13 @@ gives a final report; an empty replica is created without all changes. `ReplicaS
 
 The first fix matched `Is a directory`, and the test still hung: packs are opened with `O_DIRECT`, which fails with `EINVAL`. Any
 error that names a local path now counts, unless it concerns the whole node, such as `ENOSPC`.
+
+## A leader whose restore is interrupted
+
+`DamagedLeaderTest` failed now and then: a volume write got `EIO` after 120 s, although two members were intact. A restore first deletes
+the replica's state file, so one that fails afterwards turns a damaged replica that served into one that cannot. The leader handed over
+only while a restore received bytes, and this one received none.
+
+The first fix compared `isUsable` before and after the restore, and never fired: the fault stays DAMAGED until the next open. The repairer
+now opens the replica after every failed repair, and hands over if that fails. A test that waits for the deletion before it writes failed without this, with the same error.
+The target must report no repair of its own, because two members with different faulty replicas would otherwise hand over to each other every second.

@@ -7,7 +7,6 @@ import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.StorageReport;
 import dev.mover.protocol.leader.LeaderTracker;
 import dev.mover.rpc.RpcException;
-import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.time.Conditions;
 import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.peer.NamespaceGroup;
@@ -57,14 +56,7 @@ final class HandoverService {
     long appliedIndex = group.getStatus().appliedIndex();
     Deadline deadline = Deadline.after(CATCH_UP_TIMEOUT);
     while (true) {
-      StorageReport report =
-          group
-              .getClient()
-              .call(
-                  target.getAddress(),
-                  StorageMethods.GET_STATUS,
-                  Empty.getDefaultInstance(),
-                  CATCH_UP_TIMEOUT);
+      StorageReport report = group.fetchReport(target, CATCH_UP_TIMEOUT);
       if (!LeaderTracker.isHealthy(report)) {
         throw createRefusal("node " + nodeId + " is recovering, stopping, full or damaged");
       } else if (report.getLeadership().getAppliedIndex() >= appliedIndex) {

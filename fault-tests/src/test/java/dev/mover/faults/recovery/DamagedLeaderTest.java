@@ -42,6 +42,23 @@ final class DamagedLeaderTest extends RecoveryTestBase {
     awaitCompleteReplicas(resource, source);
   }
 
+  @Test
+  void volumeIsServedAfterTheLeadersRestoreWasInterrupted() throws IOException {
+    TestResource volume = createResource(Kind.VOLUME, source, 8 * MEBIBYTE);
+    awaitCompleteReplicas(volume, source);
+    String leaderId = source.awaitLeader();
+    Path replica = locateReplica(volume, leaderId);
+    source.setFailpoint("storage.serveSnapshot", Action.THROW);
+    volume.corruptReplica(replica, 3 * MEBIBYTE);
+    volume.assertContent();
+    waitUntil("the restore begins", () -> Files.notExists(replica.resolve("state")));
+
+    volume.writeData(4096);
+    volume.assertContent();
+    source.clearFailpoint("storage.serveSnapshot");
+    awaitCompleteReplicas(volume, source);
+  }
+
   /** Only a restore removes a foreign ref. The pack is larger than all socket buffers. */
   @Test
   void pausedCloneDoesNotBlockARestoreAndFinishesAfterIt(@TempDir Path directory)

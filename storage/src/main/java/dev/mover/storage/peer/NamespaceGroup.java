@@ -1,15 +1,18 @@
 package dev.mover.storage.peer;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.ReplicaReport;
+import dev.mover.protocol.StorageReport;
 import dev.mover.replication.LogStatus;
 import dev.mover.replication.ReplicatedLog;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.RpcClient;
+import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.concurrent.WorkerThreads;
 import dev.mover.runtime.failure.Failpoints;
 import java.io.IOException;
@@ -101,6 +104,11 @@ public final class NamespaceGroup {
             : isAwaited ? getLog().propose(bytes) : getLog().proposeDeferrable(bytes);
     Failpoints.reach("storage.afterCommit." + operation, command.getCopy().getResourceId());
     return result;
+  }
+
+  public StorageReport fetchReport(NodeAddress member, Duration timeout) throws IOException {
+    return client.call(
+        member.getAddress(), StorageMethods.GET_STATUS, Empty.getDefaultInstance(), timeout);
   }
 
   /** Returns {@code member}'s report about one replica, without waiting for it to catch up. */

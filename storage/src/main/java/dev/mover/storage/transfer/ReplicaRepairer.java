@@ -59,6 +59,7 @@ public final class ReplicaRepairer {
   private final RelayService relays;
   private final NamespaceLocator namespaces;
   private final DiskSpace diskSpace;
+  private final RepairHandover handover;
   private final Semaphore permits = new Semaphore(CONCURRENCY);
   private final Set<Replica> runningRepairs = ConcurrentHashMap.newKeySet();
   private final Map<Replica, Long> retryNanos = new MapMaker().weakKeys().makeMap();
@@ -75,6 +76,7 @@ public final class ReplicaRepairer {
     this.namespaces = namespaces;
     this.group = group;
     this.replicas = replicas;
+    handover = new RepairHandover(group);
   }
 
   /** Has the replicas verified once the member is ready, which detects their faults again. */
@@ -176,6 +178,7 @@ public final class ReplicaRepairer {
             replica,
             System.nanoTime() + Math.min(RETRY_DELAY_FACTOR * costNanos, MAX_RETRY_DELAY_NANOS));
       }
+      handover.transferLeadershipIfUnavailable(replica);
     } finally {
       runningRepairs.remove(replica);
       permits.release();
@@ -238,7 +241,7 @@ public final class ReplicaRepairer {
   }
 
   private boolean restoreFromAny(Replica replica, List<NodeAddress> members, CopyId sourceCopy) {
-    TransferObserver observer = new LeadershipHandover(replica);
+    TransferObserver observer = new RestoreObserver(replica);
     for (NodeAddress member : members) {
       try {
         if (replica.needsRepair()) {
@@ -291,15 +294,12 @@ public final class ReplicaRepairer {
     return group.inspectReplica(member, inspection.build(), NamespaceGroup.BULK_CALL_TIMEOUT);
   }
 
-  /**
-   * Only the leader serves a copy, so a leader whose repair takes long lets another member lead.
-   */
-  private final class LeadershipHandover implements TransferObserver {
+  private final class RestoreObserver implements TransferObserver {
     private final Replica replica;
     private final long deadlineNanos = System.nanoTime() + LEADERSHIP_TRANSFER_DELAY.toNanos();
     private final AtomicBoolean isAttempted = new AtomicBoolean();
 
-    LeadershipHandover(Replica replica) {
+    RestoreObserver(Replica replica) {
       this.replica = replica;
     }
 
@@ -307,17 +307,9 @@ public final class ReplicaRepairer {
     public void recordReceivedBytes(int byteCount) throws IOException {
       diskSpace.checkSpaceForReplication(byteCount);
       if (System.nanoTime() - deadlineNanos > 0
-          && Copies.isCurrent(replica.getRecord())
           && group.getStatus().leader()
           && !isAttempted.getAndSet(true)) {
-        for (NodeAddress peer : group.getPeers()) {
-          try {
-            group.getLog().transferLeadership(peer.getNodeId());
-            return;
-          } catch (IOException e) {
-            LOG.info("Cannot transfer leadership to node {}: {}", peer.getNodeId(), e.getMessage());
-          }
-        }
+        handover.transferLeadership(replica);
       }
     }
   }

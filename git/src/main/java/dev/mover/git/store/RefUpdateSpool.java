@@ -1,6 +1,8 @@
 package dev.mover.git.store;
 
 import dev.mover.git.refs.RefUpdate;
+import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.background.ProcessorMeter;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -72,9 +74,11 @@ final class RefUpdateSpool implements Closeable {
       return;
     }
     try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
+      ProcessorMeter meter = BackgroundScheduler.PROCESS.createProcessorMeter();
       int index = 0;
       for (RefUpdate update; (update = RefUpdate.readFrom(input)) != null; ) {
         visitor.visitUpdate(index++, update);
+        meter.awaitSliceIfDue();
       }
     }
   }

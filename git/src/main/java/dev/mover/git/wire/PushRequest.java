@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.base.Splitter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.background.ProcessorMeter;
 import dev.mover.storage.spi.InvalidRequestException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,6 +22,10 @@ public record PushRequest(int commandCount, Set<String> capabilities, Source sou
   public static final int MAX_COMMAND_COUNT = 1_000_000;
 
   private static final int MAX_SECTION_BYTES = 160 << 20;
+
+  /** More than a multiplexed push can have, which is parsed on a thread that must not wait. */
+  private static final int MIN_METERED_BYTES = 1 << 20;
+
   private static final int NEW_ID_OFFSET = 41;
   private static final int NAME_OFFSET = 82;
 
@@ -53,8 +59,12 @@ public record PushRequest(int commandCount, Set<String> capabilities, Source sou
     int commandCount = 0;
     Set<String> capabilities = Set.of();
     long sectionBytes = 0;
+    ProcessorMeter meter = BackgroundScheduler.PROCESS.createProcessorMeter();
     for (String line; (line = PacketLines.readLine(input)) != null; ) {
       sectionBytes = addLineLength(sectionBytes, line);
+      if (sectionBytes > MIN_METERED_BYTES) {
+        meter.awaitSliceIfDue();
+      }
       if (line.startsWith("shallow ")) {
         continue;
       }

@@ -127,12 +127,15 @@ public final class BackgroundScheduler {
 
   private ProcessorMeter createProcessorMeter(long sliceNanos, long priorityOffsetNanos) {
     return new ProcessorMeter(
+        SLICE_NANOS,
         sliceNanos,
         System::nanoTime,
         ThreadTimes::readCurrentThread,
         slice -> {
           recordSlice(slice);
-          awaitProcessor(slice.cpuNanos(), System.nanoTime() - priorityOffsetNanos);
+          // The first grant follows a short slice, and may admit a longer one.
+          awaitProcessor(
+              Math.max(slice.cpuNanos(), sliceNanos / 2), System.nanoTime() - priorityOffsetNanos);
         });
   }
 

@@ -17,22 +17,27 @@ import org.jspecify.annotations.Nullable;
  * short computation neither waits nor makes a system call. Not thread-safe.
  */
 public final class ProcessorMeter {
-  private final long sliceNanos;
+  private final long grantedSliceNanos;
   private final LongSupplier nanoClock;
   private final Supplier<ThreadTimes> threadClock;
   private final Consumer<ThreadTimes> sliceListener;
+  private long sliceNanos;
   private long nextCheckNanos;
   private @Nullable ThreadTimes sliceStart;
 
   /**
    * {@code sliceListener} takes the times of a completed slice, and returns when the next is due.
+   * Slices last {@code initialSliceNanos} until it has first returned, and then {@code
+   * grantedSliceNanos}.
    */
   ProcessorMeter(
-      long sliceNanos,
+      long initialSliceNanos,
+      long grantedSliceNanos,
       LongSupplier nanoClock,
       Supplier<ThreadTimes> threadClock,
       Consumer<ThreadTimes> sliceListener) {
-    this.sliceNanos = sliceNanos;
+    this.sliceNanos = initialSliceNanos;
+    this.grantedSliceNanos = grantedSliceNanos;
     this.nanoClock = nanoClock;
     this.threadClock = threadClock;
     this.sliceListener = sliceListener;
@@ -41,16 +46,15 @@ public final class ProcessorMeter {
 
   /** Waits if the current slice is used up. It is cheap enough for each iteration of a loop. */
   public void awaitSliceIfDue() {
-    // A virtual thread has no scheduler statistics of its own.
-    if (nanoClock.getAsLong() - nextCheckNanos < 0 || Thread.currentThread().isVirtual()) {
+    if (nanoClock.getAsLong() - nextCheckNanos < 0) {
       return;
     }
     ThreadTimes times = threadClock.get();
-    if (sliceStart == null) {
+    if (sliceStart == null || !sliceStart.carrierId().equals(times.carrierId())) {
       sliceStart = times;
     } else if (times.minus(sliceStart).cpuNanos() >= sliceNanos / 2) {
-      sliceListener.accept(times.minus(sliceStart));
-      sliceStart = times;
+      sliceStart = finishSlice(sliceStart, times);
+      sliceNanos = grantedSliceNanos;
     }
     nextCheckNanos = nanoClock.getAsLong() + sliceNanos;
   }
@@ -64,5 +68,19 @@ public final class ProcessorMeter {
         awaitSliceIfDue();
       }
     };
+  }
+
+  /** Returns the start of the next slice. */
+  @SuppressWarnings("ThreadPriorityCheck")
+  private ThreadTimes finishSlice(ThreadTimes start, ThreadTimes end) {
+    if (end.carrierId().isEmpty()) {
+      sliceListener.accept(end.minus(start));
+      return end;
+    }
+    // The carrier ran other virtual threads while this one was blocked.
+    sliceListener.accept(end.minus(start).limitCpuTime(sliceNanos));
+    // Virtual threads are not preempted, and the listener may have returned without waiting.
+    Thread.yield();
+    return threadClock.get();
   }
 }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class ProcessorMeterTest {
@@ -17,7 +18,8 @@ class ProcessorMeterTest {
   private ThreadTimes threadTimes = new ThreadTimes(7 * SLICE_NANOS, 3 * SLICE_NANOS);
   private int readCount;
   private final ProcessorMeter meter =
-      new ProcessorMeter(SLICE_NANOS, () -> nowNanos, this::readThreadTimes, slices::add);
+      new ProcessorMeter(
+          SLICE_NANOS, SLICE_NANOS, () -> nowNanos, this::readThreadTimes, slices::add);
 
   @Test
   void shortComputationReadsNoStatistics() {
@@ -52,6 +54,45 @@ class ProcessorMeterTest {
     assertThat(slices).containsExactly(new ThreadTimes(SLICE_NANOS / 2, 0));
   }
 
+  @Test
+  void longSlicesBeginAfterTheFirstGrant() {
+    ProcessorMeter urgentMeter =
+        new ProcessorMeter(
+            SLICE_NANOS, 5 * SLICE_NANOS, () -> nowNanos, this::readThreadTimes, slices::add);
+    for (int count = 0; count < 7; count++) {
+      advanceClocks(SLICE_NANOS, 0, 0);
+      urgentMeter.awaitSliceIfDue();
+    }
+
+    assertThat(slices)
+        .containsExactly(new ThreadTimes(SLICE_NANOS, 0), new ThreadTimes(5 * SLICE_NANOS, 0));
+  }
+
+  @Test
+  void virtualThreadIsChargedAtMostOneSliceOfOneCarrier() {
+    for (String carrierId : List.of("first", "second")) {
+      threadTimes = new ThreadTimes(threadTimes.cpuNanos(), 0, carrierId);
+      advanceClocks(SLICE_NANOS, 0, 0);
+      meter.awaitSliceIfDue();
+    }
+    assertThat(slices).isEmpty();
+
+    advanceClocks(100 * SLICE_NANOS, 50 * SLICE_NANOS, 0);
+    meter.awaitSliceIfDue();
+
+    assertThat(slices).containsExactly(new ThreadTimes(SLICE_NANOS, SLICE_NANOS / 2));
+  }
+
+  @Test
+  void onlyAVirtualThreadHasACarrier() {
+    ThreadTimes times =
+        CompletableFuture.supplyAsync(ThreadTimes::readCurrentThread, Thread::startVirtualThread)
+            .join();
+
+    assertThat(times.carrierId()).isNotEmpty();
+    assertThat(ThreadTimes.readCurrentThread().carrierId()).isEmpty();
+  }
+
   private ThreadTimes readThreadTimes() {
     readCount++;
     return threadTimes;
@@ -61,6 +102,8 @@ class ProcessorMeterTest {
     nowNanos += cpuNanos + runQueueNanos + blockedNanos;
     threadTimes =
         new ThreadTimes(
-            threadTimes.cpuNanos() + cpuNanos, threadTimes.runQueueNanos() + runQueueNanos);
+            threadTimes.cpuNanos() + cpuNanos,
+            threadTimes.runQueueNanos() + runQueueNanos,
+            threadTimes.carrierId());
   }
 }

@@ -57,6 +57,45 @@ class PagedRefsTest extends RepositoryFixture {
   }
 
   @Test
+  void restoreWritesTheRefsOnce() throws IOException {
+    Path copyDirectory = temporaryDirectory.resolve("copy");
+    new TestSource(repository.store).restoreTo(copyDirectory, false).close();
+    PushBuilder push = new PushBuilder();
+    updateRef(push, "refs/pull/7", second);
+    assertThat(repository.commitPush(push.build())).isEmpty();
+    Path spool = Files.writeString(copyDirectory.resolve("packed-refs.tmp"), "left by a crash");
+    Path spoolLink = Files.createLink(temporaryDirectory.resolve("spool"), spool);
+
+    try (CopyStore copy = new TestSource(repository.store).restoreTo(copyDirectory, false)) {
+      assertRefs(copy);
+      copy.verify(true);
+    }
+
+    assertThat(spool).doesNotExist();
+    assertThat(Files.isSameFile(spoolLink, copyDirectory.resolve("packed-refs"))).isTrue();
+    new GitClient(copyDirectory).runScript("test $(git for-each-ref | wc -l) = " + REF_COUNT);
+  }
+
+  @Test
+  void snapshotWithUnorderedRefsLeavesTheOlderReplica() throws IOException {
+    Path copyDirectory = temporaryDirectory.resolve("copy");
+    new TestSource(repository.store).restoreTo(copyDirectory, false).close();
+    TestSource source = new TestSource(repository.store);
+    source.mutation = bytes -> bytes[new String(bytes, ISO_8859_1).indexOf("refs/pull/5000")] = 'a';
+
+    assertThatThrownBy(() -> source.restoreTo(copyDirectory, false))
+        .isInstanceOf(CorruptCopyException.class);
+
+    assertThat(copyDirectory.resolve("packed-refs.tmp")).doesNotExist();
+    try (CopyStore copy =
+        TestRepository.RESOURCE_STORE.open(copyDirectory, TestRepository.SPEC).orElseThrow()) {
+      assertRefs(copy);
+    }
+    repository.store.close();
+    assertThat(countOpenRefFiles()).isZero();
+  }
+
+  @Test
   void matchesAModelAcrossUpdatesFlushesAndRestarts() throws IOException {
     Random random = new Random(1);
     for (int round = 0; round < 25; round++) {

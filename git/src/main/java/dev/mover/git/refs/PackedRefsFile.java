@@ -16,6 +16,7 @@ import java.io.Reader;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayDeque;
 import java.util.SortedMap;
 import java.util.function.Consumer;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Git's packed-refs file. Every operation streams, so memory does not depend on its size. */
 final class PackedRefsFile {
   static final String UNSORTED_PROBLEM = " out of order";
+  static final String TEMPORARY_NAME = "packed-refs.tmp";
 
   private static final String HEADER = "# pack-refs with: sorted \n";
   private static final int NAME_OFFSET = Constants.OBJECT_ID_STRING_LENGTH + 1;
@@ -37,16 +39,29 @@ final class PackedRefsFile {
     this.path = repositoryDirectory.resolve(Constants.PACKED_REFS);
   }
 
+  /** Returns a buffered stream that syncs a large file in metered steps. */
+  static OutputStream openOutput(Path file) throws IOException {
+    return new BufferedOutputStream(
+        new IncrementalSyncOutput(
+            file,
+            BackgroundScheduler.MAX_OPERATION_BYTES,
+            BackgroundScheduler.PROCESS::runDiskOperation));
+  }
+
+  static void writeHeader(OutputStream output) throws IOException {
+    output.write(HEADER.getBytes(ISO_8859_1));
+  }
+
+  /** Renames {@code source} to this file and returns its path, which the caller syncs. */
+  Path adoptFile(Path source) throws IOException {
+    return Files.move(source, path, StandardCopyOption.ATOMIC_MOVE);
+  }
+
   /** Creates the file and returns its path, which the caller syncs. */
   Path createFile(RefTable refs) throws IOException {
-    try (OutputStream output =
-        new BufferedOutputStream(
-            new IncrementalSyncOutput(
-                path,
-                BackgroundScheduler.MAX_OPERATION_BYTES,
-                BackgroundScheduler.PROCESS::awaitDisk))) {
+    try (OutputStream output = openOutput(path)) {
       ProcessorMeter meter = BackgroundScheduler.PROCESS.createProcessorMeter();
-      output.write(HEADER.getBytes(ISO_8859_1));
+      writeHeader(output);
       for (RefRange range : refs.selectPrefix("")) {
         range.writeTextLines(output);
         meter.awaitSliceIfDue();
@@ -105,7 +120,7 @@ final class PackedRefsFile {
    * where the zero id means absent. All other lines are kept, even malformed ones.
    */
   void rewriteFile(SortedMap<String, UnaryOperator<ObjectId>> edits) throws IOException {
-    Path temporaryFile = path.resolveSibling("packed-refs.tmp");
+    Path temporaryFile = path.resolveSibling(TEMPORARY_NAME);
     var remaining = new ArrayDeque<>(edits.entrySet());
     try (BufferedReader reader = openReader();
         Writer writer = Files.newBufferedWriter(temporaryFile, ISO_8859_1)) {

@@ -53,10 +53,17 @@ public final class RefFiles {
     this.packedRefs = new PackedRefsFile(directory);
   }
 
-  /** Writes {@code state} to a directory without refs, and returns the paths to fsync. */
-  public List<Path> createFiles(RefState state) throws IOException {
+  /**
+   * Writes {@code state} to a directory without refs, and returns the paths to fsync.
+   *
+   * @param spooledRefs the file of the {@link SpoolingRefPager} that received these refs, if any
+   */
+  public List<Path> createFiles(RefState state, @Nullable Path spooledRefs) throws IOException {
     LooseRefs.writeContent(headFile, SYMBOLIC_PREFIX + state.headTarget());
     Path refsDirectory = Files.createDirectories(directory.resolve("refs"));
+    if (spooledRefs != null) {
+      return List.of(headFile, refsDirectory, packedRefs.adoptFile(spooledRefs));
+    }
     return state.refs().getRefCount() == 0
         ? List.of(headFile, refsDirectory)
         : List.of(headFile, refsDirectory, packedRefs.createFile(state.refs()));

@@ -42,11 +42,6 @@ final class RefPageFile {
     return totalCount;
   }
 
-  synchronized void writeAt(long position, byte[] source) throws IOException {
-    file.seek(position);
-    file.write(source);
-  }
-
   synchronized boolean tryRetain() {
     if (userCount == 0) {
       return false;

@@ -10,6 +10,9 @@ public abstract sealed class RefPager permits PackedRefsPager, SpoolingRefPager 
   /** Returns a page with the content of {@code leaf}, which is not empty, or {@code leaf}. */
   abstract RefBlock pageLeaf(RefLeaf leaf);
 
+  /** Takes the last leaf of a {@link RefTable.Builder}, which stays on the heap. */
+  void finishFile(RefLeaf lastLeaf) {}
+
   /** Returns the file of the pages. The table that is built takes ownership of it. */
   abstract @Nullable RefPageFile getFile();
 

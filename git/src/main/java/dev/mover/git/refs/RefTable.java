@@ -60,9 +60,18 @@ public final class RefTable implements Iterable<Ref> {
       lastLeafRefs.add(ref);
     }
 
+    /** Returns whether the refs so far had ascending names and nonzero ids. */
+    public boolean isOrdered() {
+      return unorderedRefs.isEmpty();
+    }
+
     public RefTable build() {
       List<RefNode> nodes = new ArrayList<>(leaves);
-      nodes.add(RefLeaf.encodeRefs(lastLeafRefs));
+      RefLeaf lastLeaf = RefLeaf.encodeRefs(lastLeafRefs);
+      nodes.add(lastLeaf);
+      if (pager != null) {
+        pager.finishFile(lastLeaf);
+      }
       RefTable table = fromNodes(nodes, pager == null ? null : pager.getFile());
       for (Ref ref : unorderedRefs) {
         table = table.withValue(ref.getName(), ref.getId());

@@ -1,54 +1,85 @@
 package dev.mover.git.refs;
 
-import dev.mover.runtime.RandomIds;
-import java.io.ByteArrayOutputStream;
+import com.google.common.io.CountingOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
+import java.util.zip.CheckedOutputStream;
+import org.eclipse.jgit.lib.Constants;
 
-/** Writes the leaves of a large table, which has no packed-refs file yet, to an unlinked file. */
+/**
+ * Writes a table that is being received to a temporary file in the format of packed-refs. That file
+ * holds the pages and later becomes packed-refs, so each ref is written once. The pages are
+ * readable once the table is built.
+ */
 public final class SpoolingRefPager extends RefPager {
-  private final Path directory;
-  private @Nullable RefPageFile file;
-  private long residentBytes;
-  private long fileBytes;
+  private final Path path;
+  private final OutputStream output;
+  private final RefPageFile file;
+  private final CRC32C checksum = new CRC32C();
+  private final CountingOutputStream lines;
 
-  public SpoolingRefPager(Path directory) {
-    this.directory = directory;
+  /** Replaces a temporary file that an interrupted write left in {@code repositoryDirectory}. */
+  public SpoolingRefPager(Path repositoryDirectory) throws IOException {
+    path = Files.createDirectories(repositoryDirectory).resolve(PackedRefsFile.TEMPORARY_NAME);
+    output = PackedRefsFile.openOutput(path);
+    try {
+      lines = new CountingOutputStream(new CheckedOutputStream(output, checksum));
+      PackedRefsFile.writeHeader(lines);
+      Object fileKey = Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+      file =
+          new RefPageFile(
+              path.resolveSibling(Constants.PACKED_REFS),
+              new RandomAccessFile(path.toFile(), "r"),
+              fileKey);
+    } catch (IOException e) {
+      output.close();
+      throw e;
+    }
+  }
+
+  /** Returns the temporary file, which the caller syncs and renames, or deletes. */
+  public Path getPath() {
+    return path;
+  }
+
+  /** Closes and deletes the temporary file. A table that was built becomes unreadable. */
+  public void discardFile() throws IOException {
+    try (output) {
+      abort();
+      Files.deleteIfExists(path);
+    }
   }
 
   @Override
   RefBlock pageLeaf(RefLeaf leaf) {
-    if (residentBytes < MIN_PAGED_BYTES) {
-      residentBytes += leaf.getHeapBytes();
-      return leaf;
-    }
+    long offset = lines.getCount();
+    checksum.reset();
     try {
-      ByteArrayOutputStream lines = new ByteArrayOutputStream((int) leaf.getContentBytes());
       new RefRange(leaf, leaf, 0, leaf.getRefCount()).writeTextLines(lines);
-      byte[] text = lines.toByteArray();
-      if (file == null) {
-        Path path = Files.createDirectories(directory).resolve(RandomIds.generateId() + ".tmp");
-        file = new RefPageFile(path, new RandomAccessFile(path.toFile(), "rw"), path);
-        Files.delete(path);
-      }
-      file.writeAt(fileBytes, text);
-      CRC32C checksum = new CRC32C();
-      checksum.update(text);
-      RefPage page = new RefPage(leaf, file, fileBytes, text.length, (int) checksum.getValue());
-      fileBytes += text.length;
-      return page;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    int sizeBytes = Math.toIntExact(lines.getCount() - offset);
+    return new RefPage(leaf, file, offset, sizeBytes, (int) checksum.getValue());
+  }
+
+  @Override
+  void finishFile(RefLeaf lastLeaf) {
+    try (output) {
+      new RefRange(lastLeaf, lastLeaf, 0, lastLeaf.getRefCount()).writeTextLines(output);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   @Override
-  @Nullable RefPageFile getFile() {
+  RefPageFile getFile() {
     return file;
   }
 }

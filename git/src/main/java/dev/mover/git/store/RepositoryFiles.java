@@ -112,10 +112,14 @@ final class RepositoryFiles {
    * crash leaves a directory that is not a replica.
    */
   void deleteMetadata() throws IOException {
+    deleteMetadataExcept(null);
+  }
+
+  void deleteMetadataExcept(@Nullable Path retainedFile) throws IOException {
     stateFile.deleteFile();
     try (DirectoryStream<Path> children = Files.newDirectoryStream(directory)) {
       for (Path child : children) {
-        if (!packs.getDirectory().startsWith(child)) {
+        if (!packs.getDirectory().startsWith(child) && !child.equals(retainedFile)) {
           DurableFiles.deleteRecursively(child);
         }
       }
@@ -124,7 +128,13 @@ final class RepositoryFiles {
 
   /** Writes a whole replica around the packs of {@code state}, and the state record last. */
   void initialize(RepositoryState state, boolean verifyRefs) throws IOException {
-    List<Path> paths = new ArrayList<>(refFiles.createFiles(state.refState()));
+    initialize(state, verifyRefs, null);
+  }
+
+  /** See {@link RefFiles#createFiles} for {@code spooledRefs}. */
+  void initialize(RepositoryState state, boolean verifyRefs, @Nullable Path spooledRefs)
+      throws IOException {
+    List<Path> paths = new ArrayList<>(refFiles.createFiles(state.refState(), spooledRefs));
     packs.markKept(state.packs());
     paths.add(Files.writeString(directory.resolve("config"), CONFIG));
     paths.add(stateFile.createEmptyFile());

@@ -27,12 +27,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a {@link RepositorySnapshot} into a directory.
@@ -42,20 +44,23 @@ import java.util.function.Predicate;
  * to be connected, by a {@link ConnectivityProof} or a walk.
  */
 final class RepositoryRestore {
+  /** Fewer refs are received on the heap, where they take about 1 MiB with the longest names. */
+  private static final int MIN_SPOOLED_REF_COUNT = 512;
+
   private final RepositoryFiles files;
   private final PackDirectory packs;
   private final SnapshotSource source;
-  private final SpoolingRefPager refPager;
   private final Set<String> completePackIds = new HashSet<>();
 
   /** The packs of the first response, which need not be read back for the connectivity check. */
   private final Map<StoredPack, Pack> inlinePacks = new HashMap<>();
 
+  private @Nullable SpoolingRefPager refPager;
+
   RepositoryRestore(RepositoryFiles files, SnapshotSource source) {
     this.files = files;
     this.packs = files.getPacks();
     this.source = source;
-    this.refPager = new SpoolingRefPager(files.getDirectory());
   }
 
   /** The caller takes ownership of the result's ref pages. */
@@ -63,11 +68,21 @@ final class RepositoryRestore {
     try {
       return copySnapshot(recheckExisting);
     } catch (UncheckedIOException e) {
-      refPager.abort();
+      discardSpool(e.getCause());
       throw e.getCause();
-    } catch (IOException e) {
-      refPager.abort();
+    } catch (IOException | RuntimeException e) {
+      discardSpool(e);
       throw e;
+    }
+  }
+
+  private void discardSpool(Exception failure) {
+    try {
+      if (refPager != null) {
+        refPager.discardFile();
+      }
+    } catch (IOException e) {
+      failure.addSuppressed(e);
     }
   }
 
@@ -82,12 +97,13 @@ final class RepositoryRestore {
     packs.verifySizes(state.packs());
     state = proveConnectivity(state);
     Failpoints.reach("git.restore.packsReceived");
+    Path spooledRefs = refPager == null ? null : refPager.getPath();
     if (directoryExisted) {
-      files.deleteMetadata();
+      files.deleteMetadataExcept(spooledRefs);
       packs.deletePacksExcept(state.packs());
     }
     try {
-      files.initialize(state, /* verifyRefs= */ true);
+      files.initialize(state, /* verifyRefs= */ true, spooledRefs);
     } catch (IOException e) {
       // After a failed fsync, the next attempt would verify cached pages that are not on disk.
       files.deleteMetadata();
@@ -147,7 +163,11 @@ final class RepositoryRestore {
   }
 
   private RefTable readRefs(InputStream input, int refCount) throws IOException {
-    RefTable.Builder refs = new RefTable.Builder(refPager);
+    if (refCount >= MIN_SPOOLED_REF_COUNT) {
+      refPager = new SpoolingRefPager(files.getDirectory());
+    }
+    RefTable.Builder refs =
+        refPager == null ? new RefTable.Builder() : new RefTable.Builder(refPager);
     ProcessorMeter meter = BackgroundScheduler.PROCESS.createProcessorMeter();
     for (int index = 0; index < refCount; index++) {
       meter.awaitSliceIfDue();
@@ -156,6 +176,10 @@ final class RepositoryRestore {
         throw new EOFException("snapshot response ends after " + index + " refs");
       }
       refs.addRef(new Ref(ref.name(), ref.newId()));
+      // The digest is checked against the spool, which would lack such a ref.
+      if (!refs.isOrdered()) {
+        throw new CorruptCopyException("ref " + index + " of the snapshot is out of order or zero");
+      }
     }
     return refs.build();
   }

@@ -5,26 +5,27 @@ import dev.mover.runtime.file.DurableFiles;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.function.LongConsumer;
 
 /**
  * Writes a file that may be large, and syncs it in metered steps. The log's syncs would otherwise
  * wait behind the writeback of the whole file. The caller syncs the remainder.
  */
 public final class IncrementalSyncOutput extends BulkOutputStream {
+  /** Runs the sync of one step when the {@link BackgroundScheduler} admits its bytes. */
+  @FunctionalInterface
+  public interface SyncRunner {
+    void runSync(long byteCount, BackgroundScheduler.DiskOperation<?> sync) throws IOException;
+  }
+
   private final FileOutputStream file;
   private final int stepBytes;
-  private final LongConsumer diskWaiter;
+  private final SyncRunner syncRunner;
   private long unsyncedBytes;
 
-  /**
-   * {@code diskWaiter} takes the size of each step, and waits for the {@link BackgroundScheduler}.
-   */
-  public IncrementalSyncOutput(Path path, int stepBytes, LongConsumer diskWaiter)
-      throws IOException {
+  public IncrementalSyncOutput(Path path, int stepBytes, SyncRunner syncRunner) throws IOException {
     this.file = new FileOutputStream(path.toFile());
     this.stepBytes = stepBytes;
-    this.diskWaiter = diskWaiter;
+    this.syncRunner = syncRunner;
   }
 
   @Override
@@ -32,8 +33,12 @@ public final class IncrementalSyncOutput extends BulkOutputStream {
     file.write(bytes, offset, length);
     unsyncedBytes += length;
     if (unsyncedBytes >= stepBytes) {
-      diskWaiter.accept(unsyncedBytes);
-      DurableFiles.syncFile(file.getChannel());
+      syncRunner.runSync(
+          unsyncedBytes,
+          () -> {
+            DurableFiles.syncFile(file.getChannel());
+            return file;
+          });
       unsyncedBytes = 0;
     }
   }

@@ -26,8 +26,9 @@ final class BulkPayloads {
     return new IncrementalSyncOutput(
         file,
         SYNC_INTERVAL_BYTES,
-        byteCount ->
-            BackgroundScheduler.PROCESS.awaitDisk(
-                byteCount, BackgroundScheduler.createLogPriority()));
+        (byteCount, sync) -> {
+          BackgroundScheduler.PROCESS.awaitDisk(byteCount, BackgroundScheduler.createLogPriority());
+          var _ = sync.runOperation();
+        });
   }
 }

@@ -29,8 +29,6 @@ final class FileSystemSync {
   /** Above this many paths per second, shared rounds cost the disk less than fsyncs. */
   private static final int MAX_FSYNCS_PER_SECOND = 100;
 
-  private static final Duration BUSY_PERIOD = Duration.ofSeconds(1);
-
   /**
    * Rounds start at multiples of this on the monotonic clock, so the processes of one host also
    * share them. The blocks of a round are adjacent, and merge into few writes.
@@ -38,12 +36,13 @@ final class FileSystemSync {
   private static final long ROUND_INTERVAL_NANOS = Duration.ofMillis(125).toNanos();
 
   private final RateLimiter fsyncLimiter = RateLimiter.create(MAX_FSYNCS_PER_SECOND);
+  private final GroupSyncPolicy policy =
+      new GroupSyncPolicy(GroupSyncPolicy::readDirtyBytes, System.nanoTime());
 
   private final Path directory;
   private final int descriptor;
   private @Nullable CompletableFuture<Boolean> nextRound;
   private boolean isRunning;
-  private long busyUntilNanos = System.nanoTime();
   private volatile boolean isDisabled;
 
   /** Errors are reported from now on, so construct it before writing below {@code directory}. */
@@ -73,11 +72,7 @@ final class FileSystemSync {
 
   /** Counts {@code pathCount} paths to flush, and returns whether they should share a round. */
   synchronized boolean recordDemand(int pathCount) {
-    long nowNanos = System.nanoTime();
-    if (!fsyncLimiter.tryAcquire(pathCount)) {
-      busyUntilNanos = nowNanos + BUSY_PERIOD.toNanos();
-    }
-    return busyUntilNanos - nowNanos > 0;
+    return policy.recordDemand(pathCount, !fsyncLimiter.tryAcquire(pathCount), System.nanoTime());
   }
 
   /** Sends every later caller back to fsync. */

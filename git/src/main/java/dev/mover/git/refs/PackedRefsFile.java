@@ -9,11 +9,10 @@ import dev.mover.runtime.background.IncrementalSyncOutput;
 import dev.mover.runtime.background.ProcessorMeter;
 import dev.mover.runtime.file.DurableFiles;
 import java.io.BufferedOutputStream;
-import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.Reader;
-import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -31,7 +30,6 @@ final class PackedRefsFile {
   static final String TEMPORARY_NAME = "packed-refs.tmp";
 
   private static final String HEADER = "# pack-refs with: sorted \n";
-  private static final int NAME_OFFSET = Constants.OBJECT_ID_STRING_LENGTH + 1;
 
   private final Path path;
 
@@ -71,10 +69,10 @@ final class PackedRefsFile {
   }
 
   void readRefs(Consumer<Ref> refs, Consumer<String> problems) throws IOException {
-    try (BufferedReader reader = openReader()) {
+    try (PackedRefsReader reader = openReader()) {
       String previousName = "";
-      for (String line; (line = readRefLine(reader)) != null; ) {
-        Ref ref = parseLine(line);
+      while (reader.readRefLine()) {
+        Ref ref = reader.parseRef();
         if (ref == null) {
           problems.accept("packed-refs has a malformed line after '" + previousName + "'");
           continue;
@@ -122,43 +120,32 @@ final class PackedRefsFile {
   void rewriteFile(SortedMap<String, UnaryOperator<ObjectId>> edits) throws IOException {
     Path temporaryFile = path.resolveSibling(TEMPORARY_NAME);
     var remaining = new ArrayDeque<>(edits.entrySet());
-    try (BufferedReader reader = openReader();
-        Writer writer = Files.newBufferedWriter(temporaryFile, ISO_8859_1)) {
-      writer.write(HEADER);
-      String line = readRefLine(reader);
-      while (line != null || !remaining.isEmpty()) {
-        Ref ref = line == null || remaining.isEmpty() ? null : parseLine(line);
-        if (line != null
-            && (ref == null || ref.getName().compareTo(remaining.element().getKey()) < 0)) {
-          writer.append(line).append('\n');
-          line = readRefLine(reader);
+    try (PackedRefsReader reader = openReader();
+        OutputStream output = new BufferedOutputStream(Files.newOutputStream(temporaryFile))) {
+      writeHeader(output);
+      boolean hasLine = reader.readRefLine();
+      while (hasLine || !remaining.isEmpty()) {
+        Ref ref = !hasLine || remaining.isEmpty() ? null : reader.parseRef();
+        if (hasLine && (ref == null || ref.getName().compareTo(remaining.element().getKey()) < 0)) {
+          reader.copyLine(output);
+          hasLine = reader.readRefLine();
           continue;
         }
         var edit = remaining.remove();
         ObjectId storedId = ObjectId.zeroId();
         if (ref != null && ref.getName().equals(edit.getKey())) {
           storedId = ref.getId();
-          line = readRefLine(reader);
+          hasLine = reader.readRefLine();
         }
-        writeRef(writer, edit.getKey(), edit.getValue().apply(storedId));
+        writeRef(output, edit.getKey(), edit.getValue().apply(storedId));
       }
     }
     DurableFiles.syncAndRename(temporaryFile, path);
   }
 
-  private BufferedReader openReader() throws IOException {
-    return Files.exists(path)
-        ? Files.newBufferedReader(path, ISO_8859_1)
-        : new BufferedReader(Reader.nullReader(), 1);
-  }
-
-  /** Skips the header and the peeled values that git writes. */
-  private static @Nullable String readRefLine(BufferedReader reader) throws IOException {
-    String line;
-    do {
-      line = reader.readLine();
-    } while (line != null && (line.startsWith("# pack-refs with:") || line.startsWith("^")));
-    return line;
+  private PackedRefsReader openReader() throws IOException {
+    return new PackedRefsReader(
+        Files.exists(path) ? Files.newInputStream(path) : InputStream.nullInputStream());
   }
 
   /** Returns the first ref whose line starts at or after {@code position}. */
@@ -166,34 +153,27 @@ final class PackedRefsFile {
       throws IOException {
     cursor.seek(source, Math.max(0, position - 1));
     boolean partialLine = position > 0;
-    StringBuilder line = new StringBuilder();
+    ByteArrayOutputStream line = new ByteArrayOutputStream();
     while (cursor.getPosition() < source.getSizeBytes()) {
       int current = cursor.readByte();
       if (current != '\n') {
-        line.append((char) current);
+        line.write(current);
         continue;
       }
-      Ref ref = partialLine ? null : parseLine(line.toString());
+      Ref ref = partialLine ? null : PackedRefsReader.parseLine(line.toByteArray(), 0, line.size());
       if (ref != null) {
         return ref;
       }
       partialLine = false;
-      line.setLength(0);
+      line.reset();
     }
     return null;
   }
 
-  private static @Nullable Ref parseLine(String line) {
-    if (line.length() <= NAME_OFFSET || line.charAt(NAME_OFFSET - 1) != ' ') {
-      return null;
-    }
-    ObjectId id = LooseRefs.parseValue(line.substring(0, NAME_OFFSET - 1));
-    return id == null ? null : new Ref(line.substring(NAME_OFFSET), id);
-  }
-
-  private static void writeRef(Writer writer, String name, ObjectId id) throws IOException {
+  private static void writeRef(OutputStream output, String name, ObjectId id) throws IOException {
     if (!id.equals(ObjectId.zeroId())) {
-      writer.write(id.name() + ' ' + name + '\n');
+      id.copyTo(output);
+      output.write((' ' + name + '\n').getBytes(ISO_8859_1));
     }
   }
 }

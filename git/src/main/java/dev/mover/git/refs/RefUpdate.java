@@ -11,9 +11,8 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
@@ -78,12 +77,19 @@ public record RefUpdate(String name, ObjectId oldId, ObjectId newId) {
 
   /** Returns the net effect of consecutive {@code updates}, in name order. */
   public static List<RefUpdate> coalesceAll(List<RefUpdate> updates) {
-    Map<String, RefUpdate> byName = new TreeMap<>();
-    for (RefUpdate update : updates) {
-      byName.merge(
-          update.name, update, (first, last) -> new RefUpdate(first.name, first.oldId, last.newId));
+    // The sort is stable, and takes linear time for the ascending names of a large push.
+    List<RefUpdate> sorted = new ArrayList<>(updates);
+    sorted.sort(Comparator.comparing(RefUpdate::name));
+    List<RefUpdate> coalesced = new ArrayList<>(sorted.size());
+    for (RefUpdate update : sorted) {
+      boolean repeatsName = !coalesced.isEmpty() && coalesced.getLast().name.equals(update.name);
+      coalesced.add(
+          repeatsName
+              ? new RefUpdate(update.name, coalesced.removeLast().oldId, update.newId)
+              : update);
     }
-    return byName.values().stream().filter(update -> !update.oldId.equals(update.newId)).toList();
+    coalesced.removeIf(update -> update.oldId.equals(update.newId));
+    return coalesced;
   }
 
   /** Returns whether a file may hold {@code storedId} before or after this update is written. */

@@ -61,13 +61,13 @@ public final class BackgroundScheduler {
   private final PacedQueue disk =
       new PacedQueue(
           new RateController(
-              DISK_TARGET_DELAY, 64 << 20, /* keepsHeadroom= */ false, System.nanoTime()),
+              DISK_TARGET_DELAY, 64 << 20, RateController.Resource.DISK, System.nanoTime()),
           MAX_DISK_OPERATION_COUNT,
           /* pauses= */ true);
   private final PacedQueue uplink =
       new PacedQueue(
           new RateController(
-              UPLINK_TARGET_DELAY, 16 << 20, /* keepsHeadroom= */ true, System.nanoTime()),
+              UPLINK_TARGET_DELAY, 16 << 20, RateController.Resource.UPLINK, System.nanoTime()),
           Integer.MAX_VALUE,
           /* pauses= */ true);
 
@@ -78,7 +78,7 @@ public final class BackgroundScheduler {
               PROCESSOR_TARGET_DELAY,
               Math.max(2, Runtime.getRuntime().availableProcessors() / 2)
                   * Duration.ofSeconds(1).toNanos(),
-              /* keepsHeadroom= */ false,
+              RateController.Resource.PROCESSORS,
               System.nanoTime()),
           Integer.MAX_VALUE,
           /* pauses= */ false);

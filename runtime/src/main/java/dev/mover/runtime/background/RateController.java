@@ -40,6 +40,19 @@ final class RateController {
   /** A rate that is mostly unused has not been shown to fit, so it does not rise. */
   private static final double MIN_USED_FRACTION = 0.3;
 
+  /** Four busy threads must not raise the rate to thirteen processors, which a burst would use. */
+  private static final double MIN_USED_PROCESSOR_FRACTION = 0.6;
+
+  /** What a controller meters. */
+  enum Resource {
+    DISK,
+    /** Its rate keeps a {@link Headroom}. */
+    UPLINK,
+    /** The kernel measures its delays exactly, so their jitter is a queue and not noise. */
+    PROCESSORS
+  }
+
+  private final Resource resource;
   private final DelayFilter delays = new DelayFilter();
   private final @Nullable Headroom headroom;
   private final double minTargetSeconds;
@@ -52,9 +65,9 @@ final class RateController {
   private long updateNanos;
 
   /** The rate never falls below a quarter of {@code initialBytesPerSecond}. */
-  RateController(
-      Duration target, long initialBytesPerSecond, boolean keepsHeadroom, long nowNanos) {
-    headroom = keepsHeadroom ? new Headroom() : null;
+  RateController(Duration target, long initialBytesPerSecond, Resource resource, long nowNanos) {
+    this.resource = resource;
+    headroom = resource == Resource.UPLINK ? new Headroom() : null;
     growthResumptionNanos = nowNanos;
     minTargetSeconds = target.toNanos() / 1e9;
     capacityBytesPerSecond = (double) initialBytesPerSecond;
@@ -83,16 +96,19 @@ final class RateController {
         usedBytesPerSecond * Math.exp((updateNanos - nowNanos) / 1e9 / USAGE_SECONDS)
             + grantedBytes / USAGE_SECONDS;
     // A queue that is shorter than the jitter can be neither measured nor noticed.
-    double targetSeconds = minTargetSeconds + delays.getJitterNanos() / 1e9;
+    double targetSeconds =
+        minTargetSeconds + (resource == Resource.PROCESSORS ? 0 : delays.getJitterNanos() / 1e9);
     double elapsedSeconds = (nowNanos - updateNanos) / 1e9;
     double stepSeconds = Math.min(elapsedSeconds, MAX_STEP_SECONDS);
     updateNanos = nowNanos;
     double errorSeconds = getDelayNanos(nowNanos) / 1e9 - targetSeconds;
     queueFreeSeconds = errorSeconds < -targetSeconds / 2 ? queueFreeSeconds + stepSeconds : 0;
     double growth = computeGrowth(errorSeconds);
+    double minUsedFraction =
+        resource == Resource.PROCESSORS ? MIN_USED_PROCESSOR_FRACTION : MIN_USED_FRACTION;
     if (growth < 0
         || (nowNanos - growthResumptionNanos >= 0
-            && usedBytesPerSecond > MIN_USED_FRACTION * capacityBytesPerSecond)) {
+            && usedBytesPerSecond > minUsedFraction * capacityBytesPerSecond)) {
       capacityBytesPerSecond =
           Math.max(capacityBytesPerSecond * Math.exp(growth * stepSeconds), minBytesPerSecond);
     }

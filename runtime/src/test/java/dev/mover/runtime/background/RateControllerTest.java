@@ -2,6 +2,7 @@ package dev.mover.runtime.background;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mover.runtime.background.RateController.Resource;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -28,6 +29,29 @@ class RateControllerTest {
   private double meanNoiseNanos;
   private boolean keepsHeadroom;
   private long extraDelayNanos;
+
+  @Test
+  void varyingRunQueueDelayReducesTheProcessorRate() {
+    RateController controller =
+        new RateController(Duration.ofMillis(2), 8_000_000_000L, Resource.PROCESSORS, 0);
+    double rate = 0;
+    for (long index = 0; index < 500; index++) {
+      controller.recordDelay(index % 2 == 0 ? 4_000_000 : 16_000_000, index * 10_000_000);
+      rate = controller.updateRate((long) (rate / 100), index * 10_000_000);
+    }
+
+    assertThat(rate).isEqualTo(2e9);
+  }
+
+  @Test
+  void processorRateThatIsHalfUsedDoesNotRise() {
+    RateController controller =
+        new RateController(Duration.ofMillis(2), 8_000_000_000L, Resource.PROCESSORS, 0);
+
+    for (long index = 0; index < 500; index++) {
+      assertThat(controller.updateRate(40_000_000, index * 10_000_000)).isEqualTo(8e9);
+    }
+  }
 
   @Test
   void findsTheCapacityOfAnyLink() {
@@ -137,7 +161,12 @@ class RateControllerTest {
     queuedBytes = 0;
     feedbackNanos.clear();
     return Stream.generate(
-            () -> new RateController(Duration.ofMillis(1), 16 << 20, keepsHeadroom, nowNanos))
+            () ->
+                new RateController(
+                    Duration.ofMillis(1),
+                    16 << 20,
+                    keepsHeadroom ? Resource.UPLINK : Resource.DISK,
+                    nowNanos))
         .limit(count)
         .toList();
   }

@@ -15,3 +15,14 @@ platform thread in the servers was then read for the same pattern.
 
 `ReplicaConcurrencyTest` stalls the disk and counts the threads of the first two. Nothing waits for the pool of 64: a request or a
 checkpoint applies a replica's pending changes itself.
+
+## A deadlock of all virtual threads
+
+A load generator on two cores hung for good in 2 of 6 cold starts at 180–420 TLS pushes/s. Its dump showed all 16 carriers waiting for the initializer of
+`AnchorCertificates`, which waited for the monitor of `X509Factory`, for which unmounted virtual threads were queued. JDK 25 cannot unmount a
+thread that waits for an initializer. Nodes open TLS connections on virtual threads in the same way, so a restart under load could hang too; none was seen to.
+
+Initializing that class early would remove one such cycle of many possible ones. `CarrierWatchdog` adds carriers whenever a new virtual thread has not run for 2 s.
+
+**Wrong guess:** that `setParallelism` starts them. The test took 510 s, until its probes had filled a queue of the pool, which
+starts a worker only when a queue was empty or becomes full. The watchdog now fills one at once.

@@ -1,5 +1,6 @@
 package dev.mover.cli;
 
+import dev.mover.runtime.concurrent.CarrierWatchdog;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 
@@ -11,6 +12,7 @@ public final class Main {
 
   public static void main(String[] arguments) {
     configureProcess();
+    CarrierWatchdog.start();
     System.exit(
         MoverCommand.execute(
             new PrintWriter(System.out, false, StandardCharsets.UTF_8),

@@ -125,12 +125,22 @@ compute_concurrency() {
   echo $((16 + 16 * ${#destinations[@]} / ${#clients[@]}))
 }
 
+create_empty_resources() {
+  local client_index
+  if client_index="$(find_index "$host" "${clients[@]}")"; then
+    seq -f ns-%g $((2 + client_index)) "${#clients[@]}" $((${#destinations[@]} + 1)) |
+      xargs --no-run-if-empty --max-procs=7 --max-args=1 "$SCRIPT_DIRECTORY/../scale/create-empty.sh" "$empty_count"
+  fi
+  await_hosts created 2
+}
+
 import_workload() {
   print_step "Importing"
   mkdir "$data_directory"
   start_nodes
+  [[ -z "$empty_count" ]] || create_empty_resources
   [[ "$role" != client ]] || run_shard import --concurrency "$(compute_concurrency)" >"$run_directory/import-$host.json"
-  await_hosts imported
+  await_hosts imported 2
   stop_nodes TERM
   await_hosts stopped
   [[ -n "$template_directory" ]] || return 0

@@ -11,6 +11,7 @@ HOSTS is a comma-separated list, and each host is in one list. See docs/benchmar
   --generator FILE          bin/mover of the load generator (default: this tree's)
   --workload NAME|FILE      fleet (default), fleet-small or a workload file
   --repositories DIR        add the bare repositories in DIR to the source
+  --empty-repositories N    add N empty repositories, and 3 volumes for every 70, to each other namespace
   --push-rate N             pushes per second of all clients (default: the workload's)
   --link-rate RATE[,RATE,RATE]
                             uplink of all source members or of each: a tc rate, or none
@@ -64,7 +65,7 @@ parse_options() {
   host="" source_list="" destination_list="" directory_list="" gateway_list="" client_list=""
   launcher="" generator="$SCRIPT_DIRECTORY/../../bin/mover" workload_file=fleet repositories_directory="" push_rate=""
   link_rate_list=none dead_member=0 runs_peers=false run_count=1 template_directory="" sweep_timeout=3m
-  fault_list="" fault_seconds=5 node_java_options="" parent_directory=/var/tmp output_directory=""
+  empty_count="" fault_list="" fault_seconds=5 node_java_options="" parent_directory=/var/tmp output_directory=""
   while (($# > 0)); do
     case "$1" in
       --help) echo "$USAGE" && exit 0 ;;
@@ -82,6 +83,7 @@ parse_options() {
       --generator) generator="$(realpath --canonicalize-existing "$2")" ;;
       --workload) workload_file="$2" ;;
       --repositories) repositories_directory="$(realpath --canonicalize-existing "$2")" ;;
+      --empty-repositories) empty_count="$2" ;;
       --push-rate) push_rate="$2" ;;
       --link-rate) link_rate_list="$2" ;;
       --dead-member) dead_member="$2" ;;
@@ -101,6 +103,7 @@ parse_options() {
   [[ -f "$workload_file" ]] || workload_file="$SCRIPT_DIRECTORY/../workloads/$workload_file.json"
   [[ -f "$workload_file" ]] || fail "--workload is neither a file nor a name in bench/workloads"
   [[ "$run_count" =~ ^[1-9][0-9]*$ && "$push_rate" =~ ^([1-9][0-9]*)?$ ]] || fail "--runs and --push-rate must be positive integers"
+  [[ "$empty_count" =~ ^([1-9][0-9]*)?$ ]] || fail "--empty-repositories must be a positive integer, but is $empty_count"
   [[ "$dead_member" =~ ^[0-3]$ ]] || fail "--dead-member must be 1, 2 or 3, but is $dead_member"
   local fault_pattern='[1-9][0-9]*:(source-(leader|follower)|(destination|directory)-leader|relay|coordinator):(kill|partition|power-loss)'
   [[ "$fault_list" =~ ^($fault_pattern(,$fault_pattern)*)?$ ]] || fail "--faults must be a list such as 5:relay:kill, but is $fault_list"

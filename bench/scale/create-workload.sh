@@ -7,9 +7,11 @@ FULL_SCALE_WORKLOAD="$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/../workload
 
 case "${1:-}" in
   fleet)
-    # The source also holds the bytes of the fleet workload, whose traffic applies.
+    # The source also holds the bytes of the fleet workload, whose traffic applies. The other
+    # namespaces get only the repositories that receive traffic; add the rest with --empty-repositories.
     jq --slurpfile fleet "${FULL_SCALE_WORKLOAD%/*}/fleet.json" '
-      .repositories += [$fleet[0].repositories[] | select(.placement == "SOURCE")] | .volumes += $fleet[0].volumes
+      .repositories[1].count = 59 * 200 | del(.volumes[1])
+      | .repositories += [$fleet[0].repositories[] | select(.placement == "SOURCE")] | .volumes += $fleet[0].volumes
       | .traffic = $fleet[0].traffic + {pushRate: 4000, warmupSeconds: 90}' "$FULL_SCALE_WORKLOAD"
     ;;
   faults)

@@ -34,23 +34,9 @@ sum_over_nodes() {
   printf "/proc/%s/$1\n" "${node_pids[@]}" | xargs awk "{sum += $2} END {printf \"%.0f\", sum}"
 }
 
-# Creates the empty resources of namespace number $1.
-create_records() {
-  jq --null-input --compact-output --arg namespace "ns-$1" \
-    "[(range($repository_count) | {kind: \"repository\", name: \"empty/\(\$namespace)/repository-\(.)\"}),
-      (range($volume_count) | {kind: \"volume\", name: \"empty/\(\$namespace)/volume-\(.)\", sizeBytes: 1073741824})]
-     | map(.namespace = \$namespace) | range(0; length; 1000) as \$start | {items: .[\$start:\$start + 1000]}" |
-    while read -r body; do
-      curl --silent --show-error --fail --header "@$work_directory/authorization" --json @- \
-        "$gateway_url/api/v1/resources/bulk-create" <<<"$body" | jq --exit-status 'all(.items[]; .error == null)' >/dev/null
-    done
-}
-
 create_all_records() {
-  export -f create_records
-  export work_directory gateway_url repository_count volume_count
-  # shellcheck disable=SC2016 # The child shell expands $0.
-  seq 2 "$namespace_count" | xargs -P 8 -n 1 bash -eo pipefail -c 'create_records "$0"'
+  seq -f ns-%g 2 "$namespace_count" | MOVER_URL="$gateway_url" MOVER_TOKEN="$(<"$MOVER_CLUSTER/admin.token")" \
+    xargs -P 8 -n 1 "$SCRIPT_DIRECTORY/create-empty.sh" "$repository_count"
 }
 
 start_gateway() {

@@ -53,6 +53,7 @@ Single drains with the queue:
 
 **The target is not shown to be met.** The bottleneck is still the run queue, which other processes kept full: before the second of these
 drains, the host had only 2–8 idle cores. The queue cannot go below an eighth of the processors for each node.
+[Later work](neighbour-latency.md) found further causes, the disk among them.
 
 The other loads with the final code, in the run of the last row. [Earlier figures](memory-budget.md#measurements) are from an idle host.
 

@@ -67,3 +67,41 @@ Three things lengthen the drain:
 | A restarted source member sent nothing for about 20 s, because its failure's penalty took 28 s to decay | It now decays in about 7 s. Not remeasured |
 | After a relay's restart, moves to its namespace took 13–40 s, and the 1 GiB repository was one of them | [Cause not established](background-scheduler.md#latency-during-a-drain) |
 | A coordinator that takes over repeats the slow start, and so does the returning one | Open |
+
+## One host
+
+`fleet-small` behind links of 400 Mbit/s, on a dedicated machine with 32 cores, at `f1582b2d`. All runs were valid.
+
+| Case | Empty, s | Remark |
+|---|---|---|
+| Healthy, alternating with `006c4ee` (69.9, 69.6 and 70.4 s) | 20.2, 21.0, 26.7 | 78%, 75% and 59% of the roofline; push p99 17 → 59, 17 → 85 and 16 → 492 ms |
+| A source member dead, and removed | 29.2, 28.9, 29.7 | 72% of the healthy median's rate |
+| A source member at a quarter of the speed | 27.6 | 76% of the roofline |
+| Partitions of a source follower, the directory's leader and the coordinator, at 200 Mbit/s | | Slowest writes of 330, 186 and 754 ms; no backlog |
+
+Seven public repositories (Kafka, curl, etcd, git, Flask, PostgreSQL and Redis) beside generated ones, 4.1 GiB in all, took 84.6 s: 37% of the roofline. That host had a load
+average of 87–176 from other work, and the run was invalid, with 99.2% of pushes within 2 s. None of 305,744 writes was lost.
+
+## 36,500 tiny resources
+
+| Machines; pushes/s | Build | Last switch; empty, s | Push p99, ms | Valid |
+|---|---|---|---|---|
+| 19; 4,000 | With the windows | 123; 178 | 57 → 157 | Yes |
+| 11; 1,000 | With the windows | 93; 151 | 38 → 192 | Yes |
+| The same 11 | `006c4ee` | 103; 157 | 120 → 821 | No: one failed attempt |
+
+The guard's 104 s came from other machines, and neither build reached it on these. The sweep reclaims about 250 copies a second.
+
+## 60 namespaces
+
+At `fe276d1c`, on 72 machines with 183 cores: 2 for each destination host, whose three nodes had heaps of 1.5 GiB. [The manual](../docs/scale.md) has the result.
+
+**The first attempt failed in its import.** It gave all 2.19 million resources content. Two shards began to fill theirs and saturated the destinations, so a create of the third timed out,
+which the generator does not retry. At about 2,000 resources a second, estimated from one host, that import would also have outlasted the machines. In the second attempt, the resources that receive no traffic are empty.
+Creating them took 157 s, and all 190 nodes restarted in 25 s.
+
+The last switch came after 95 s. The sweep then needed 86 s more, which is the rate of the tiny resources above; the links were idle. The push p99 of the other
+namespaces rose as much as the source's. Writes of over 1 s recurred until 20 s after the fault's end, for a cause that was not established.
+
+Two push attempts of 734,861 ended with "the write may have been applied", and succeeded when repeated. Their gateways had no version of the repository, which together with an
+unanswered attempt is [the case that replay cannot decide](gateway-hold-and-replay.md#at-most-once). Not built: reading the version first if the gateway has none, at the cost of a round trip.

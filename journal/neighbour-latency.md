@@ -27,7 +27,7 @@ Three also had JFR in every process, the load generator included.
 | The processor rate ignores jitter (`bd7a7831`) | One drain at load average 16: p50 of 12 and 10 ms, p99 of 44 and 65 ms, in 25 s. Without, at 21 and with JFR: 23 and 20 ms, 112 and 186 ms, in 26 s |
 | That rate rises only while 60% of it is used, instead of 30% (same commit) | Not measured alone |
 | Commands above 1 MiB are parsed in slices, also on virtual threads; an opening starts with short slices (`321da995`) | Not measured alone |
-| `syncfs` begins only when the fsyncs of a busy period have cost as much as the host's dirty data (`7f9961ed`) | Not measured alone. With it, the separate process had no sync above 30 ms at the start of `REF_PUSHES` in four runs of the second table; without, 66–152 ms in three |
+| `syncfs` begins only when the fsyncs of a busy period have cost as much as the host's dirty data (`7f9961ed`) | Not measured alone. With it, the separate process had no sync above 30 ms at the start of `REF_PUSHES` in the four partial runs below; without, 66–152 ms in all three. One full run with it still had 190 ms |
 | The generator touches its heap at its start (`affacf9e`). Its requests are unchanged | Its longest pause fell from 322–330 to 21 ms. The old servers still miss the target with it (†) |
 
 One store of 500,000 refs in one process, on tmpfs. CPU time is the range over three alternating processes of the median of five repetitions.
@@ -55,7 +55,7 @@ Each cell has the push p99 and the write p99 in ms, then the load's time and the
 
 In the fifth row the device completed only 50–110 MB/s for three seconds, with idle cores, and the separate process's syncs took up to 700 ms.
 
-Then all loads, alternating. The drain now also moves the repositories of the other loads.
+Then all loads, in the order of the rows. The drain now also moves the repositories of the other loads.
 
 | Code | `REF_PUSHES` | `REF_DRAIN` | 200 clones |
 |---|---|---|---|
@@ -64,12 +64,13 @@ Then all loads, alternating. The drain now also moves the repositories of the ot
 | `6aa7ae2e` † | 259, 279; 21 s; 69 | 610, 614; 39 s; 72 | 15 s |
 | `affacf9e` | 106, 93; 22 s; 22 | 208, 120; 27 s; 28 | 10 s |
 | `affacf9e` | 186, 157; 21 s; 18 | 136, 105; 37 s; 54 | 11 s |
+| `6aa7ae2e` † | 219, 264; 23 s; 72 | 630, 656; 39 s; 89 | 12 s |
 
 ## Wrong guesses and costs
 
 - **That the minimum processor rate was too high for six nodes on one host.** The logged rates were two to nine times that minimum. They reach it only now.
 - **That an unlinked spool costs the disk nothing**, which is why [its syncs were deleted](processor-queue.md#other-limiters).
-- Metered work now yields more on a saturated host, so clones and large pushes may take longer there, as in the second row.
+- Metered work now yields more on a saturated host, so clones and large pushes may take longer there, as at the load average of 93.
 - With more than 64 MiB of dirty data, a drain begins with one fsync for each 256 KiB of the excess before it uses `syncfs`. A drain of small repositories was not measured with this.
 
 ## What remains

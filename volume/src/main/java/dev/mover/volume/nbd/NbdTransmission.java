@@ -147,7 +147,7 @@ final class NbdTransmission {
     var _ =
         writer
             .batcher()
-            .submitWrite(write, transport::isClosed)
+            .submitWrite(write, replies, transport::isClosed)
             .whenComplete(
                 (_, failure) -> {
                   reservation.close();

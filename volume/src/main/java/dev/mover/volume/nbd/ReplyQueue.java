@@ -10,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one connection's replies in order. No method blocks. Thread-safe.
+ * Sends one connection's replies in order. Only {@link #sendRepliesOf} blocks. Thread-safe.
  *
  * <p>The data of a read that waits here can be dropped, because the read can be repeated. A client
  * that stops receiving then holds only the reply that it is receiving.
@@ -42,7 +42,10 @@ final class ReplyQueue {
   private final NbdTransport transport;
   private final Deque<Entry> queue = new ArrayDeque<>();
 
-  /** The latest reply that the sender took, or null if no sender runs. */
+  /** Whether a thread will write the queued replies. */
+  private boolean hasSender;
+
+  /** The latest reply that the sender took, if it has taken any. */
   private @Nullable Entry current;
 
   private long currentStartNanos;
@@ -56,11 +59,27 @@ final class ReplyQueue {
       NbdReply reply, @Nullable Repeatable repeatable, Runnable completion) {
     Entry entry = new Entry(reply, completion);
     entry.repeatable = repeatable;
-    if (current != null) {
-      queue.add(entry);
-    } else {
+    if (tryBecomeSender()) {
       setCurrent(entry);
       Thread.ofVirtual().name("nbd-reply").start(() -> writeReplies(entry));
+    } else {
+      queue.add(entry);
+    }
+  }
+
+  /**
+   * Runs {@code producer}, which must not block. Unless a sender is running, the calling thread
+   * then writes the replies that it queued, and blocks for as long as the client does not receive
+   * them.
+   */
+  void sendRepliesOf(Runnable producer) {
+    boolean isSender = tryBecomeSender();
+    try {
+      producer.run();
+    } finally {
+      if (isSender) {
+        writeReplies(takeNextEntry());
+      }
     }
   }
 
@@ -93,7 +112,7 @@ final class ReplyQueue {
     return reservations;
   }
 
-  private void writeReplies(Entry first) {
+  private void writeReplies(@Nullable Entry first) {
     for (Entry entry = first; entry != null; entry = takeNextEntry()) {
       if (entry.reply == null && entry.repeatable != null && !transport.isClosed()) {
         entry.repeatable.repetition.run();
@@ -135,8 +154,15 @@ final class ReplyQueue {
     return queue.isEmpty();
   }
 
+  private synchronized boolean tryBecomeSender() {
+    boolean wasIdle = !hasSender;
+    hasSender = true;
+    return wasIdle;
+  }
+
   private synchronized @Nullable Entry takeNextEntry() {
     setCurrent(queue.poll());
+    hasSender = current != null;
     return current;
   }
 

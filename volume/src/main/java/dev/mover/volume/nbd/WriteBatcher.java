@@ -31,7 +31,7 @@ final class WriteBatcher {
   /** A write that has been queued this long overrides the throttle, which bounds its latency. */
   private static final Duration MAX_QUEUE_DELAY = Duration.ofSeconds(5);
 
-  private static final int MAX_OVERDUE_BATCHES_IN_FLIGHT = 64;
+  static final int MAX_OVERDUE_BATCHES_IN_FLIGHT = 64;
 
   /**
    * A batch of this size is sent at once, so that its transfer overlaps the previous commit. It
@@ -41,6 +41,7 @@ final class WriteBatcher {
 
   private record QueuedWrite(
       BlockWrite write,
+      ReplyQueue replies,
       BooleanSupplier cancelled,
       CompletableFuture<Void> result,
       long queuedNanos) {}
@@ -66,15 +67,17 @@ final class WriteBatcher {
   /**
    * Queues a write of any length. The result completes when every part is durable or has failed.
    *
+   * @param replies the queue to which an action that depends on the result adds the reply
    * @param cancelled returns true once parts that are still queued should be dropped
    */
-  CompletableFuture<Void> submitWrite(BlockWrite write, BooleanSupplier cancelled) {
+  CompletableFuture<Void> submitWrite(
+      BlockWrite write, ReplyQueue replies, BooleanSupplier cancelled) {
     List<BlockWrite> parts = write.splitToFit();
     CompletableFuture<?>[] results = new CompletableFuture<?>[parts.size()];
     for (int index = 0; index < results.length; index++) {
       QueuedWrite part =
           new QueuedWrite(
-              parts.get(index), cancelled, new CompletableFuture<>(), System.nanoTime());
+              parts.get(index), replies, cancelled, new CompletableFuture<>(), System.nanoTime());
       results[index] = part.result;
       enqueueWrite(part);
     }
@@ -100,7 +103,7 @@ final class WriteBatcher {
   private void startSender() {
     if (senderCount < getSenderLimit()) {
       senderCount++;
-      Thread.ofVirtual().name("nbd-batch").start(this::sendBatches);
+      Thread.ofVirtual().name("nbd-batch").start(this::sendNextBatch);
     }
   }
 
@@ -116,15 +119,25 @@ final class WriteBatcher {
         || gathering.isBatchComplete(queue.size(), inFlightBatchCount);
   }
 
-  private void sendBatches() {
-    for (List<QueuedWrite> batch = takeBatch(); !batch.isEmpty(); batch = takeBatch()) {
-      try {
-        sendBatch(batch);
-        batch.forEach(queued -> queued.result.complete(null));
-      } catch (IOException | RuntimeException e) {
-        batch.forEach(queued -> queued.result.completeExceptionally(e));
-      }
+  private void sendNextBatch() {
+    List<QueuedWrite> batch = takeBatch();
+    if (batch.isEmpty()) {
+      return;
     }
+    try {
+      sendBatch(batch);
+    } catch (IOException | RuntimeException e) {
+      batch.forEach(queued -> queued.result.completeExceptionally(e));
+      return;
+    }
+    // This thread no longer counts as a sender, so a client that blocks it delays no other write.
+    batch.getLast().replies.sendRepliesOf(() -> completeWrites(batch));
+  }
+
+  /** Empties {@code batch}, because the memory of a completed write is no longer reserved. */
+  private static void completeWrites(List<QueuedWrite> batch) {
+    batch.forEach(queued -> queued.result.complete(null));
+    batch.clear();
   }
 
   private void sendBatch(List<QueuedWrite> batch) throws IOException {
@@ -153,14 +166,17 @@ final class WriteBatcher {
       gathering.recordCompletion(System.nanoTime());
       if (--inFlightBatchCount == 0) {
         gathering.startRefill(writeCount + queue.size(), latencyNanos);
-        batchReady.signalAll();
+        batchReady.signal();
+      }
+      if (--senderCount == inFlightBatchCount && !queue.isEmpty()) {
+        startSender();
       }
     } finally {
       lock.unlock();
     }
   }
 
-  /** Returns the next batch. If it is empty, the calling sender must exit. */
+  /** Returns the next batch. If it is empty, the caller no longer counts as a sender. */
   private List<QueuedWrite> takeBatch() {
     lock.lock();
     try {
@@ -187,14 +203,9 @@ final class WriteBatcher {
     }
   }
 
-  /**
-   * Returns false if no write is queued, another sender is idle too, or the senders exceed their
-   * limit.
-   */
+  /** Returns false if the senders exceed their limit. At most one waits, and for a queued write. */
   private boolean awaitBatch() {
-    while (!queue.isEmpty()
-        && senderCount == inFlightBatchCount + 1
-        && senderCount <= getSenderLimit()) {
+    while (senderCount <= getSenderLimit()) {
       long remainingNanos = gathering.getDeadlineNanos() - System.nanoTime();
       if (remainingNanos <= 0 || isBatchReady()) {
         return true;

@@ -10,7 +10,11 @@ import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.storage.spi.AccessException;
 import dev.mover.volume.TestVolume;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
+import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +23,34 @@ import org.junit.jupiter.api.Test;
 
 class NbdBatchingTest extends AbstractNbdTest {
   private static final int REQUEST_COUNT = 24;
+
+  /** An unconnected socket whose writes block until it is closed. */
+  private static final class BlockingSocket extends Socket {
+    final CompletableFuture<Void> writeStarted = new CompletableFuture<>();
+    private final CompletableFuture<Void> closed = new CompletableFuture<>();
+
+    @Override
+    public InputStream getInputStream() {
+      return InputStream.nullInputStream();
+    }
+
+    @Override
+    public OutputStream getOutputStream() {
+      return new OutputStream() {
+        @Override
+        public void write(int value) {
+          writeStarted.complete(null);
+          closed.join();
+        }
+      };
+    }
+
+    @Override
+    public void close() throws IOException {
+      closed.complete(null);
+      super.close();
+    }
+  }
 
   @Test
   void concurrentCallersOfOneConnectionReadTheirOwnWrites() throws IOException {
@@ -36,6 +68,27 @@ class NbdBatchingTest extends AbstractNbdTest {
         });
 
     volume.getStore().verify(true);
+  }
+
+  @Test
+  void clientsThatReceiveNoRepliesDelayNoOtherWrite() throws IOException {
+    WriteBatcher batcher = new WriteBatcher(new WriteSession(access, exports.get(EXPORT_NAME)));
+    NbdReply reply =
+        NbdReply.ofSuccess(new NbdRequest(0, NbdProtocol.CMD_WRITE, 0, 0, CHUNK_BYTES));
+
+    for (int index = 0; index <= WriteBatcher.MAX_OVERDUE_BATCHES_IN_FLIGHT; index++) {
+      BlockingSocket socket = closer.register(new BlockingSocket());
+      ReplyQueue replies = new ReplyQueue(new NbdTransport(socket, null));
+      access.runWhileBlocked(
+          () -> {
+            var _ =
+                batcher
+                    .submitWrite(TestVolume.createWrite(0, CHUNK_BYTES, 1), replies, () -> false)
+                    .thenRun(() -> replies.sendReply(reply, null, () -> {}));
+          });
+
+      assertThat(socket.writeStarted).succeedsWithin(Duration.ofSeconds(30));
+    }
   }
 
   @Test

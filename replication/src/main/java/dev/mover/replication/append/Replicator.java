@@ -13,6 +13,7 @@ import dev.mover.replication.store.LogStore;
 import dev.mover.replication.store.StoredEntry;
 import dev.mover.replication.transport.PeerTransport;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,11 +28,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The leader and one follower are a majority, so only the follower that acknowledged first gets
  * each entry at once. The other follower's entries, and commit indexes that accompany no entry, are
- * sent once per {@link #DEFERRAL_INTERVAL}, unless an urgent entry is among them. To Raft, a
- * deferred request is a delayed message.
+ * sent once per {@link #DEFERRAL_INTERVAL} or {@link #MAX_DEFERRED_BYTES}, unless an urgent entry
+ * is among them. To Raft, a deferred request is a delayed message.
  */
 public final class Replicator {
   private static final Duration DEFERRAL_INTERVAL = Duration.ofMillis(5);
+
+  /**
+   * A commit that completes this many bytes is announced at once, so that the followers' disk I/O
+   * for them precedes the next entry's sync instead of delaying it.
+   */
+  private static final long MAX_DEFERRED_BYTES = 64 << 10;
 
   /** The flow control of one follower in one term. */
   private static final class Flow {
@@ -41,7 +48,10 @@ public final class Replicator {
     /** The index that the last request without {@code defer_apply} told the follower to apply. */
     long announcedIndex;
 
-    /** The earliest time of the next such request. */
+    /** The commit index in that request, which is higher if the follower lags. */
+    long sentCommitIndex;
+
+    /** The time at which the next such request is due. */
     long dueNanos = System.nanoTime();
   }
 
@@ -77,30 +87,40 @@ public final class Replicator {
   public void sendRequest(Endpoint follower) {
     Flow flow = getFlow(follower);
     boolean due =
-        urgentIndex.getAsLong() > flow.announcedIndex || System.nanoTime() - flow.dueNanos >= 0;
+        urgentIndex.getAsLong() > flow.announcedIndex
+            || System.nanoTime() - flow.dueNanos >= 0
+            || store.getSizeBytes(flow.sentCommitIndex, core.getCommitIndex())
+                >= MAX_DEFERRED_BYTES;
     if (due
         || ((fastestVoter == null || follower.equals(fastestVoter)) && canSendEntries(follower))) {
       transmitRequest(follower, !due);
     } else {
       flow.deferred = true;
-      scheduleTimer(flow);
+      scheduleTimer(flow.dueNanos - System.nanoTime());
     }
   }
 
-  private void scheduleTimer(Flow flow) {
+  private void scheduleTimer(long delayNanos) {
     if (!timerScheduled) {
       timerScheduled = true;
-      executor.schedule(this::sendDeferred, Duration.ofNanos(flow.dueNanos - System.nanoTime()));
+      executor.schedule(this::sendDeferred, Duration.ofNanos(delayNanos));
     }
   }
 
-  /** Also sends a request that is not yet due, so that all followers share one timer. */
+  /** Sends every deferred request if any is due, so that all followers share one timer. */
   private void sendDeferred() {
     timerScheduled = false;
-    for (Endpoint follower : List.copyOf(flows.keySet())) {
-      if (getFlow(follower).deferred && core.isLeaderOf(follower)) {
-        transmitRequest(follower, false);
-      }
+    List<Endpoint> followers = new ArrayList<>(flows.keySet());
+    followers.removeIf(follower -> !getFlow(follower).deferred || !core.isLeaderOf(follower));
+    long nowNanos = System.nanoTime();
+    long delayNanos = Long.MAX_VALUE;
+    for (Endpoint follower : followers) {
+      delayNanos = Math.min(delayNanos, getFlow(follower).dueNanos - nowNanos);
+    }
+    if (delayNanos <= 0) {
+      followers.forEach(follower -> transmitRequest(follower, false));
+    } else if (!followers.isEmpty()) {
+      scheduleTimer(delayNanos);
     }
   }
 
@@ -140,6 +160,7 @@ public final class Replicator {
     if (!deferApply) {
       flow.announcedIndex =
           Math.min(core.getCommitIndex(), request.getPrevious().getIndex() + entries.size());
+      flow.sentCommitIndex = core.getCommitIndex();
       flow.dueNanos = nowNanos + DEFERRAL_INTERVAL.toNanos();
     }
     transport.send(

@@ -32,6 +32,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -68,8 +69,9 @@ final class RepositoryRestore {
     try {
       return copySnapshot(recheckExisting);
     } catch (UncheckedIOException e) {
-      discardSpool(e.getCause());
-      throw e.getCause();
+      IOException cause = Objects.requireNonNull(e.getCause());
+      discardSpool(cause);
+      throw cause;
     } catch (IOException | RuntimeException e) {
       discardSpool(e);
       throw e;

@@ -228,3 +228,101 @@ Single runs in jobs of 4 to 5 s, at a load average of 72 to 88. CPU time is that
 
 The last row also used about 40% more compiler time in its first 10 s. Compilation is part of the stall at the start of a drain, so the defaults
 are unchanged. **Both targets for small writes remain missed.**
+
+## Small writes became slower than in 0.1.0
+
+### Problem
+
+On a quiet machine `bench/volume-writes.sh` gave these writes/s. The runs did not alternate, and the later build's followed two heavy disk benchmarks.
+
+| | Depth 32 | Depth 1 |
+|---|---|---|
+| `006c4ee` | 8,465, 8,355, 8,612 | 661, 672, 674 |
+| With pipelining, the overwrite check and the memory budget | 6,465, 7,099, 7,029 | 609, 519, 523 |
+
+### Method
+
+All figures below are measured on 10 cores of a shared host, where one build varied by a factor of three between runs. Two methods reduce that noise:
+
+- **Switches.** Temporary code, which was not committed, changed one behavior every 80 ms, in random order, during one fio job. Unless stated, the replicas' data
+  was evicted from the page cache before each round. A result is the change in writes/s, with its standard error. Work that a variant defers is charged to the next one.
+- **Paired jobs.** One cluster had a namespace and a gateway of each build, and 16 to 25 jobs of 0.4 s went to each in turn. A result is the median ratio.
+
+### Cause
+
+| Switch (load average 17 to 22) | Depth 32 | Depth 1 |
+|---|---|---|
+| **No [overwrite check](volume-overwrite-check.md)** | **+15 ± 5%** | 0 ± 2% |
+| The same, with the data in the page cache (load average 9) | 0 ± 3% | |
+| One uncommitted entry | +2 ± 3% | −2 ± 2% |
+| Gathering for every client | −2 ± 5% | −4 ± 3% |
+
+At depth 32 the cause is the overwrite check's cache misses, not its hashing. The benchmark fills the volume with direct writes, so the first overwrite of
+a chunk reads it from the device, on three replicas that share one disk. **The read stays, because the check needs it.**
+
+At depth 1 no single cause was found. Profiles of both builds differ by the check, by a route lookup for the memory budget (2% of the gateway's
+CPU time), and by the 50 ms ticks of idle multiplexed connections on the storage nodes. The memory budget had no switch.
+
+### Attempts
+
+| Switch | Depth 32 | Depth 1 | Result |
+|---|---|---|---|
+| F. A commit of 64 KiB is announced at once, so the followers use the disk between two syncs | +2 ± 3% | | Kept, `3aae5c27` |
+| F, and the deferral timer sends nothing before a request is due | +4 ± 3% | | Kept, the same commit; "F" below |
+| G. The thread that sent a batch writes its replies | +8 ± 3% with F | +2 ± 3%, +5 ± 3% | Kept, `2a3738e1` |
+| Every commit is announced at once | | −3 ± 2% | |
+| A deferral of 20 ms | −3 ± 3% | 0 ± 3% | |
+| Batches are sent on platform threads | | 0 ± 3% | |
+| The leader responds before it applies a small change | | −3 ± 4% | |
+| The proposer writes entries of 512 KiB to the socket itself | +1 ± 4% | | It could block |
+| Connections keep their large buffers | +3 ± 4% | | Costs memory |
+| No search for a hole before the check's read | +2 ± 5% | | |
+| Writeback on the writing thread | +7 ± 4%; 0 ± 3% if cached | | Reads would wait for it |
+| F, and writeback after 1 MiB | +1 ± 3% | | |
+| F, and writeback after 4 MiB; no writeback without F | +17 ± 3%; +20 ± 4% | | Not a gain: the work moves to the next variant |
+
+F and G are each within two standard errors of no gain. They are kept for their sum, which whole builds did not confirm:
+
+| Paired jobs; one value per cluster | Depth 32 | Depth 1 | Load average |
+|---|---|---|---|
+| `6aa7ae2e` against `006c4ee` | 0.91, 0.92, 0.96 | 0.97, 0.85, 0.85 | 9 to 63 |
+| With F and G, against `006c4ee`, in the same clusters | 0.88, 1.01, 0.94 | 0.91, 0.92, 0.92 | |
+| The same, under a profiler | | 0.84 | 93 |
+| With F and G, against `6aa7ae2e` | 1.30, 0.94 | 1.05, 0.98 | 84 to 149 |
+
+`bench/volume-writes.sh`, alternating. The load average was 13 to 38 in three rounds, and rose from 51 to 135 during the fourth.
+
+| | Depth 32 | Depth 1 |
+|---|---|---|
+| `006c4ee` | 8,670, 7,246, 5,786, 2,022 | 351, 560, 417, 175 |
+| `6aa7ae2e` | 6,099, 7,662, 6,644, 2,260 | 365, 668, 346, 249 |
+| With F and G | 5,385, 6,743, 6,531, 1,186 | 269, 520, 439, 137 |
+| And earlier compilation | 5,748, 5,492, 6,313, 768 | 563, 656, 659, 110 |
+
+**The regression is not shown to be removed, and both targets remain missed.** Earlier compilation is `-XX:+UnlockDiagnosticVMOptions -XX:-AOTReplayTraining
+-XX:Tier4InvocationThreshold=1000 -XX:Tier3InvokeNotifyFreqLog=8` in `MOVER_NODE_JAVA_OPTIONS`. In one cluster of paired jobs it raised depth 1 from 441 to 660 writes/s.
+It shortens the warm-up, and is not the default because its cost in a drain is unmeasured.
+
+Pushes did not change. `bench push --push-rate 2000`, alternating, at load averages of 55 to 127; 8,000/s needs more than 10 cores.
+
+| | CPU per push, ms | p99, ms |
+|---|---|---|
+| `6aa7ae2e` | 3.67, 3.99, 4.05 | 162, 87, 81 |
+| With F and G | 3.72, 4.03, 3.95 | 93, 225, 67 |
+| `6aa7ae2e`, with an entry for each command, appended at once | 3.93, 3.63, 3.96 | 82, 1,052, 103 |
+
+### Removing each batcher
+
+None was deleted. The load is one volume at depth 32 unless stated.
+
+| Switch | Writes/s | Other cost |
+|---|---|---|
+| `WriteBatcher` sends each write alone, 64 at a time | −65 ± 3% | |
+| No `GatherPolicy`: batches leave at once | +3, −2 and (cached) −9%; −11 ± 2% at depth 4; −5 ± 2% at depth 128 | 404 µs of CPU per write instead of 254 |
+| Instead of it, at most 1, 2, 3 or 4 batches in flight | −25, −19, −17, −14%, each ± 3% | |
+| No `GatherPolicy`, and `WriteQueue` commits one call at a time | −58 ± 3% | |
+| Neither `WriteBatcher` nor `WriteQueue` combines | −87 ± 3% | |
+| `ProposalQueue` appends each command at once; 8 volumes at depth 1 | +7 ± 3%; −23% in four separate jobs | The push runs above |
+
+The last row is inconclusive. `ProposalQueue` stays, because it also holds the proposals until they are applied, and bounds the uncommitted entries.
+`WriteQueue` could go only if a copy had several entries in flight, which was not built.

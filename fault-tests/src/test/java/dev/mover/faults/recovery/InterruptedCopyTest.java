@@ -2,18 +2,22 @@ package dev.mover.faults.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.MoreCollectors;
 import dev.mover.faults.injection.LinkCondition;
 import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
 import dev.mover.runtime.config.NodeRole;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -26,15 +30,40 @@ final class InterruptedCopyTest extends RecoveryTestBase {
   /** Each byte passes between the namespaces once. */
   private static final long COPY_BYTES = RESOURCE_BYTES;
 
+  private interface FileAction {
+    void run() throws IOException;
+  }
+
   @ParameterizedTest
   @EnumSource
   void bulkCopyResumesAfterRestartOfEitherNamespace(Kind kind) throws IOException {
     TestResource resource = createResource(kind, source, RESOURCE_BYTES);
     try (var _ = new WriteLoad(List.of(resource))) {
-      moveWithRestart(resource, source, destination);
-      moveWithRestart(resource, destination, source);
+      moveWithRestart(resource, source, destination, () -> {});
+      moveWithRestart(resource, destination, source, () -> {});
     }
     awaitCompleteReplicas(resource, source);
+  }
+
+  @Test
+  void laggingMemberResumesFromTheFilesOfItsPeers() throws IOException {
+    TestResource repository = createResource(Kind.REPOSITORY, source, RESOURCE_BYTES);
+    Path copies = getDataDirectory(destination.awaitFollower()).resolve("copies");
+
+    moveWithRestart(repository, source, destination, () -> truncateLargePack(copies));
+
+    awaitCompleteReplicas(repository, destination);
+  }
+
+  private static void truncateLargePack(Path directory) throws IOException {
+    try (Stream<Path> packs =
+            Files.find(
+                directory, Integer.MAX_VALUE, (_, attributes) -> attributes.size() > 4 * MEBIBYTE);
+        FileChannel pack =
+            FileChannel.open(
+                packs.collect(MoreCollectors.onlyElement()), StandardOpenOption.WRITE)) {
+      pack.truncate(MEBIBYTE);
+    }
   }
 
   @Test
@@ -103,7 +132,8 @@ final class InterruptedCopyTest extends RecoveryTestBase {
   }
 
   /** Restarts all of ns-2 when three quarters of the data have been sent. */
-  private void moveWithRestart(TestResource resource, TestGroup sender, TestGroup receiver)
+  private void moveWithRestart(
+      TestResource resource, TestGroup sender, TestGroup receiver, FileAction whileStopped)
       throws IOException {
     LongSupplier byteCounter =
         () -> network.countBytes(sender.getMemberIds(), receiver.getMemberIds());
@@ -121,6 +151,7 @@ final class InterruptedCopyTest extends RecoveryTestBase {
     long interruptionBytes = byteCounter.getAsLong();
     assertThat(interruptionBytes - startBytes).isLessThan(COPY_BYTES);
     network.healAllLinks();
+    whileStopped.run();
 
     destination.startMembers();
 

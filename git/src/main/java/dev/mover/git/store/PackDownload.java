@@ -1,5 +1,6 @@
 package dev.mover.git.store;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.mover.git.store.ChunkedFile.Chunk;
 import dev.mover.protocol.FeatureLevel;
@@ -10,10 +11,12 @@ import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.storage.spi.SnapshotSource.Piece;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches packs under their final names, as pieces in file order. No progress is recorded: after an
@@ -39,30 +42,30 @@ final class PackDownload {
 
   /** The directory may hold parts of the packs in {@code heldPackIds}. */
   void fetchPacks(List<StoredPack> missing, Set<String> heldPackIds) throws IOException {
-    record ChunkId(String fileName, int index) {}
-    Set<ChunkId> storedChunks = ConcurrentHashMap.newKeySet();
-    ParallelTasks.runAll(
-        PackDirectory.listChunks(
-            missing.stream().filter(pack -> heldPackIds.contains(pack.record().getId())).toList()),
-        PackDirectory.CHUNK_CONCURRENCY,
-        chunk -> {
-          if (PackFile.isStored(packs.getPath(chunk.file()), chunk)) {
-            storedChunks.add(new ChunkId(chunk.file().name(), chunk.index()));
-          }
-        });
-    record PieceTask(ChunkDownload chunk, int index) {}
-    List<PieceTask> tasks = new ArrayList<>();
+    List<ChunkDownload> downloads = new ArrayList<>();
+    Map<Piece, ChunkDownload> heldPieces = new HashMap<>();
     for (StoredPack pack : missing) {
+      boolean isHeld = heldPackIds.contains(pack.record().getId());
       for (ChunkedFile file : pack.getFiles()) {
         ByteString contentId = pack.computeContentId(file);
         for (Chunk chunk : file.getChunks()) {
-          if (!storedChunks.contains(new ChunkId(file.name(), chunk.index()))) {
-            ChunkDownload download = new ChunkDownload(chunk, contentId);
-            for (int index = 0; index < download.checksums.length; index++) {
-              tasks.add(new PieceTask(download, index));
-            }
+          ChunkDownload download = new ChunkDownload(chunk, contentId, isHeld);
+          downloads.add(download);
+          for (int index = 0; isHeld && index < download.checksums.length; index++) {
+            heldPieces.put(download.createPiece(index), download);
           }
         }
+      }
+    }
+    if (!heldPieces.isEmpty()) {
+      source.reportResumption(piece -> canSupply(heldPieces.get(piece)));
+      ParallelTasks.runAll(downloads, PackDirectory.CHUNK_CONCURRENCY, ChunkDownload::wasStored);
+    }
+    record PieceTask(ChunkDownload chunk, int index) {}
+    List<PieceTask> tasks = new ArrayList<>();
+    for (ChunkDownload download : downloads) {
+      for (int index = 0; !download.wasStored() && index < download.checksums.length; index++) {
+        tasks.add(new PieceTask(download, index));
       }
     }
     PieceWindow.fetchAll(
@@ -71,17 +74,46 @@ final class PackDownload {
         task -> task.chunk().fetchAndVerify(task.index()));
   }
 
+  private static boolean canSupply(@Nullable ChunkDownload download) {
+    try {
+      return download != null && download.wasStored();
+    } catch (IOException e) {
+      return false; // The local restore repeats the read, and reports its failure.
+    }
+  }
+
   /** The pieces of one chunk arrive in any order, and the last one verifies the whole. */
   private final class ChunkDownload {
     private final Chunk chunk;
     private final ByteString contentId;
     private final int[] checksums;
     private final AtomicInteger receivedCount = new AtomicInteger();
+    private boolean needsCheck;
+    private boolean wasStored;
 
-    ChunkDownload(Chunk chunk, ByteString contentId) {
+    ChunkDownload(Chunk chunk, ByteString contentId, boolean mayBeStored) {
+      needsCheck = mayBeStored;
       this.chunk = chunk;
       this.contentId = contentId;
       checksums = new int[Math.ceilDiv(chunk.getSizeBytes(), pieceBytes)];
+    }
+
+    /** Returns whether the file held the chunk before this download. Reads it at most once. */
+    @CanIgnoreReturnValue
+    synchronized boolean wasStored() throws IOException {
+      if (needsCheck) {
+        wasStored = PackFile.isStored(packs.getPath(chunk.file()), chunk);
+        needsCheck = false;
+      }
+      return wasStored;
+    }
+
+    Piece createPiece(int index) {
+      return new Piece(
+          RepositorySnapshot.encodeRangeRequest(
+              contentId, chunk, index * pieceBytes, getPieceLength(index)),
+          0,
+          chunk.file().getSizeBytes() < MIN_STRIPED_FILE_BYTES ? ByteString.EMPTY : contentId);
     }
 
     void fetchAndVerify(int index) throws IOException {
@@ -108,10 +140,7 @@ final class PackDownload {
       int length = getPieceLength(index);
       long fileBytes = chunk.file().getSizeBytes();
       sender.receivePiece(
-          new Piece(
-              RepositorySnapshot.encodeRangeRequest(contentId, chunk, position, length),
-              0,
-              fileBytes < MIN_STRIPED_FILE_BYTES ? ByteString.EMPTY : contentId),
+          createPiece(index),
           content -> {
             try (PackFile file = PackFile.openForWriting(packs.getPath(chunk.file()), fileBytes)) {
               checksums[index] = file.writeRange(chunk.getOffset() + position, length, content);

@@ -43,6 +43,7 @@ public final class PieceRouter<P> {
   private final String self;
   private final int receiverCount;
   private final SequencedMap<P, Progress> history = new LinkedHashMap<>();
+  private boolean isResumed;
 
   public PieceRouter(RelayRouter relays, String self, int receiverCount) {
     this.relays = relays;
@@ -69,7 +70,12 @@ public final class PieceRouter<P> {
     return new Search(
         pieceHash,
         progress == Progress.STORED,
-        progress == null ? List.of() : relays.listPeers(nowNanos));
+        progress == null && !isResumed ? List.of() : relays.listPeers(nowNanos));
+  }
+
+  /** Records that the peers may hold any piece from an interrupted transfer. */
+  public synchronized void markResumed() {
+    isResumed = true;
   }
 
   public synchronized void markStored(P piece) {

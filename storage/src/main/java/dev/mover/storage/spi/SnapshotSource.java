@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.mover.protocol.FeatureLevel;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.function.Predicate;
 
 /**
  * The snapshots of one copy on the members of a namespace. One of them, the primary, defines what a
@@ -85,4 +86,10 @@ public interface SnapshotSource {
    * The storage node slows the resource's writers if the remainder does not shrink.
    */
   void reportRemainder(long remainingBytes);
+
+  /**
+   * Reports that this restore continues an interrupted one, so that its receivers can supply each
+   * other from their files. {@code isStored} may read the disk, and is called by several threads.
+   */
+  default void reportResumption(Predicate<Piece> isStored) {}
 }

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +52,7 @@ final class PieceRelay {
   private final PieceRouter<Piece> origins;
   private final SharedChecks checks = new SharedChecks();
   private final AtomicLong newestVersion = new AtomicLong();
+  private volatile Predicate<Piece> wasStoredBefore = _ -> false;
 
   PieceRelay(
       RpcClient client,
@@ -98,6 +100,7 @@ final class PieceRelay {
 
   /** Returns a piece for the receiver at the address {@code reader}. */
   PieceContent getPiece(Piece piece, String reader) throws IOException {
+    markIfStoredBefore(piece);
     List<String> readers = origins.listReaders(piece, hashPiece(piece), System.nanoTime());
     return cache.getPiece(
         new PieceCache.Key(plan.getSessionId(), piece), reader, readers, () -> loadPiece(piece));
@@ -107,8 +110,21 @@ final class PieceRelay {
     origins.markStored(piece);
   }
 
+  /** {@code isStored} selects the pieces that an interrupted restore has left in the files. */
+  void recordResumption(Predicate<Piece> isStored) {
+    wasStoredBefore = isStored;
+    origins.markResumed();
+  }
+
+  private void markIfStoredBefore(Piece piece) {
+    if (wasStoredBefore.test(piece)) {
+      origins.markStored(piece);
+    }
+  }
+
   /** The files may since have received newer content for the same range. */
   Optional<PieceContent> findStoredPiece(Piece piece) {
+    markIfStoredBefore(piece);
     if (!origins.isStored(piece)) {
       return Optional.empty();
     }

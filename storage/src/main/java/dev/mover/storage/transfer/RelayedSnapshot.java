@@ -14,6 +14,7 @@ import dev.mover.storage.spi.SnapshotSource;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The source of one local restore. Its pieces pass through the transfer's {@link PieceRelay}. */
@@ -129,6 +130,11 @@ final class RelayedSnapshot implements SnapshotSource {
   @Override
   public int getFeatureLevel() {
     return plan.getFeatureLevel();
+  }
+
+  @Override
+  public void reportResumption(Predicate<Piece> isStored) {
+    relay.recordResumption(isStored);
   }
 
   @Override

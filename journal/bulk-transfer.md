@@ -69,3 +69,14 @@ reading pieces (9%) and connection handshakes (4%). The profiler does not sample
 `bench monorepo --size 40GB`, one replica per namespace, TLS, the source on disk and the destination in tmpfs: 114 s, or 351 MB/s. The rate alternated between
 about 240 MiB/s and bursts of 900–1,340 MiB/s, in which the source used 2.0–2.7 cores. In the slow periods the destination used four cores, probably
 for the virtual machine's first touch of each page of tmpfs. That was not confirmed.
+
+## Bytes repeated after a restart
+
+`InterruptedCopyTest` kills the destination after 72 of 96 MiB, and in about half of the runs on a busy host the source then sent 64–80 MiB instead of at most 48. Two causes were possible, and both are removed:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A new attempt knew nothing of the receivers' files, so the source sent whatever the slowest one lacked | With one member's pack truncated, it sent all 96 MiB | A resumed restore offers its verified chunks, and asks its peers before the source |
+| The window bounded the number of pieces, but not their span, so one slow piece could spoil an early chunk | By reading; one failed run had files of 65, 63 and 65 MiB, so no member lagged | A chunk starts only when the second before it is complete |
+
+With the first change alone, eight concurrent runs sent 32–48 MiB. The second was not measured by itself.

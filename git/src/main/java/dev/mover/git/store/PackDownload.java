@@ -1,5 +1,7 @@
 package dev.mover.git.store;
 
+import com.google.common.collect.Iterators;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.mover.git.store.ChunkedFile.Chunk;
@@ -15,17 +17,29 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches packs under their final names, as pieces in file order. No progress is recorded: after an
- * interruption, a chunk whose checksum already matches is not fetched again, and at most two were
- * unfinished.
+ * interruption, a chunk whose checksum already matches is not fetched again, and at most two of a
+ * file were unfinished.
  */
 final class PackDownload {
   /** Below this size, opening the replica on other members costs more than it gains. */
   private static final int MIN_STRIPED_FILE_BYTES = 8 << 20;
+
+  private static final int MAX_UNFINISHED_CHUNK_COUNT = 2;
+
+  private record PieceTask(ChunkDownload chunk, int index, @Nullable ChunkDownload prerequisite) {
+    PieceTask awaitPrerequisite() {
+      if (prerequisite != null) {
+        Uninterruptibles.awaitUninterruptibly(prerequisite.pendingPieces);
+      }
+      return this;
+    }
+  }
 
   private final PackDirectory packs;
   private final SnapshotSource source;
@@ -61,17 +75,32 @@ final class PackDownload {
       source.reportResumption(piece -> canSupply(heldPieces.get(piece)));
       ParallelTasks.runAll(downloads, PackDirectory.CHUNK_CONCURRENCY, ChunkDownload::wasStored);
     }
-    record PieceTask(ChunkDownload chunk, int index) {}
-    List<PieceTask> tasks = new ArrayList<>();
-    for (ChunkDownload download : downloads) {
-      for (int index = 0; !download.wasStored() && index < download.checksums.length; index++) {
-        tasks.add(new PieceTask(download, index));
-      }
-    }
+    List<PieceTask> tasks = listTasks(downloads);
     PieceWindow.fetchAll(
-        tasks.iterator(),
+        Iterators.transform(tasks.iterator(), PieceTask::awaitPrerequisite),
         (long) tasks.size() * SnapshotSource.PIECE_BYTES,
         task -> task.chunk().fetchAndVerify(task.index()));
+  }
+
+  /**
+   * A slow piece must not leave a hole far behind the others, whose chunk a restart would repeat.
+   */
+  private static List<PieceTask> listTasks(List<ChunkDownload> downloads) throws IOException {
+    List<PieceTask> tasks = new ArrayList<>();
+    for (int chunkIndex = 0; chunkIndex < downloads.size(); chunkIndex++) {
+      ChunkDownload download = downloads.get(chunkIndex);
+      ChunkDownload prerequisite =
+          download.chunk.index() >= MAX_UNFINISHED_CHUNK_COUNT
+              ? downloads.get(chunkIndex - MAX_UNFINISHED_CHUNK_COUNT)
+              : null;
+      if (prerequisite != null && prerequisite.wasStored()) {
+        prerequisite = null;
+      }
+      for (int index = 0; !download.wasStored() && index < download.checksums.length; index++) {
+        tasks.add(new PieceTask(download, index, prerequisite));
+      }
+    }
+    return tasks;
   }
 
   private static boolean canSupply(@Nullable ChunkDownload download) {
@@ -88,6 +117,7 @@ final class PackDownload {
     private final ByteString contentId;
     private final int[] checksums;
     private final AtomicInteger receivedCount = new AtomicInteger();
+    private final CountDownLatch pendingPieces;
     private boolean needsCheck;
     private boolean wasStored;
 
@@ -96,6 +126,7 @@ final class PackDownload {
       this.chunk = chunk;
       this.contentId = contentId;
       checksums = new int[Math.ceilDiv(chunk.getSizeBytes(), pieceBytes)];
+      pendingPieces = new CountDownLatch(checksums.length);
     }
 
     /** Returns whether the file held the chunk before this download. Reads it at most once. */
@@ -117,7 +148,11 @@ final class PackDownload {
     }
 
     void fetchAndVerify(int index) throws IOException {
-      fetchPiece(source, index);
+      try {
+        fetchPiece(source, index);
+      } finally {
+        pendingPieces.countDown();
+      }
       if (receivedCount.incrementAndGet() < checksums.length) {
         return;
       }

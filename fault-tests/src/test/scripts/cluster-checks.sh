@@ -13,10 +13,16 @@ list_settings() {
 
 # Shows each resource, which flushes its replicas. $1 is a gateway's URL, and the rest are curl's options.
 flush_replicas() {
-  local kind api=(curl --silent --show-error --fail --noproxy '*' "${@:2}")
+  local kind page cursor api=(curl --silent --show-error --fail --noproxy '*' "${@:2}")
   for kind in repositories volumes; do
-    "${api[@]}" "$1/api/v1/$kind?limit=1000" | jq -r '.items[].name' |
-      xargs -I NAME "${api[@]}" "$1/api/v1/$kind/show?name=NAME" >/dev/null
+    cursor=""
+    while true; do
+      page="$("${api[@]}" --get ${cursor:+--data-urlencode "cursor=$cursor"} "$1/api/v1/$kind")"
+      jq -r '.items[].name' <<<"$page" |
+        xargs --max-procs 8 -I NAME "${api[@]}" "$1/api/v1/$kind/show?name=NAME" >/dev/null
+      cursor="$(jq -r '.nextCursor // ""' <<<"$page")"
+      [[ -n "$cursor" ]] || break
+    done
   done
 }
 

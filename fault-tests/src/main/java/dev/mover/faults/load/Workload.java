@@ -35,7 +35,6 @@ public final class Workload implements Closeable {
   private static final int VOLUME_COUNT = 4;
   private static final int LIFECYCLE_NAME_COUNT = 6;
   private static final int MOVE_CLIENT_COUNT = 4;
-  private static final int COLD_RESOURCES_PER_CLIENT = 50;
   private static final int COLD_RESOURCES_PER_VOLUME = 10;
   private static final int FINAL_CHECK_CONCURRENCY = 32;
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(100);
@@ -228,7 +227,7 @@ public final class Workload implements Closeable {
       clients.getLast().disableLargeWrites();
     }
     writers.addAll(clients);
-    for (List<ResourceClient> partition : Lists.partition(clients, COLD_RESOURCES_PER_CLIENT)) {
+    for (List<ResourceClient> partition : Lists.partition(clients, load.coldResourcesPerClient())) {
       ClientContext selector = context.forkContext();
       startLoop(
           load.thinkTime(),

@@ -54,6 +54,7 @@ final class FaultRun {
   private final Duration duration;
   private final LoadSpec load;
   private final Queue<Violation> violations = new ConcurrentLinkedQueue<>();
+  private long loadStartMicros;
 
   FaultRun(Path outputDirectory, long seed, Duration duration, LoadSpec load) throws IOException {
     this.outputDirectory = Files.createDirectories(outputDirectory).toRealPath();
@@ -90,6 +91,7 @@ final class FaultRun {
       ReplicaCorruptor corruptor =
           new ReplicaCorruptor(
               cluster, history, workload.listPermanentResources(), workload.getCorruptedReplicas());
+      loadStartMicros = history.getTimeMicros();
       injectFaults(cluster, groups, cutoverResources, faults, history, corruptor);
       Map<String, Long> moveCounts =
           finishWorkload(
@@ -127,6 +129,7 @@ final class FaultRun {
                 violations::add)) {
       workload.startClients(getNamePrefix(), _ -> List.of());
       workload.startImportClients(getNamePrefix(), outputDirectory);
+      loadStartMicros = history.getTimeMicros();
       Files.writeString(loadMarker, "");
       Uninterruptibles.sleepUninterruptibly(duration);
       Files.delete(loadMarker);
@@ -229,7 +232,13 @@ final class FaultRun {
   private RunReport createReport(History history, Map<String, Long> moveCounts) throws IOException {
     List<Call> calls = history.readCalls();
     violations.addAll(HistoryChecker.findViolations(calls));
-    RunReport report = RunReport.create(seed, calls, moveCounts, List.copyOf(violations));
+    RunReport report =
+        RunReport.create(
+            seed,
+            calls,
+            WriteRate.computeRates(calls, loadStartMicros, duration),
+            moveCounts,
+            List.copyOf(violations));
     JsonFiles.write(outputDirectory.resolve("report.json"), report);
     return report;
   }

@@ -66,8 +66,15 @@ public final class FaultRunCommand implements Callable<Integer> {
   @Option(
       names = "--cold-resources",
       converter = Converters.CountConverter.class,
-      description = "Number of additional small resources, with one client for every 50.")
+      description = "Number of additional small resources, which only drains move.")
   int coldResourceCount;
+
+  @Option(
+      names = "--cold-resources-per-client",
+      converter = Converters.CountConverter.class,
+      description =
+          "Number of those resources that share a client. Fewer give more writes per second.")
+  int coldResourcesPerClient = 50;
 
   @Option(names = "--imports", description = "Number of live imports at a time.")
   int importCount = 1;
@@ -141,7 +148,10 @@ public final class FaultRunCommand implements Callable<Integer> {
     System.out.println("seed " + seed + ": writing to " + directory);
     FaultRun run =
         new FaultRun(
-            directory, seed, duration, new LoadSpec(thinkTime, coldResourceCount, importCount));
+            directory,
+            seed,
+            duration,
+            new LoadSpec(thinkTime, coldResourceCount, coldResourcesPerClient, importCount));
     RunReport report =
         remote == null
             ? run.runLocally(
@@ -160,6 +170,7 @@ public final class FaultRunCommand implements Callable<Integer> {
         report.cutoverCounts(),
         report.moveCounts(),
         report.violations().size());
+    System.out.println("acknowledged writes per second: " + report.writeRates());
     if (remote == null) {
       System.out.println(
           "kinds not injected: "

@@ -15,6 +15,7 @@ import java.util.TreeSet;
  *
  * @param haltedFailpoints the failpoints at which a node crashed, as {@code role:name}
  * @param callCounts the number of client calls by operation and outcome
+ * @param writeRates the rates of acknowledged writes by operation
  * @param cutoverCounts the number of pauses, expiries and roll-forwards that the run observed
  * @param moveCounts the number of moves by final state
  */
@@ -24,12 +25,17 @@ public record RunReport(
     Map<String, Long> faultCounts,
     Set<String> haltedFailpoints,
     Map<String, Long> callCounts,
+    Map<String, WriteRate> writeRates,
     Map<String, Long> cutoverCounts,
     Map<String, Long> moveCounts,
     List<Violation> violations) {
 
   static RunReport create(
-      long seed, List<Call> calls, Map<String, Long> moveCounts, List<Violation> violations) {
+      long seed,
+      List<Call> calls,
+      Map<String, WriteRate> writeRates,
+      Map<String, Long> moveCounts,
+      List<Violation> violations) {
     Map<String, Long> faultCounts = new TreeMap<>();
     Map<String, Long> callCounts = new TreeMap<>();
     Set<String> haltedFailpoints = new TreeSet<>();
@@ -52,6 +58,7 @@ public record RunReport(
         faultCounts,
         haltedFailpoints,
         callCounts,
+        writeRates,
         CutoverChecker.countEvents(calls),
         moveCounts,
         violations);

@@ -27,7 +27,7 @@ final class FaultRunTest {
       throws IOException {
     RunReport report =
         new FaultRun(
-                directory, 1, Duration.ofSeconds(50), new LoadSpec(Duration.ofMillis(100), 0, 1))
+                directory, 1, Duration.ofSeconds(50), new LoadSpec(Duration.ofMillis(100), 0, 1, 1))
             .runLocally(
                 new FaultSpec(SHORT_FAULTS, 2, Map.of(), ConcurrentHashMap.newKeySet(), false));
     assertThat(report.violations()).as("violations of the run in %s", directory).isEmpty();

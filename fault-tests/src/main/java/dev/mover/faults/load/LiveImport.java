@@ -76,8 +76,11 @@ final class LiveImport implements Closeable {
     }
   }
 
+  /** For a process that has exited, {@code onExit} would wait for the next one with its pid. */
   private static void killProcess(Process process) {
-    process.destroyForcibly().onExit().join();
+    if (process.isAlive()) {
+      process.destroyForcibly().onExit().join();
+    }
   }
 
   private Process startImport(String logName, String... options) throws IOException {

@@ -307,3 +307,28 @@ and only the copy had slowed; they must now exceed it twofold, or be at the lowe
 ## Two changed tests, checked by a model that wrote neither
 
 `RecoveryTest` now waits for the election that a forced recovery causes, and `CutOffGatewayTest` first removes the cut-off gateway. Both keep every earlier assertion.
+
+## The pipelined log, rename, the feed and conditional imports
+
+A model that had written none of them read these at `b12e3c03`. It wrote no test for them, and changed no server code.
+
+| Change | Read | Finding |
+|---|---|---|
+| Pipelining, `c5edd836` | The changes to `Replicator`, `ProposalQueue` and `PeerTransport`; `SendWindow`, `EnvelopeReader`, `AppendReceiver`, `LeaderFlusher`, `RaftCore` | No fault. Only contiguous requests of one stream and term are merged. A request behind a withheld entry fails the log match, so it acknowledges no missing payload |
+| Payloads, `cc345fbf` | `PayloadStore` | No fault. The bound covers every uncommitted entry |
+| Rename | `RenameTransitions`, `RepositoryRenamer`, `Admission`, `Router` | The check for old versions sees only gateways with a heartbeat. A cut-off gateway of 0.1.0 sends no expected name, so it keeps serving the old one. Documented, and neither reproduced nor fixed |
+| Feed | `FeedReader`, `FeedCursors`, `ChangeIndex`, `HistoryPosition`, the forced recovery | No new fault |
+| Conditional import | `ImportPlanner`, `ImportWriter`, `RepositoryImport`, `PreparedImport`, the change to `WriteBatch` | No fault |
+| The gateways' fence | `GatewayFence`, `LossDeclaration` | No new fault |
+
+It did not read the overlapping volume batches (`70d75c5a`, `e5864445`), the dirty marker (`0d9fea7b`), `9ae8f023`, `87035e11`, `4e36f0d7`, the drain's window or any later commit.
+
+| Known weakness that remains | Needs |
+|---|---|
+| A gateway that the directory does not know acknowledges writes to a namespace that was declared lost | A partition that hides both, `declare-lost`, and before it a rebuild, a wrong `node remove` or a gateway that never registered |
+| A false DIVERGED after a power loss | An operator's resolution. Both copies are kept |
+| The feed misses the restore of a whole group from images | A rollback of all three disks, which also loses acknowledged writes |
+
+`NbdMemoryTest` resumed eight paused readers one after the other. The last ones stayed inside a 1 MiB reply while the first ones waited for memory, and
+[the limits](../docs/limits.md) disconnect such a client after 5 s, so the test depended on the host's speed. It now resumes all at once, with the same assertions.
+It can still fail if the transfer before that keeps a request waiting after the readers have been paused for 5 s. The failure was not reproduced.

@@ -57,13 +57,16 @@ Each was measured once, on 8 cores of the same machine.
 | The upgrade step from 006c4ee, in both orders of the roles | `6aa7ae2e` | Passed in 527 s with its build, of which the upgrades took 335 s |
 | 10,000 simulator seeds | `b12e3c03` | Passed in 107 s |
 | Seed 1041; 50 cold | `b12e3c03` | 181 faults of all 24 kinds, 57,451 acknowledged writes, 356 completed moves, 12 finalized imports, no violation |
+| Seed 1042; 50 cold, TLS | `b12e3c03` | 149 faults of all 24 kinds, 16,230 acknowledged writes, 141 completed moves, 6 finalized imports, no violation |
+| Seed 1043; 600 cold | `b12e3c03` | 146 faults of all 24 kinds, 47,049 acknowledged writes, 579 completed moves, 5 finalized imports, no violation |
+| Seed 1054, 2 minutes; 600 cold with 300 clients | `b12e3c03` | 65 faults of 22 kinds, 78,081 acknowledged writes, 621 completed moves, no violation. Ref writes per second: mean 328, highest 962 |
 | `check-machines`, seed 1052, 90 s, 1,200 cold with 240 clients, in four network namespaces, without the optimizing compiler | `b12e3c03` | One SIGKILL of a server and one of all three. 32,990 acknowledged writes, 1,175 completed moves, 3,660 replicas, no violation. Ref writes per second: mean 256, highest 649 |
 
 Seed 1041 wrote its report and then never exited. The runner called `Process.onExit` for an importer that had exited long before, and that method waits by pid.
 We infer that a node had received the same pid. The runner now waits only for a live process, and each step has a timeout.
 
-`--cold-resources-per-client` adds clients, so that every write of a saturating load is in the checked history. With 17 nodes and the clients on 8 cores,
-that load stayed far below the peak rate. The feed's reader, whose pages have at most 200 items, never reached the end under it, so that run did not check the feed.
+`--cold-resources-per-client` adds clients, so that every write of a saturating load is in the checked history. With all nodes and the clients on 8 cores,
+that load stayed far below the peak rate. The feed's reader, whose pages have at most 200 items, never reached the end under it, so seeds 1052 and 1054 did not check the feed.
 
 The random run does not rename or export repositories, declare a namespace lost, fill a disk or mix versions. Scripted tests cover those.
 The remaining sections describe runs before 0.1.0.

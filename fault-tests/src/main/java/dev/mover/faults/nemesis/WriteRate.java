@@ -31,9 +31,8 @@ public record WriteRate(long mean, long median, long max) {
   /** A push to the source of an import has no gateway. */
   private static boolean isAcknowledgedWrite(Call call) {
     return call.outcome() == Outcome.OK
-        && !call.gateway().isEmpty()
-        && (call.operation() instanceof Operation.RefWrite
-            || call.operation() instanceof Operation.BlockWrite);
+        && (call.operation() instanceof Operation.BlockWrite
+            || (call.operation() instanceof Operation.RefWrite && !call.gateway().isEmpty()));
   }
 
   private static WriteRate summarizeCounts(long[] counts) {

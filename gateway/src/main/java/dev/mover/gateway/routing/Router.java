@@ -43,6 +43,8 @@ import org.jspecify.annotations.Nullable;
  * rules.
  */
 public final class Router implements ResourceAccess {
+  private static final String ANY_NAME = "";
+
   private static final String AFTER_CREDENTIAL_FAILPOINT = "gateway.after-credential";
   private static final String BEFORE_SEND_FAILPOINT = "gateway.before-send";
   private static final String AFTER_WRITE_FAILPOINT = "gateway.after-write";
@@ -91,7 +93,9 @@ public final class Router implements ResourceAccess {
   @Override
   public ByteString write(String resourceId, WriterFence fence, RequestBody body)
       throws IOException {
-    return commitWrite(resourceId, WriteRequest.newBuilder().setFence(fence), body).getOutcome();
+    return commitWrite(
+            resourceId, WriteRequest.newBuilder().setExpectedName(ANY_NAME).setFence(fence), body)
+        .getOutcome();
   }
 
   /**
@@ -173,6 +177,7 @@ public final class Router implements ResourceAccess {
     WriteRequest.Builder request =
         WriteRequest.newBuilder()
             .setOperation(WriteRequest.Operation.RENAME)
+            .setExpectedName(ANY_NAME)
             .setNewName(resource.getPendingName())
             .setNameVersion(resource.getNameVersion());
     var _ = commitWrite(resource.getId(), request, output -> {});
@@ -187,7 +192,8 @@ public final class Router implements ResourceAccess {
     return openStream(
         RequestClass.UNLIMITED,
         resourceId,
-        createReadSender(ReadRequest.newBuilder().setAttachment(attachment), body));
+        createReadSender(
+            ReadRequest.newBuilder().setExpectedName(ANY_NAME).setAttachment(attachment), body));
   }
 
   /** Like {@link #read}, with a bound on the concurrent calls. */

@@ -47,7 +47,9 @@ public final class Admission {
 
   /** Checks a gateway's read against a record that was read after ReadIndex. */
   public static Status checkReadRequest(CopyRecord copy, ReadRequest request) {
-    return Copies.isCurrent(copy) && isFormerName(copy.getAttributes(), request.getExpectedName())
+    return Copies.isCurrent(copy)
+            && isFormerName(
+                copy.getAttributes(), request.hasExpectedName(), request.getExpectedName())
         ? Status.CLOSED
         : checkRead(copy, request.getAttachment());
   }
@@ -96,14 +98,16 @@ public final class Admission {
   }
 
   /** A gateway with a stale cache would otherwise serve the name's next owner from this copy. */
-  private static boolean isFormerName(Attributes attributes, String expectedName) {
+  private static boolean isFormerName(
+      Attributes attributes, boolean knowsRenames, String expectedName) {
     return attributes.getNameVersion() > 0
-        && !expectedName.isEmpty()
-        && !ResourceNames.isSameName(attributes.getName(), expectedName);
+        && (!knowsRenames
+            || (!expectedName.isEmpty()
+                && !ResourceNames.isSameName(attributes.getName(), expectedName)));
   }
 
   private static Status checkAttributes(Attributes attributes, WriteRequest request) {
-    if (isFormerName(attributes, request.getExpectedName())) {
+    if (isFormerName(attributes, request.hasExpectedName(), request.getExpectedName())) {
       return Status.CLOSED;
     }
     WriterFence fence = attributes.getFence();

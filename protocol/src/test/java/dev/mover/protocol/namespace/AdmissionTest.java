@@ -47,12 +47,17 @@ final class AdmissionTest {
             Admission.checkReadRequest(
                 copy.getRecord(), ReadRequest.newBuilder().setExpectedName("old").build()))
         .isEqualTo(Status.CLOSED);
+    assertThat(checkWrite(WriteRequest.newBuilder()))
+        .isEqualTo(new Admission.Refused(Status.CLOSED));
+    assertThat(Admission.checkReadRequest(copy.getRecord(), ReadRequest.getDefaultInstance()))
+        .isEqualTo(Status.CLOSED);
     Admission.Verdict unchanged = new Admission.Accepted(copy.getRecord().getAttributes());
     assertThat(checkWrite(WriteRequest.newBuilder().setExpectedName("nEW"))).isEqualTo(unchanged);
     assertThat(
             checkWrite(
                 WriteRequest.newBuilder()
                     .setOperation(WriteRequest.Operation.RENAME)
+                    .setExpectedName("")
                     .setNewName("old")
                     .setNameVersion(1)))
         .isEqualTo(unchanged);

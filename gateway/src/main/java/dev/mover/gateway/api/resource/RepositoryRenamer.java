@@ -99,7 +99,7 @@ public record RepositoryRenamer(DirectoryClient directory, Router router) {
     return DirectoryCalls.executeOrThrow(directory, commit).getResource();
   }
 
-  /** A gateway or a namespace of feature level 1 would keep serving the old name. */
+  /** At feature level 1, a namespace would keep serving the old name, and a gateway neither. */
   private static void checkUpgraded(ClusterView cluster) throws HttpError {
     for (NodeView node : NodeView.listNodes(cluster)) {
       if (Objects.equals(node.featureLevel(), FeatureLevel.BASELINE)) {

@@ -63,6 +63,7 @@ final class CorruptionRepairTest extends RecoveryTestBase {
     Path oldReplica = locateReplica(resource, source.awaitLeader());
     String nodeId = destination.awaitFollower();
     destination.setFailpoint("storage.serveSnapshot", Action.THROW);
+    source.setFailpoint("storage.serveSnapshot", Action.THROW);
     Path replica = corruptReplica(resource, nodeId);
 
     try (var _ = new WriteLoad(List.of(resource))) {
@@ -76,6 +77,7 @@ final class CorruptionRepairTest extends RecoveryTestBase {
 
       destination.clearFailpoint("storage.serveSnapshot");
       awaitLogMessage(nodeId, "Repaired " + replica);
+      source.clearFailpoint("storage.serveSnapshot");
       sweepOldCopy(movePath, "COMPLETED");
     }
     assertThat(oldReplica).doesNotExist();

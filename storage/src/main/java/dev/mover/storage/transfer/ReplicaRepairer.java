@@ -30,7 +30,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -296,8 +296,7 @@ public final class ReplicaRepairer {
 
   private final class RestoreObserver implements TransferObserver {
     private final Replica replica;
-    private final long deadlineNanos = System.nanoTime() + LEADERSHIP_TRANSFER_DELAY.toNanos();
-    private final AtomicBoolean isAttempted = new AtomicBoolean();
+    private final AtomicLong lastAttemptNanos = new AtomicLong(System.nanoTime());
 
     RestoreObserver(Replica replica) {
       this.replica = replica;
@@ -306,9 +305,10 @@ public final class ReplicaRepairer {
     @Override
     public void recordReceivedBytes(int byteCount) throws IOException {
       diskSpace.checkSpaceForReplication(byteCount);
-      if (System.nanoTime() - deadlineNanos > 0
-          && group.getStatus().leader()
-          && !isAttempted.getAndSet(true)) {
+      long previousNanos = lastAttemptNanos.get();
+      long nowNanos = System.nanoTime();
+      if (nowNanos - previousNanos > LEADERSHIP_TRANSFER_DELAY.toNanos()
+          && lastAttemptNanos.compareAndSet(previousNanos, nowNanos)) {
         handover.transferLeadership(replica);
       }
     }

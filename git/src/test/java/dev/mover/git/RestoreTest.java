@@ -152,6 +152,8 @@ class RestoreTest extends RepositoryFixture {
         .isInstanceOf(CorruptCopyException.class)
         .hasMessageContaining("is missing");
     assertThatThrownBy(repository.store::verifyStructure).isInstanceOf(CorruptCopyException.class);
+    assertThatThrownBy(() -> repository.store.verify(true))
+        .isInstanceOf(CorruptCopyException.class);
   }
 
   @Test

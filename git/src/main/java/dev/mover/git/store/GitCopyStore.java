@@ -47,6 +47,9 @@ final class GitCopyStore implements BufferingCopyStore {
   private final AppliedState applied;
   private final Flusher flusher;
 
+  /** Matching checksums then do not show that the replica is intact. */
+  private volatile boolean hasFailedStructureCheck;
+
   /**
    * How the ref files differed from the flushed digest at open, or null. Such a replica follows the
    * log and keeps the difference on disk, but serves nothing.
@@ -193,6 +196,9 @@ final class GitCopyStore implements BufferingCopyStore {
   public void verify(boolean checkContent) throws IOException {
     try {
       flusher.verifyFiles(checkContent, mismatch == null);
+      if (checkContent && hasFailedStructureCheck) {
+        verifyStructure();
+      }
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
@@ -201,7 +207,13 @@ final class GitCopyStore implements BufferingCopyStore {
   @Override
   public void verifyStructure() throws IOException {
     checkIntact();
-    flusher.verifyConnectivity();
+    try {
+      flusher.verifyConnectivity();
+      hasFailedStructureCheck = false;
+    } catch (CorruptCopyException e) {
+      hasFailedStructureCheck = true;
+      throw e;
+    }
   }
 
   @Override

@@ -130,6 +130,10 @@ final class CommonFaultTest extends RecoveryTestBase {
     for (String nodeId : destination.getMemberIds()) {
       repository.writeData(600_000);
       Path replica = replicas.get(destination.getMemberIds().indexOf(nodeId));
+      long commitIndex = destination.getCommitIndex();
+      waitUntil(
+          nodeId + " has applied the push",
+          () -> cluster.getGroupStatus(nodeId).getAppliedIndex() >= commitIndex);
       cluster.getFailpoints(nodeId).clearAction("storage.flush");
       waitUntil(nodeId + " has flushed", () -> repository.isReplicaComplete(replica));
     }

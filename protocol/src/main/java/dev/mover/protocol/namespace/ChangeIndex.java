@@ -7,8 +7,10 @@ import dev.mover.protocol.CopyState;
 import dev.mover.protocol.ListChangedCopiesRequest;
 import dev.mover.protocol.ListChangedCopiesResponse;
 import dev.mover.protocol.ResourceKind;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -18,13 +20,17 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * <p>Invariant: an entry's index is never below that of its copy's last change. A higher one only
  * repeats a report, so members need not agree, and an unknown index is replaced by the
- * checkpoint's. A copy leaves at Retire or Purge. By then its successor's Activate, or the
- * directory's record of the purge, reports the repository instead.
+ * checkpoint's. A copy leaves at Retire, when its successor's Activate reports the repository
+ * instead. The directory reports a purge only some time after Purge, so the latest purged copies
+ * stay, until a restart from a checkpoint.
  */
 public final class ChangeIndex {
+  static final int MAX_PURGED_COUNT = 4096;
+
   private record Entry(long index, CopyRecord record) {}
 
   private final Map<CopyId, Entry> entries = new ConcurrentHashMap<>();
+  private final SequencedSet<CopyId> purgedIds = new LinkedHashSet<>();
   private volatile long highestIndex;
 
   public static ChangeIndex fromCheckpoint(List<CopyCheckpoint> copies, long checkpointIndex) {
@@ -39,6 +45,14 @@ public final class ChangeIndex {
   /** Takes the record that the log entry at {@code index} has produced. */
   public void recordCopy(long index, CopyRecord record) {
     if (record.getSpec().getKind() == ResourceKind.VOLUME) {
+      return;
+    }
+    if (record.getPurged()) {
+      if (entries.containsKey(record.getId())
+          && purgedIds.add(record.getId())
+          && purgedIds.size() > MAX_PURGED_COUNT) {
+        entries.remove(purgedIds.removeFirst());
+      }
       return;
     }
     if (!Copies.isCurrent(record) && record.getState() != CopyState.SEALED) {

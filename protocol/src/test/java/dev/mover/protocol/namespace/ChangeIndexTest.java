@@ -43,6 +43,18 @@ final class ChangeIndexTest {
     assertThat(listAfter(changes, 0)).isEmpty();
   }
 
+  @Test
+  void theLatestPurgedCopiesAreListedWithTheirLastRecords() {
+    ChangeIndex changes = new ChangeIndex();
+    for (int number = 0; number <= ChangeIndex.MAX_PURGED_COUNT; number++) {
+      changes.recordCopy(2L * number + 1, createRecord(number, CopyState.ACTIVE, 7));
+      changes.recordCopy(
+          2L * number + 2,
+          createRecord(number, CopyState.DELETED, 7).toBuilder().setPurged(true).build());
+    }
+    assertThat(listAfter(changes, 0)).startsWith(createRecord(1, CopyState.ACTIVE, 7));
+  }
+
   /**
    * Between two pages the serving member may restart, from a checkpoint with or without indexes.
    */

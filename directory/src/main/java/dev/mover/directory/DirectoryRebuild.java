@@ -93,9 +93,7 @@ final class DirectoryRebuild {
     restoreResources();
     if (!request.getDryRun()) {
       FinishRebuild.Builder finish =
-          FinishRebuild.newBuilder()
-              .addAllDrains(configuration.getDrainsList())
-              .addAllPreviousDirectoryIds(survey.listDirectoryIds());
+          FinishRebuild.newBuilder().addAllDrains(configuration.getDrainsList());
       directory.executeAll(List.of(createCommand().setFinishRebuild(finish).build()));
     }
     return report.build();
@@ -118,6 +116,7 @@ final class DirectoryRebuild {
     BeginRebuild.Builder begin =
         BeginRebuild.newBuilder()
             .setEpochFloor(report.getEpochFloor())
+            .addAllPreviousDirectoryIds(survey.listDirectoryIds())
             .addAllNamespaces(content.getNamespacesList());
     directory.executeAll(List.of(createCommand().setBeginRebuild(begin).build()));
     // Log index 0 lets no delayed copy replace a configuration that follows the rebuild.

@@ -74,12 +74,13 @@ final class IncarnationTransitions {
     }
   }
 
-  /**
-   * Ends the loss. Each established namespace must have a record by now, and may go on naming one
-   * of {@code previousDirectoryIds}.
-   */
-  void adoptNamespaces(Collection<String> previousDirectoryIds) {
-    previousDirectoryIds.forEach(id -> tables.metadata.put(joinKey(PREDECESSOR_KEY, id), ""));
+  /** A lagging member may go on naming one of {@code directoryIds} after a rebuild. */
+  void recordPredecessors(Collection<String> directoryIds) {
+    directoryIds.forEach(id -> tables.metadata.put(joinKey(PREDECESSOR_KEY, id), ""));
+  }
+
+  /** Ends the loss. Each established namespace must have a record by now. */
+  void adoptNamespaces() {
     tables.metadata.delete(LOSS_KEY);
   }
 

@@ -74,6 +74,7 @@ final class RebuildTransitions {
         hasBegun() || tables.resources.listPage("", "", 1).values().isEmpty(),
         "the directory holds outdated resources; start all of its members with empty data directories first");
     tables.metadata.put(BEGUN_KEY, "");
+    incarnations.recordPredecessors(begin.getPreviousDirectoryIdsList());
     tables.metadata.put(
         DirectoryTables.EPOCH_FLOOR,
         Long.toString(Math.max(tables.getEpochFloor(), begin.getEpochFloor())));
@@ -136,7 +137,7 @@ final class RebuildTransitions {
               .filter(move -> move.getDrainId().equals(drain.getId()))
               .toList());
     }
-    incarnations.adoptNamespaces(finish.getPreviousDirectoryIdsList());
+    incarnations.adoptNamespaces();
     tables.appendEvent(command, "directory.rebuild", "", "epoch floor " + tables.getEpochFloor());
   }
 

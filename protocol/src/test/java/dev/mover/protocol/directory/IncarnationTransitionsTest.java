@@ -89,8 +89,10 @@ class IncarnationTransitionsTest {
     assertThat(directory.state.findLoss()).contains("namespace ns-1 belongs to directory previous");
 
     DirectoryTables tables = new DirectoryTables(directory.store, Long.MAX_VALUE);
-    new IncarnationTransitions(tables, new DrainProgress(tables))
-        .adoptNamespaces(List.of("previous"));
+    IncarnationTransitions incarnations =
+        new IncarnationTransitions(tables, new DrainProgress(tables));
+    incarnations.recordPredecessors(List.of("previous"));
+    incarnations.adoptNamespaces();
     assertThat(directory.applyReport(report)).isEqualTo(CONFIRMED);
     assertThat(directory.state.findLoss()).isEmpty();
   }

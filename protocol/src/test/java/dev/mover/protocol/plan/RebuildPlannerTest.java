@@ -161,6 +161,26 @@ final class RebuildPlannerTest {
     assertThat(cluster.getCopy("ns-1", 1).getState()).isEqualTo(CopyState.RETIRED);
   }
 
+  @Test
+  void laggingMemberMayNameADirectoryThatOnlyAnInterruptedRebuildFound() {
+    cluster.eraseDirectory();
+    cluster.updateDirectory(
+        command -> command.getBeginRebuildBuilder().addPreviousDirectoryIds("erased"));
+    fenceNamespaces(NAMESPACES);
+    cluster.updateDirectory(DirectoryCommand.Builder::getFinishRebuildBuilder);
+
+    cluster.updateDirectory(
+        command ->
+            command
+                .getRegisterNamespaceBuilder()
+                .setNamespace("ns-1")
+                .setEstablished(true)
+                .setDirectoryId("erased")
+                .addMembersBuilder());
+
+    assertThat(cluster.isDirectoryLost()).isFalse();
+  }
+
   private List<MoveRecord> rebuildDirectory() {
     return rebuildDirectory(NAMESPACES, () -> {});
   }

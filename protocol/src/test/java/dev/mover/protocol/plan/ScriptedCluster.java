@@ -184,6 +184,10 @@ final class ScriptedCluster {
   }
 
   /** Replaces the directory with an empty one that knows of its loss. */
+  boolean isDirectoryLost() {
+    return directory.findLoss().isPresent();
+  }
+
   void eraseDirectory() {
     directory = new DirectoryStateMachine(new InMemoryKeyValueStore());
     updateDirectory(

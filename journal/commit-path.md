@@ -326,3 +326,8 @@ None was deleted. The load is one volume at depth 32 unless stated.
 
 The last row is inconclusive. `ProposalQueue` stays, because it also holds the proposals until they are applied, and bounds the uncommitted entries.
 `WriteQueue` could go only if a copy had several entries in flight, which was not built.
+
+## The two changes on a dedicated machine
+
+Five alternating runs of `bench/volume-writes.sh` gave medians of 7,396 and 7,524 writes/s at depth 32 before and after `2a3738e1` and `3aae5c27`, and 662 and 647 at depth 1.
+Both differences are inside the ranges (6,964–7,703 and 603–754 before), so no gain is shown.

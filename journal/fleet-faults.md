@@ -105,3 +105,17 @@ namespaces rose as much as the source's. Writes of over 1 s recurred until 20 s 
 
 Two push attempts of 734,861 ended with "the write may have been applied", and succeeded when repeated. Their gateways had no version of the repository, which together with an
 unanswered attempt is [the case that replay cannot decide](gateway-hold-and-replay.md#at-most-once). Not built: reading the version first if the gateway has none, at the cost of a round trip.
+
+## The reference drain at `daae771f`
+
+[The manual](../docs/performance.md) has these runs. The same machines gave 65.0% and 64.6% at `b6cecfcc`, and then 49.6%, 66.0% and 75.9%. The last was the only one during whose drain no other
+large cluster of ours ran, which suggests noise. No run compared this build with the one that reached 74–80% on the same machines.
+On one host, both builds had one slow run in three (59% and 54%), with a push p99 above 490 ms. Its cause is not known.
+
+## Push capacity
+
+At `b6cecfcc`, with `create-workload.sh capacity`, steps of 22 s and 20 pushes/s per namespace, heaps of 1 GiB and the compiler options of [the earlier runs](scale-runs.md). At 60 namespaces, the first run
+ended at 70 with 0.11% of one shard's pushes late, the second at 130 with 3%, and the third at 50 with 1.1% of one shard's, whose generator reported occupied carriers.
+The median latency stayed below 80 ms in those steps, so a few namespaces were slow; which, and why, was not recorded. The balancer's own gain is still unmeasured.
+
+With one core for each directory member, the cluster never started: all three were saturated by handshakes that their clients abandoned after 5 s and repeated at once. Four cores sufficed. The retries have no growing backoff.

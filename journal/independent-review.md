@@ -332,3 +332,14 @@ It did not read the overlapping volume batches (`70d75c5a`, `e5864445`), the dir
 `NbdMemoryTest` resumed eight paused readers one after the other. The last ones stayed inside a 1 MiB reply while the first ones waited for memory, and
 [the limits](../docs/limits.md) disconnect such a client after 5 s, so the test depended on the host's speed. It now resumes all at once, with the same assertions.
 It can still fail if the transfer before that keeps a request waiting after the readers have been paused for 5 s. The failure was not reproduced.
+
+## The last commits
+
+Two more models, which had written none of them, read the server commits from `b12e3c03` to `8ebbd640` except `321da995`, `bd7a7831`, `34585ec3` and the first two fixes below, and the overlapping volume batches and the dirty marker.
+
+| Finding | Result |
+|---|---|
+| A leader tried only once to hand over during a long restore | It tries every 2 s |
+| A replica in which the scrub had found an object missing still passed the sweep's check | It fails that check while its store stays open |
+| `CorruptionRepairTest` expected a second sweep to keep the old copy, from which the replica had been repaired meanwhile | The test also disables that source. It fails if the sweep ignores damage |
+| `CommonFaultTest` could flush a follower before the push had reached its store, so two members merged alike | The reviewer's barrier, with the same assertions |

@@ -196,3 +196,23 @@ Measured at `20600e1` on a shared virtual machine with 32 cores, with ext4, for 
 
 No node logged an error or a damaged replica. The 408 final replicas matched their peers, and the repositories passed `git fsck`.
 At earlier commits, XFS and Btrfs passed, and the method [detected a missing sync of the log and of directories](power-loss.md#sensitivity).
+
+## Separate machines
+
+`check-machines` on four virtual machines with 8 cores each, with TLS, for 4 minutes. In each run, each server lost power once, all three lost it together twice, and one was partitioned for 12 s.
+A power loss dropped unsynced writes. No run had a violation or a failed replica check. The feed's reader never caught up, so the feed was not checked.
+
+| Commit; seed | Clients of cold resources | Acknowledged ref writes per second: mean; highest | Completed moves | Replicas compared |
+|---|---|---|---|---|
+| `1173531d`; 2201 | 240 | 1,393; 2,753 | 2,300 | 3,672 |
+| `b6cecfcc`; 2202 | 400 | 1,915; 3,424 | 3,540 | 4,899 |
+| `daae771f`; 2203 | 400 | 1,549; 3,580 | 4,456 | 4,890 |
+
+## Two violations at `daae771f`
+
+Seed 2101 had passed at `b6cecfcc`, and failed at the next attempt. Its final read-back could not run. Both causes were inferred from the history and the logs, and each fix has a unit test.
+
+| Violation | Cause | Fix |
+|---|---|---|
+| The directory reported a loss after a successful rebuild | An interrupted rebuild had replaced the erased directory's id in every namespace, so the next one did not record it. A lagging member then named it | `BeginRebuild` records the ids |
+| The feed reported a push 0.2 s late | The repository was deleted and purged at once. Its namespace dropped it before the directory reported the purge | A namespace keeps its latest 4,096 purged copies in the index |

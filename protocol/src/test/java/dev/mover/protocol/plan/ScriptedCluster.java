@@ -184,10 +184,6 @@ final class ScriptedCluster {
   }
 
   /** Replaces the directory with an empty one that knows of its loss. */
-  boolean isDirectoryLost() {
-    return directory.findLoss().isPresent();
-  }
-
   void eraseDirectory() {
     directory = new DirectoryStateMachine(new InMemoryKeyValueStore());
     updateDirectory(
@@ -197,6 +193,10 @@ final class ScriptedCluster {
                 .setNamespace("ns-1")
                 .setEstablished(true)
                 .addMembers(NodeAddress.getDefaultInstance()));
+  }
+
+  boolean isDirectoryLost() {
+    return directory.findLoss().isPresent();
   }
 
   NamespaceStateMachine getNamespace(String name) {

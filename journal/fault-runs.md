@@ -216,3 +216,14 @@ Seed 2101 had passed at `b6cecfcc`, and failed at the next attempt. Its final re
 |---|---|---|
 | The directory reported a loss after a successful rebuild | An interrupted rebuild had replaced the erased directory's id in every namespace, so the next one did not record it. A lagging member then named it | `BeginRebuild` records the ids |
 | The feed reported a push 0.2 s late | The repository was deleted and purged at once. Its namespace dropped it before the directory reported the purge | A namespace keeps its latest 4,096 purged copies in the index |
+
+## The whole check at `8ebbd640`
+
+`bin/check-guarantees` with seed 2101 passed in 27 minutes on 32 cores, half of that time beside `bin/test`. All 10,000 simulator seeds passed, and so did the rolling upgrade from `006c4ee`.
+Each random run injected all 24 kinds of fault, checked the feed, and had no violation.
+
+| Run | Faults | Acknowledged ref writes; block writes | Completed moves |
+|---|---|---|---|
+| Plain | 208 | 24,960; 26,704 | 164 |
+| TLS | 176 | 11,783; 10,185 | 283 |
+| Large drains | 176 | 105,138; 93,765 | 992 |

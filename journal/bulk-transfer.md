@@ -80,3 +80,7 @@ for the virtual machine's first touch of each page of tmpfs. That was not confir
 | The window bounded the number of pieces, but not their span, so one slow piece could spoil an early chunk | By reading; one failed run had files of 65, 63 and 65 MiB, so no member lagged | A chunk starts only when the second before it is complete |
 
 With the first change alone, eight concurrent runs sent 32–48 MiB. The second was not measured by itself.
+
+A third cause failed the test once in about seven full test runs, with 67 MiB. A receiver learns what its files hold only when its own restore starts, and until then it told
+its peers "absent" or relayed from the source. `PieceRelayTest` reproduces it with one receiver that starts 0.5 s late and one that never does: the source sent 89 of 90 pieces
+where 30 were missing. A resumed receiver now says so in its requests. The relay then waits up to 5 s for its own restore, and asks its peers' files too: 30 pieces.

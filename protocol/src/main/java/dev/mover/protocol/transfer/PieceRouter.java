@@ -78,6 +78,10 @@ public final class PieceRouter<P> {
     isResumed = true;
   }
 
+  public synchronized boolean isResumed() {
+    return isResumed;
+  }
+
   public synchronized void markStored(P piece) {
     recordProgress(piece, Progress.STORED);
   }

@@ -1,6 +1,7 @@
 package dev.mover.storage.transfer;
 
 import com.google.common.hash.Hashing;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.transfer.PieceRouter;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -36,6 +38,9 @@ final class PieceRelay {
   /** After this time, a receiver runs the check that another has not finished. */
   private static final Duration CHECK_TIMEOUT = Duration.ofMinutes(10);
 
+  /** After this time, a relay whose own restore has not started ignores its files. */
+  private static final Duration RESTORE_START_TIMEOUT = Duration.ofSeconds(5);
+
   /** Reads back a piece that the local restore has written. */
   @FunctionalInterface
   interface StoredPieceReader {
@@ -52,6 +57,8 @@ final class PieceRelay {
   private final PieceRouter<Piece> origins;
   private final SharedChecks checks = new SharedChecks();
   private final AtomicLong newestVersion = new AtomicLong();
+  private final long creationNanos = System.nanoTime();
+  private final CountDownLatch restoreStarted = new CountDownLatch(1);
   private volatile Predicate<Piece> wasStoredBefore = _ -> false;
 
   PieceRelay(
@@ -95,6 +102,7 @@ final class PieceRelay {
 
   /** Returns a piece for the local restore. */
   PieceContent fetchPiece(Piece piece) throws IOException {
+    restoreStarted.countDown();
     return getPiece(piece, localAddress);
   }
 
@@ -114,6 +122,15 @@ final class PieceRelay {
   void recordResumption(Predicate<Piece> isStored) {
     wasStoredBefore = isStored;
     origins.markResumed();
+    restoreStarted.countDown();
+  }
+
+  /** Records that a peer resumes, and waits until the local restore has reported its files. */
+  void awaitResumption() {
+    origins.markResumed();
+    var _ =
+        Uninterruptibles.awaitUninterruptibly(
+            restoreStarted, RESTORE_START_TIMEOUT.minusNanos(System.nanoTime() - creationNanos));
   }
 
   private void markIfStoredBefore(Piece piece) {
@@ -174,6 +191,7 @@ final class PieceRelay {
             .setMinimumVersion(piece.minimumVersion())
             .setStripeId(piece.stripeId())
             .setStoredOnly(isStoredOnly)
+            .setIsResumed(origins.isResumed())
             .build();
     try {
       return Optional.of(

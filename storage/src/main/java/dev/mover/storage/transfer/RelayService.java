@@ -167,6 +167,9 @@ public final class RelayService {
 
   private static PieceContent findPiece(PieceRelay relay, Piece piece, RelayPieceRequest request)
       throws RpcException {
+    if (request.getIsResumed()) {
+      relay.awaitResumption();
+    }
     if (request.getStoredOnly()) {
       return relay
           .findStoredPiece(piece)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
@@ -102,6 +103,7 @@ class PieceRelayTest {
     final Map<Piece, ByteString> files = new ConcurrentHashMap<>();
     final MemoryBudget budget;
     final RelayService relays;
+    List<Piece> resumedPieces = List.of();
 
     Receiver(long heapBytes) throws IOException {
       budget = new MemoryBudget(heapBytes);
@@ -119,6 +121,12 @@ class PieceRelayTest {
       relays.registerMethods(server);
     }
 
+    void resumeRestore(int storedCount) throws IOException {
+      resumedPieces = PIECES.subList(0, storedCount);
+      resumedPieces.forEach(piece -> files.put(piece, createContent(piece.request())));
+      restorePieces(PIECES.subList(storedCount, PIECE_COUNT));
+    }
+
     void restorePieces(List<Piece> pieces) throws IOException {
       TransferPlan plan = createPlan();
       relays.runRestore(
@@ -127,6 +135,9 @@ class PieceRelayTest {
             RelayedSnapshot source =
                 new RelayedSnapshot(
                     plan, OpenSnapshotResponse.getDefaultInstance(), relay, _ -> {});
+            if (!resumedPieces.isEmpty()) {
+              source.reportResumption(resumedPieces::contains);
+            }
             ParallelTasks.runAll(
                 pieces,
                 CONCURRENCY,
@@ -175,6 +186,26 @@ class PieceRelayTest {
     }
     assertComplete(receivers);
     assertThat(countSentPieces()).isEqualTo(PIECE_COUNT);
+  }
+
+  @Test
+  void resumedReceiverReadsTheFilesOfAPeerThatStartsLater() throws IOException {
+    startNodes(LARGE_HEAP_BYTES);
+    // The third receiver relays, but is still recovering and never starts its own restore.
+    List<Receiver> restoring = receivers.subList(0, 2);
+    ParallelTasks.runAll(
+        restoring,
+        2,
+        receiver -> {
+          if (receiver == restoring.getFirst()) {
+            receiver.resumeRestore(1);
+          } else {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
+            receiver.resumeRestore(60);
+          }
+        });
+    assertComplete(restoring);
+    assertThat(countSentPieces()).isEqualTo(PIECE_COUNT - 60);
   }
 
   @Test

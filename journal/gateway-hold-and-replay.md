@@ -14,9 +14,9 @@ after another client's force push back to A, passes its old-value check a second
 | Keep receipts for a fixed time | Safety would depend on clocks and on a bound for message delay |
 | Send a known version with the request id | Chosen. Storage refuses a request if it has evicted any receipt above that version, so eviction is safe at any time |
 
-The gateway caches the last version it saw of each resource. A stale entry costs one replay. If an attempt
-with an unknown outcome meets a stale entry, the client gets an unknown outcome although nothing may have
-been applied. That needs both at once, and the advertisement before each push refreshes the entry.
+The gateway caches the last version it saw of each resource. If an attempt with an unknown outcome names a stale one, the client gets an unknown outcome although nothing may have
+been applied. **Wrong guess:** that the advertisement before each push rules this out. It may pass through another gateway, and two pushes of 734,861 failed so when a leader lost power.
+A gateway without a version from the last 30 s now sends -1 first, which every storage version refuses with its current one. A stale entry had already cost that round trip, and the body too.
 
 Only a raised fence turns an unknown outcome into a definite refusal. "Closed" does not: a restore would
 let a delayed attempt through.

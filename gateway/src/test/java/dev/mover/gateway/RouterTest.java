@@ -169,6 +169,22 @@ class RouterTest {
   }
 
   @Test
+  void asksForTheVersionBeforeAnAttemptThatMayBeApplied() throws IOException {
+    cluster.source.versionReply =
+        () -> {
+          cluster.source.versionReply = replyWith(Status.RECEIPT_EVICTED, 90);
+          return failWith(RpcException.Status.INTERNAL).produceResponse();
+        };
+    cluster.source.setReplies(failWith(RpcException.Status.INTERNAL), replyWith(Status.OK, 91));
+
+    sendWrite();
+
+    assertThat(cluster.source.writes)
+        .extracting(WriteRequest::getKnownVersion)
+        .containsExactly(90L, 90L);
+  }
+
+  @Test
   void raisesTheKnownVersionIfNoAttemptMayHaveApplied() throws IOException {
     cluster.source.setReplies(
         failWith(RpcException.Status.NOT_LEADER),

@@ -8,6 +8,7 @@ import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.WriteRequest;
+import dev.mover.protocol.routing.ReplayProcedure;
 import dev.mover.rpc.ClusterSecret;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcMethod;
@@ -32,6 +33,7 @@ final class ScriptedNamespace implements AutoCloseable {
   final List<WriteRequest> writes = new CopyOnWriteArrayList<>();
   final List<ByteString> bodies = new CopyOnWriteArrayList<>();
   final List<NamespaceCommand> commands = new CopyOnWriteArrayList<>();
+  volatile Reply versionReply = replyWith(AccessResponse.Status.RECEIPT_EVICTED, 0);
   volatile ResourceAccess.RequestBody readResponse = output -> {};
 
   private final Deque<Reply> replies = new ArrayDeque<>();
@@ -44,6 +46,10 @@ final class ScriptedNamespace implements AutoCloseable {
     registerHandler(
         StorageMethods.WRITE,
         (request, exchange) -> {
+          if (request.getKnownVersion() == ReplayProcedure.NO_VERSION) {
+            exchange.respond(versionReply.produceResponse());
+            return;
+          }
           writes.add(request);
           bodies.add(ByteString.readFrom(exchange.getRequestBody()));
           AccessResponse response = takeReply().produceResponse();

@@ -38,7 +38,7 @@ final class SimulatedGateway {
   private static final class CacheEntry {
     private final String resourceId;
     private Route route;
-    private long knownVersion;
+    private long knownVersion = ReplayProcedure.NO_VERSION;
     private WriterFence fence = WriterFence.getDefaultInstance();
 
     CacheEntry(ResourceRecord resource) {

@@ -1,6 +1,5 @@
 package dev.mover.gateway.routing;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
 import dev.mover.gateway.routing.AttemptSender.Answer;
 import dev.mover.gateway.routing.AttemptSender.Attempt;
@@ -14,6 +13,7 @@ import dev.mover.protocol.ResourceRoute;
 import dev.mover.protocol.Route;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.WriterFence;
+import dev.mover.protocol.routing.ReplayProcedure;
 import dev.mover.rpc.client.RpcCall;
 import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.service.StorageMethods;
@@ -34,7 +34,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -52,21 +51,11 @@ public final class Router implements ResourceAccess {
   /** Storage may compute a large pack without output. Keepalives detect a failed node earlier. */
   private static final Duration READ_INACTIVITY_TIMEOUT = Duration.ofMinutes(30);
 
-  private static final int MAX_KNOWN_VERSION_COUNT = 200_000;
-
   private final RoutedRequest.Context context;
   private final WriteCredentials credentials;
   private final Duration holdTimeout;
   private final WriteObserver writeObserver;
-
-  /** A version that each recently used resource has reached. A missing entry costs one replay. */
-  private final ConcurrentMap<String, Long> knownVersions =
-      Caffeine.newBuilder()
-          .maximumSize(MAX_KNOWN_VERSION_COUNT)
-          .executor(Runnable::run)
-          .<String, Long>build()
-          .asMap();
-
+  private final KnownVersions knownVersions = new KnownVersions();
   private final long requestIdPrefix;
   private final AtomicLong requestIdSuffix;
 
@@ -308,7 +297,7 @@ public final class Router implements ResourceAccess {
       this.resourceId = resourceId;
       this.request = request.setRequestId(generateRequestId());
       timer = new HoldTimer(holdTimeout, transferAllowance);
-      long knownVersion = knownVersions.getOrDefault(resourceId, 0L);
+      long knownVersion = knownVersions.getVersion(resourceId, startNanos);
       routed =
           new RoutedRequest(
               context, requestClass, resourceId, /* isWrite= */ true, knownVersion, timer);
@@ -322,6 +311,9 @@ public final class Router implements ResourceAccess {
           };
       return attempt -> {
         WriteRequest.Builder signed = updateRequest(attempt);
+        if (attempt.knownVersion() == ReplayProcedure.NO_VERSION) {
+          return attempt.streamWrite(signed, _ -> {}, timer);
+        }
         Failpoints.reachUnchecked(AFTER_CREDENTIAL_FAILPOINT, resourceId);
         return attempt.streamWrite(signed, observedBody, timer);
       };
@@ -383,7 +375,7 @@ public final class Router implements ResourceAccess {
   }
 
   private void recordVersion(String resourceId, AccessResponse response) {
-    knownVersions.merge(resourceId, response.getRecord().getVersion(), Math::max);
+    knownVersions.recordVersion(resourceId, response.getRecord().getVersion(), System.nanoTime());
   }
 
   /** Counts up from a random 128-bit value. */

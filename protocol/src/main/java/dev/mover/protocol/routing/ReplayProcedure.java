@@ -27,6 +27,12 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 public final class ReplayProcedure {
+  /**
+   * Precedes every receipt log, so storage refuses an attempt that names it, and tells its version.
+   * Such an attempt is never applied, and needs no body.
+   */
+  public static final long NO_VERSION = -1;
+
   public sealed interface Action {
     /** Sends the next attempt at once. */
     record Replay() implements Action {}
@@ -50,7 +56,7 @@ public final class ReplayProcedure {
   /** The copy that forwarded this request to {@link #route}, if any. */
   private @Nullable CopyRecord sealedSource;
 
-  /** {@code knownVersion} is one that the resource had reached before the first attempt. */
+  /** {@code knownVersion} is one that the resource has reached, or {@link #NO_VERSION}. */
   public ReplayProcedure(long knownVersion) {
     this.knownVersion = knownVersion;
   }
@@ -114,9 +120,9 @@ public final class ReplayProcedure {
         : new Action.Replay();
   }
 
-  /** Records that a write's attempt has no answer and may have been applied. */
+  /** Records that a write's attempt has no answer. */
   public void recordUnknownOutcome() {
-    mayBeApplied = true;
+    mayBeApplied |= knownVersion != NO_VERSION;
   }
 
   /** Takes the failure of an attempt or of an activation to get an answer. */

@@ -11,6 +11,7 @@ import dev.mover.protocol.ReadRequest;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.WriteRequest.Operation;
 import dev.mover.protocol.WriterFence;
+import dev.mover.protocol.routing.ReplayProcedure;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,6 +35,12 @@ final class AdmissionTest {
     assertThat(checkWrite(replay)).isEqualTo(new Admission.Refused(Status.RECEIPT_EVICTED));
     assertThat(checkWrite(WriteRequest.newBuilder().setKnownVersion(1)))
         .isInstanceOf(Admission.Accepted.class);
+  }
+
+  @Test
+  void requestWithoutVersionIsRefusedBeforeAnyEviction() {
+    assertThat(checkWrite(WriteRequest.newBuilder().setKnownVersion(ReplayProcedure.NO_VERSION)))
+        .isEqualTo(new Admission.Refused(Status.RECEIPT_EVICTED));
   }
 
   @Test

@@ -342,4 +342,4 @@ Two more models, which had written none of them, read the server commits from `b
 | A leader tried only once to hand over during a long restore | It tries every 2 s |
 | A replica in which the scrub had found an object missing still passed the sweep's check | It fails that check while its store stays open |
 | `CorruptionRepairTest` expected a second sweep to keep the old copy, from which the replica had been repaired meanwhile | The test also disables that source. It fails if the sweep ignores damage |
-| `CommonFaultTest` could flush a follower before the push had reached its store, so two members merged alike | It waits for the follower's applied index, with the same assertions. That narrows the race, because a large push reaches the store later. A second, small push as a barrier took over 70 s instead of 7, and once did not end within 150 s, for a cause that was not established |
+| `CommonFaultTest` could flush a follower before the push had reached its store, so two members merged alike | It waits for the follower's applied index, with the same assertions. That narrows the race, because a large push reaches the store later. A second, small push as a barrier took over 70 s instead of 7, and once did not end within 150 s, probably because so few unflushed bytes wait for the periodic flush. A small push now precedes each large one, so the members differ whichever way the race ends |

@@ -128,6 +128,8 @@ final class CommonFaultTest extends RecoveryTestBase {
     // Each member flushes after another number of pushes, and merges what it has by then.
     destination.setFailpoint("storage.flush", Action.BLOCK);
     for (String nodeId : destination.getMemberIds()) {
+      // The flush may precede the large push's arrival in the store, but includes the small one.
+      repository.writeData(4096);
       repository.writeData(600_000);
       Path replica = replicas.get(destination.getMemberIds().indexOf(nodeId));
       long commitIndex = destination.getCommitIndex();

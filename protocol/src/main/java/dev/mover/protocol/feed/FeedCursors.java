@@ -12,10 +12,10 @@ import java.util.Optional;
  * Advances a consumer's cursor through the feed of repository changes, which merges the directory's
  * change stream with each namespace's {@link dev.mover.protocol.namespace.ChangeIndex}.
  *
- * <p>No change is skipped. A write stays in its copy's index until Retire or Purge. Retire follows
- * the successor's Activate, which is a change in the successor's namespace; a purge, a create, a
- * rename and a move are changes in the directory. A position advances only over what a response has
- * listed, and only within one history of its log.
+ * <p>No change is skipped. A write stays in its copy's index until Retire, or for some time after
+ * Purge. Retire follows the successor's Activate, which is a change in the successor's namespace; a
+ * purge, a create, a rename and a move are changes in the directory. A position advances only over
+ * what a response has listed, and only within one history of its log.
  */
 public final class FeedCursors {
   private FeedCursors() {}

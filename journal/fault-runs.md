@@ -227,3 +227,10 @@ Each random run injected all 24 kinds of fault, checked the feed, and had no vio
 | Plain | 208 | 24,960; 26,704 | 164 |
 | TLS | 176 | 11,783; 10,185 | 283 |
 | Large drains | 176 | 105,138; 93,765 | 992 |
+
+## A reused name on a lagging gateway
+
+`FaultRunTest` failed once in about nine runs: a volume was purged and its name given to a new one, and for 0.5 s one gateway answered an attach with "not found". Its read-only attach
+returned an export whose reads failed. That gateway's cache still held the former owner. Git's advertisement already asked the directory after such a refusal, but nothing else did.
+Every API operation on a named resource now does, also if the former owner was of another kind. A fetch whose advertisement came from another gateway gets 503 instead of 404.
+A push is still refused for its refs, and succeeds when repeated.

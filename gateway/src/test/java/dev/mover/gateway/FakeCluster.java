@@ -33,6 +33,9 @@ final class FakeCluster implements Catalog, RouteTable, NamespaceLocator, AutoCl
   final Map<String, ResourceRoute> resourcesById = new ConcurrentHashMap<>();
   volatile boolean loaded = true;
 
+  /** Applies the directory's changes that the cache lacks. */
+  volatile Runnable refreshAction = () -> {};
+
   private final RpcClient client = new RpcClient(secret);
   private final Map<String, GroupClient> groupClients = new ConcurrentHashMap<>();
 
@@ -91,6 +94,7 @@ final class FakeCluster implements Catalog, RouteTable, NamespaceLocator, AutoCl
 
   @Override
   public Optional<ResourceRoute> refreshByName(String name) {
+    refreshAction.run();
     return findByName(name);
   }
 

@@ -5,6 +5,8 @@ import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceRoute;
 import dev.mover.protocol.directory.ResourceNames;
+import dev.mover.protocol.routing.FailureReason;
+import dev.mover.storage.spi.AccessException;
 import java.io.IOException;
 import java.util.Optional;
 
@@ -31,7 +33,13 @@ public final class Authorizer {
   /** Returns the resource of {@code kind} named {@code name}, if {@code claims} cover it. */
   public ResourceRoute resolveName(Claims claims, ResourceKind kind, String name)
       throws IOException {
-    return findCovered(claims, name)
+    Optional<ResourceRoute> found = findCovered(claims, name);
+    if (claims.coversAllResources()
+        && found.isPresent()
+        && found.get().getSpec().getKind() != kind) {
+      found = catalog.refreshByName(name); // The cache may hold a former owner of the name.
+    }
+    return found
         .filter(resource -> resource.getSpec().getKind() == kind)
         .orElseThrow(
             () ->
@@ -55,6 +63,11 @@ public final class Authorizer {
                     && Ascii.equalsIgnoreCase(resource.getName(), name)
                     && (claims.coversAllResources()
                         || claims.resourceId().equals(resource.getId())));
+  }
+
+  /** Returns whether {@code refusal} may come from a former owner of the requested name. */
+  public static boolean mayHaveStaleName(Claims claims, AccessException refusal) {
+    return refusal.getReason() == FailureReason.NOT_FOUND && claims.coversAllResources();
   }
 
   /** Returns whether the directory has given the name of {@code cached} to another resource. */

@@ -15,7 +15,6 @@ import dev.mover.gateway.routing.Router;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceRoute;
-import dev.mover.protocol.routing.FailureReason;
 import dev.mover.storage.spi.AccessException;
 import dev.mover.storage.spi.ResourceAccess;
 import java.io.IOException;
@@ -137,6 +136,11 @@ public final class GitService implements HttpService {
       if (!mayHaveStaleName(request, e) || !authorizer.isNameReassigned(repository)) {
         throw e;
       }
+      if (request.path().endpoint().hasRequestBody()) {
+        // The body may follow the advertisement of either repository.
+        throw HttpError.unavailable(
+            "another repository has taken the name " + repository.getName() + "; please retry");
+      }
       serveEndpoint(exchange, request, resolveRepository(request));
     }
   }
@@ -153,11 +157,10 @@ public final class GitService implements HttpService {
     return authorizer.resolveName(request.claims(), ResourceKind.REPOSITORY, request.path().name());
   }
 
-  /** Every git operation starts with an advertisement, so that is where a stale name is retried. */
+  /** A push reports its refusal for each ref, and the client's retry starts with a read. */
   private static boolean mayHaveStaleName(GitRequest request, AccessException refusal) {
-    return refusal.getReason() == FailureReason.NOT_FOUND
-        && request.path().endpoint() == GitPath.Endpoint.ADVERTISEMENT
-        && request.claims().coversAllResources();
+    return request.path().endpoint() != GitPath.Endpoint.RECEIVE_PACK
+        && Authorizer.mayHaveStaleName(request.claims(), refusal);
   }
 
   private void admitRequest(Exchange exchange, GitRequest request, ResourceRoute repository)

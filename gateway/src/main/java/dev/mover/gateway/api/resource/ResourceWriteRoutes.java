@@ -21,12 +21,18 @@ import dev.mover.protocol.WriterFence;
 import dev.mover.protocol.namespace.Admission;
 import dev.mover.protocol.routing.FailureReason;
 import dev.mover.storage.spi.AccessException;
+import dev.mover.volume.BlockRead;
 import java.io.IOException;
 import java.util.List;
 
 /** Operations that are versioned writes to one resource, and so follow it through a move. */
 public final class ResourceWriteRoutes {
   record AttachmentView(String nbdUri, String exportName, long attachment) {}
+
+  @FunctionalInterface
+  private interface ResourceOperation {
+    Object runOperation(ApiRequest request, ResourceRoute resource) throws IOException;
+  }
 
   private final DirectoryClient directory;
   private final Authorizer authorizer;
@@ -49,32 +55,64 @@ public final class ResourceWriteRoutes {
 
   public List<ApiRoute> getRoutes() {
     return List.of(
-        ApiRoute.forPost("/repositories/set-head", this::setHead, "name", "branch", "force")
+        ApiRoute.forPost(
+                "/repositories/set-head",
+                createHandler(ResourceKind.REPOSITORY, this::setHead),
+                "name",
+                "branch",
+                "force")
             .withResourceScope(Scope.WRITE),
         createCloseRoute("/repositories/delete", ResourceKind.REPOSITORY, /* closed= */ true),
         createCloseRoute("/repositories/restore", ResourceKind.REPOSITORY, /* closed= */ false),
-        ApiRoute.forPost("/volumes/attach", this::attachVolume, "name")
+        ApiRoute.forPost(
+                "/volumes/attach", createHandler(ResourceKind.VOLUME, this::attachVolume), "name")
             .withResourceScope(Scope.WRITE),
-        ApiRoute.forPost("/volumes/attach-for-import", this::attachForImport, "name", "force")
+        ApiRoute.forPost(
+                "/volumes/attach-for-import",
+                createHandler(ResourceKind.VOLUME, this::attachForImport),
+                "name",
+                "force")
             .withResourceScope(Scope.WRITE),
-        ApiRoute.forPost("/volumes/attach-read-only", this::attachReadOnly, "name")
+        ApiRoute.forPost(
+                "/volumes/attach-read-only",
+                createHandler(ResourceKind.VOLUME, this::attachReadOnly),
+                "name")
             .withResourceScope(Scope.READ),
         createCloseRoute("/volumes/close", ResourceKind.VOLUME, /* closed= */ true),
         createCloseRoute("/volumes/reopen", ResourceKind.VOLUME, /* closed= */ false));
   }
 
   private ApiRoute createCloseRoute(String path, ResourceKind kind, boolean closed) {
-    return ApiRoute.forPost(path, request -> setClosed(request, kind, closed), "name")
+    return ApiRoute.forPost(
+            path,
+            createHandler(kind, (request, resource) -> setClosed(request, resource, closed)),
+            "name")
         .withResourceScope(Scope.ADMIN);
   }
 
-  private ResourceView setHead(ApiRequest request) throws IOException {
+  /** Storage refuses a former owner of the name, which the gateway's cache may still hold. */
+  private ApiRoute.Handler createHandler(ResourceKind kind, ResourceOperation operation) {
+    return request -> {
+      ResourceRoute cached = resolveName(request, kind);
+      try {
+        return operation.runOperation(request, cached);
+      } catch (AccessException e) {
+        if (!Authorizer.mayHaveStaleName(request.claims(), e)
+            || !authorizer.isNameReassigned(cached)) {
+          throw e;
+        }
+        return operation.runOperation(request, resolveName(request, kind));
+      }
+    };
+  }
+
+  private ResourceView setHead(ApiRequest request, ResourceRoute repository) throws IOException {
     String branch = request.parameters().getString("branch");
     boolean force = request.parameters().getBooleanOrDefault("force", false);
-    ResourceRoute repository = resolveName(request, ResourceKind.REPOSITORY);
     ResourceRecord resource = DirectoryCalls.getResource(directory, repository.getName());
     if (!resource.getId().equals(repository.getId())) {
-      throw HttpError.refused(
+      throw new AccessException(
+          FailureReason.NOT_FOUND,
           "another repository has taken the name " + repository.getName() + "; repeat the request");
     }
     router.write(
@@ -86,9 +124,9 @@ public final class ResourceWriteRoutes {
     return ResourceView.from(resource);
   }
 
-  private ResourceView setClosed(ApiRequest request, ResourceKind kind, boolean closed)
+  private ResourceView setClosed(ApiRequest request, ResourceRoute resource, boolean closed)
       throws IOException {
-    ResourceRoute resource = resolveName(request, kind);
+    ResourceKind kind = resource.getSpec().getKind();
     CopyRecord copy = router.setClosed(resource, closed);
     DirectoryCalls.recordCompletedAction(
         directory, request, formatCloseAction(kind, closed), resource.getName(), "");
@@ -109,8 +147,8 @@ public final class ResourceWriteRoutes {
     return closed ? "repository.delete" : "repository.restore";
   }
 
-  private AttachmentView attachVolume(ApiRequest request) throws IOException {
-    String resourceId = resolveName(request, ResourceKind.VOLUME).getId();
+  private AttachmentView attachVolume(ApiRequest request, ResourceRoute volume) throws IOException {
+    String resourceId = volume.getId();
     Attributes attributes =
         router.updateAttributes(
             resourceId, WriteRequest.Operation.ATTACH, WriterFence.getDefaultInstance());
@@ -118,9 +156,9 @@ public final class ResourceWriteRoutes {
   }
 
   /** Returns no export unless the audit log has recorded the import. */
-  private AttachmentView attachForImport(ApiRequest request) throws IOException {
+  private AttachmentView attachForImport(ApiRequest request, ResourceRoute volume)
+      throws IOException {
     boolean isForced = request.parameters().getBooleanOrDefault("force", false);
-    ResourceRoute volume = resolveName(request, ResourceKind.VOLUME);
     Attributes attributes;
     try {
       attributes = router.attachForImport(volume.getId(), isForced);
@@ -148,8 +186,11 @@ public final class ResourceWriteRoutes {
     return createExport(request, volume.getId(), Scope.WRITE, attachment);
   }
 
-  private AttachmentView attachReadOnly(ApiRequest request) throws IOException {
-    return createExport(request, resolveName(request, ResourceKind.VOLUME).getId(), Scope.READ, 0);
+  private AttachmentView attachReadOnly(ApiRequest request, ResourceRoute volume)
+      throws IOException {
+    // The read fails if the volume is closed, and so may have lost its name.
+    router.read(volume.getId(), 0, new BlockRead(BlockRead.Type.EXTENTS, 0, 1)::writeTo).close();
+    return createExport(request, volume.getId(), Scope.READ, 0);
   }
 
   private AttachmentView createExport(

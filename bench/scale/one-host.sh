@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Measures a local cluster with the key count of the full-scale workload: start, idle cost, bulk creation,
-# a gateway's start, a listing and a drain. Only ns-1 has content. Needs mover, curl and jq in PATH.
+# a gateway's start, a listing, sweeps and a drain. Only ns-1 has content. Needs mover, curl and jq in PATH.
 set -euo pipefail
 
 work_directory="${1:?usage: one-host.sh NEW_DIRECTORY [NAMESPACE_COUNT [REPOSITORIES_PER_NAMESPACE]]}"
@@ -69,6 +69,7 @@ mover bench shard import --workload "$workload"
 mover cluster stop-node gateway-1
 run_timed "gateway start to first ref listing" start_gateway
 run_timed "listing in a 128 MiB heap" count_repositories
+for _ in 1 2 3; do run_timed "sweep" mover sweep run; done
 
 mover bench shard drain --workload "$workload" &
 sleep 25

@@ -84,3 +84,5 @@ With the first change alone, eight concurrent runs sent 32–48 MiB. The second 
 A third cause failed the test once in about seven full test runs, with 67 MiB. A receiver learns what its files hold only when its own restore starts, and until then it told
 its peers "absent" or relayed from the source. `PieceRelayTest` reproduces it with one receiver that starts 0.5 s late and one that never does: the source sent 89 of 90 pieces
 where 30 were missing. A resumed receiver now says so in its requests. The relay then waits up to 5 s for its own restore, and asks its peers' files too: 30 pieces.
+A review found a fourth, by reading: if both followers are still recovering, the leader fetches the rest alone, and its complete replica then serves nobody. A recovering member now waits up to 3 s before it
+refuses a large copy. Still repeated: a volume's chunks that only some receivers hold, and pieces of receivers that a leader change has left in different sessions.

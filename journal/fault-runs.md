@@ -232,5 +232,5 @@ Each random run injected all 24 kinds of fault, checked the feed, and had no vio
 
 `FaultRunTest` failed once in about nine runs: a volume was purged and its name given to a new one, and for 0.5 s one gateway answered an attach with "not found". Its read-only attach
 returned an export whose reads failed. That gateway's cache still held the former owner. Git's advertisement already asked the directory after such a refusal, but nothing else did.
-Every API operation on a named resource now does, also if the former owner was of another kind. A fetch whose advertisement came from another gateway gets 503 instead of 404.
+The API's writes now do, also if the former owner was of another kind. A read-only attach and a drain of named resources, which could have moved a renamed repository, ask the directory first. A fetch whose advertisement came from another gateway gets 503 instead of 404.
 A push is still refused for its refs, and succeeds when repeated.

@@ -16,7 +16,7 @@ after another client's force push back to A, passes its old-value check a second
 
 The gateway caches the last version it saw of each resource. If an attempt with an unknown outcome names a stale one, the client gets an unknown outcome although nothing may have
 been applied. **Wrong guess:** that the advertisement before each push rules this out. It may pass through another gateway, and two pushes of 734,861 failed so when a leader lost power.
-A gateway without a version from the last 30 s now sends -1 first, which every storage version refuses with its current one. A stale entry had already cost that round trip, and the body too.
+A gateway without a version from the last 30 s now sends -1 first, which every storage version refuses with its current one. That costs a round trip, and during a cutover it waits for Activate. A stale entry had cost the same, and the body too.
 
 Only a raised fence turns an unknown outcome into a definite refusal. "Closed" does not: a restore would
 let a delayed attempt through.

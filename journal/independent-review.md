@@ -343,3 +343,15 @@ Two more models, which had written none of them, read the server commits from `b
 | A replica in which the scrub had found an object missing still passed the sweep's check | It fails that check while its store stays open |
 | `CorruptionRepairTest` expected a second sweep to keep the old copy, from which the replica had been repaired meanwhile | The test also disables that source. It fails if the sweep ignores damage |
 | `CommonFaultTest` could flush a follower before the push had reached its store, so two members merged alike | It waits for the follower's applied index, with the same assertions. That narrows the race, because a large push reaches the store later. A second, small push as a barrier took over 70 s instead of 7, and once did not end within 150 s, probably because so few unflushed bytes wait for the periodic flush. A small push now precedes each large one, so the members differ whichever way the race ends |
+
+## Version requests and reused names
+
+A reader who did not write `db1e7387` found no way to lose or repeat a write in it, and judged the changed `CommonFaultTest` as strict as before.
+
+| Finding | Change |
+|---|---|
+| A read-only attach that checked the volume in storage waited for an unavailable namespace | It asks the directory instead, and falls back to the cache |
+| Six cases of `DelayedRequestTest` delayed the request for the version, so they would have passed without fencing | That request reaches no failpoint of a write |
+| A small push's body was sent with that request | It is empty |
+| A drain of named resources trusted the cache | It asks the directory |
+| A resumed advertisement could continue with the name's new owner | It is not repeated once a byte is sent |

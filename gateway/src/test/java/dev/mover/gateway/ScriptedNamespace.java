@@ -47,6 +47,9 @@ final class ScriptedNamespace implements AutoCloseable {
         StorageMethods.WRITE,
         (request, exchange) -> {
           if (request.getKnownVersion() == ReplayProcedure.NO_VERSION) {
+            if (exchange.getRequestBody().read() >= 0) {
+              throw new RpcException(RpcException.Status.INVALID, "a version request has a body");
+            }
             exchange.respond(versionReply.produceResponse());
             return;
           }

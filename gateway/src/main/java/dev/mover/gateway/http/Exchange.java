@@ -152,6 +152,10 @@ public final class Exchange {
     return Content.Sink.asOutputStream(response);
   }
 
+  public boolean isCommitted() {
+    return response.isCommitted();
+  }
+
   /** Sends the last bytes. If they are also the first, the response takes one system call. */
   public void finishResponse(byte[] content) throws IOException {
     Content.Sink.write(response, true, ByteBuffer.wrap(content));

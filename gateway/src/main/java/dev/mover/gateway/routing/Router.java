@@ -326,6 +326,9 @@ public final class Router implements ResourceAccess {
       }
       Duration timeout = timer.getAttemptTimeout();
       WriteRequest signed = updateRequest(attempt).setTimeoutMillis(timeout.toMillis()).build();
+      if (attempt.knownVersion() == ReplayProcedure.NO_VERSION) {
+        return attempt.sendMultiplexed(StorageMethods.WRITE, signed, ByteString.EMPTY, timeout);
+      }
       return Failpoints.reachAsync(
           AFTER_CREDENTIAL_FAILPOINT,
           resourceId,

@@ -133,7 +133,9 @@ public final class GitService implements HttpService {
     try {
       serveEndpoint(exchange, request, repository);
     } catch (AccessException e) {
-      if (!mayHaveStaleName(request, e) || !authorizer.isNameReassigned(repository)) {
+      if (exchange.isCommitted()
+          || !mayHaveStaleName(request, e)
+          || !authorizer.isNameReassigned(repository)) {
         throw e;
       }
       if (request.path().endpoint().hasRequestBody()) {

@@ -9,6 +9,7 @@ import dev.mover.protocol.Payload;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.namespace.Admission;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.routing.ReplayProcedure;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.server.RpcExchange;
 import dev.mover.rpc.server.RpcServer;
@@ -90,7 +91,9 @@ public final class WriteService {
       WriteRequest request, RpcExchange<AccessResponse> exchange, long arrivalNanos)
       throws IOException, InterruptedException {
     WriteDeadline deadline = new WriteDeadline(request, exchange, arrivalNanos, System::nanoTime);
-    Failpoints.reach("storage.admitWrite", request.getCredential().getCopy().getResourceId());
+    if (request.getKnownVersion() != ReplayProcedure.NO_VERSION) {
+      Failpoints.reach("storage.admitWrite", request.getCredential().getCopy().getResourceId());
+    }
     if (!credentials.isAuthentic(request.getCredential())
         || request.getRequestId().size() != REQUEST_ID_BYTES) {
       throw new RpcException(

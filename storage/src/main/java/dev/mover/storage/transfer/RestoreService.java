@@ -8,6 +8,7 @@ import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.failure.Failpoints;
+import dev.mover.runtime.time.Conditions;
 import dev.mover.storage.peer.BandwidthLimit;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.RestoreRequest;
@@ -19,6 +20,7 @@ import dev.mover.storage.replica.ReplicaUnavailableException;
 import dev.mover.storage.spi.VersionedDigest;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -29,6 +31,11 @@ import org.slf4j.LoggerFactory;
 /** Runs the bulk copy of a move on each member of the destination. */
 public final class RestoreService {
   private static final Logger LOG = LoggerFactory.getLogger(RestoreService.class);
+
+  /** After a group's restart, its leader would otherwise fetch a large copy alone, and in vain. */
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(3);
+
+  private static final long MIN_AWAITED_COPY_BYTES = 32 << 20;
 
   private final NamespaceGroup group;
   private final ReplicaSet replicas;
@@ -52,6 +59,9 @@ public final class RestoreService {
 
   public RestoreProgress handleRestore(RestoreRequest request)
       throws IOException, InterruptedException {
+    if (request.getSizeBytes() >= MIN_AWAITED_COPY_BYTES) {
+      Conditions.waitUntil(group::isReady, RECOVERY_TIMEOUT);
+    }
     group.checkReady();
     group.getLog().awaitApplied(request.getMinimumIndex(), NamespaceGroup.CALL_TIMEOUT);
     Replica replica = replicas.getReplica(request.getCopy());

@@ -21,12 +21,13 @@ import dev.mover.protocol.PlanDrainRequest;
 import dev.mover.protocol.PlanDrainResponse;
 import dev.mover.rpc.service.CoordinatorMethods;
 import dev.mover.runtime.RandomIds;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +41,7 @@ public final class DrainRoutes {
 
   private static final int MAX_DESTINATION_COUNT = 1000;
   private static final int MAX_NAME_COUNT = 100_000;
+  private static final int LOOKUP_CONCURRENCY = 64;
 
   record ChangeView(boolean changed) {}
 
@@ -143,11 +145,17 @@ public final class DrainRoutes {
     if (names.isEmpty()) {
       throw HttpError.invalidArgument("field 'names' is empty; omit it to drain every resource");
     }
-    Set<String> resourceIds = new LinkedHashSet<>();
-    for (String name : names) {
-      resourceIds.add(
-          cache.findByName(name).orElseThrow(() -> DirectoryCalls.createNotFound(name)).getId());
-    }
+    // The cache may hold a former owner of a name, and no storage node would refuse that.
+    Set<String> resourceIds = new ConcurrentSkipListSet<>();
+    ParallelTasks.runAll(
+        names,
+        LOOKUP_CONCURRENCY,
+        name ->
+            resourceIds.add(
+                cache
+                    .refreshByName(name)
+                    .orElseThrow(() -> DirectoryCalls.createNotFound(name))
+                    .getId()));
     return resourceIds;
   }
 

@@ -20,8 +20,8 @@ import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.WriterFence;
 import dev.mover.protocol.namespace.Admission;
 import dev.mover.protocol.routing.FailureReason;
+import dev.mover.rpc.RpcException;
 import dev.mover.storage.spi.AccessException;
-import dev.mover.volume.BlockRead;
 import java.io.IOException;
 import java.util.List;
 
@@ -73,10 +73,7 @@ public final class ResourceWriteRoutes {
                 "name",
                 "force")
             .withResourceScope(Scope.WRITE),
-        ApiRoute.forPost(
-                "/volumes/attach-read-only",
-                createHandler(ResourceKind.VOLUME, this::attachReadOnly),
-                "name")
+        ApiRoute.forPost("/volumes/attach-read-only", this::attachReadOnly, "name")
             .withResourceScope(Scope.READ),
         createCloseRoute("/volumes/close", ResourceKind.VOLUME, /* closed= */ true),
         createCloseRoute("/volumes/reopen", ResourceKind.VOLUME, /* closed= */ false));
@@ -186,10 +183,16 @@ public final class ResourceWriteRoutes {
     return createExport(request, volume.getId(), Scope.WRITE, attachment);
   }
 
-  private AttachmentView attachReadOnly(ApiRequest request, ResourceRoute volume)
-      throws IOException {
-    // The read fails if the volume is closed, and so may have lost its name.
-    router.read(volume.getId(), 0, new BlockRead(BlockRead.Type.EXTENTS, 0, 1)::writeTo).close();
+  /** Storage takes no part, so only the directory can tell that the name has a new owner. */
+  private AttachmentView attachReadOnly(ApiRequest request) throws IOException {
+    ResourceRoute volume = resolveName(request, ResourceKind.VOLUME);
+    try {
+      if (request.claims().coversAllResources() && authorizer.isNameReassigned(volume)) {
+        volume = resolveName(request, ResourceKind.VOLUME);
+      }
+    } catch (RpcException _) {
+      // Gateways serve without the directory. Every read of a former owner's export fails.
+    }
     return createExport(request, volume.getId(), Scope.READ, 0);
   }
 

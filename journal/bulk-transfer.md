@@ -70,6 +70,9 @@ reading pieces (9%) and connection handshakes (4%). The profiler does not sample
 about 240 MiB/s and bursts of 900–1,340 MiB/s, in which the source used 2.0–2.7 cores. In the slow periods the destination used four cores, probably
 for the virtual machine's first touch of each page of tmpfs. That was not confirmed.
 
+With 8 GB and both sides on the disk, four moves at `aa2b066b` ran at 931, 961, 791 and 1,000 MB/s, which supports that guess. The two storage nodes together used 4.2, 3.9, 3.2 and 3.7 cores, against 0.5 for the pushes alone.
+The disk then reads and writes about 1.9 GB/s in all, so it is the likely limit.
+
 ## Bytes repeated after a restart
 
 `InterruptedCopyTest` kills the destination after 72 of 96 MiB, and in about half of the runs on a busy host the source then sent 64–80 MiB instead of at most 48. Two causes were possible, and both are removed:

@@ -80,7 +80,7 @@ Three things lengthen the drain:
 | Partitions of a source follower, the directory's leader and the coordinator, at 200 Mbit/s | | Slowest writes of 330, 186 and 754 ms; no backlog |
 
 Seven public repositories (Kafka, curl, etcd, git, Flask, PostgreSQL and Redis) beside generated ones, 4.1 GiB in all, took 84.6 s: 37% of the roofline. That host had a load
-average of 87–176 from other work, and the run was invalid, with 99.2% of pushes within 2 s. None of 305,744 writes was lost.
+average of 87–176 from other work, and the run was invalid, with 99.2% of pushes within 2 s. None of 305,744 writes was lost. On a quiet host, `db1e7387` took 45.4 s: 69.9%, valid, with none of 335,095 writes lost.
 
 ## 36,500 tiny resources
 
@@ -104,13 +104,24 @@ The last switch came after 95 s. The sweep then needed 86 s more, which is the r
 namespaces rose as much as the source's. Writes of over 1 s recurred until 20 s after the fault's end, for a cause that was not established.
 
 Two push attempts of 734,861 ended with "the write may have been applied", and succeeded when repeated. Their gateways had no version of the repository, which together with an
-unanswered attempt is [the case that replay cannot decide](gateway-hold-and-replay.md#at-most-once). Not built: reading the version first if the gateway has none, at the cost of a round trip.
+unanswered attempt is [the case that replay cannot decide](gateway-hold-and-replay.md#at-most-once). Such a gateway now asks for the version first. This drain was not repeated with that change.
 
 ## The reference drain at `daae771f`
 
 [The manual](../docs/performance.md) has these runs. The same machines gave 65.0% and 64.6% at `b6cecfcc`, and then 49.6%, 66.0% and 75.9%. The last was the only one during whose drain no other
 large cluster of ours ran, which suggests noise. No run compared this build with the one that reached 74–80% on the same machines.
-On one host, both builds had one slow run in three (59% and 54%), with a push p99 above 490 ms. Its cause is not known.
+On one host, both builds had one slow run in three (59% and 54%), with a push p99 above 490 ms.
+
+Six more runs of `db1e7387` on one host had `vmstat` beside them, and two also the disk's counters: 65, 78, 76, 76, 77 and 69%, with a push p99 of 387, 166, 234, 146, 87 and 147 ms.
+
+| Phase | Observation | Push p99 |
+|---|---|---|
+| The first 5 s | User time doubles to 60% of the host, with up to 200 runnable threads. The compilers take about 4 cores. Ref listings slow down too | 80–290 ms |
+| The sweep checks and deletes a large copy | Reads of 0.7–1.6 GB/s and discards of 0.3–0.9 GB/s join 0.45 GB/s of writes on the one disk. A write takes 1.5–5 ms instead of 0.1 | 50–170 ms |
+| Episodes of 1–6 s in four runs, longest in the slowest | Up to 140 processes wait for the disk although its throughput falls, and ref listings stay fast. Neither run with counters had one, so the device is only suspected | 260–610 ms |
+| Otherwise | | 20–45 ms |
+
+Compiler threads at nice 19 (`-XX:ThreadPriorityPolicy=1 -XX:CompilerThreadPriority=19`) gave 75 and 73%, with 179 and 74 ms: no gain that two runs can show. Not adopted.
 
 ## Push capacity
 

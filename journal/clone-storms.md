@@ -40,5 +40,8 @@ The target of twice git's speed is missed: later rounds are 1.4 times as fast, a
 bitmap is not stored and one thread walks the history. Selecting and writing a pack take about half of a clone's CPU time;
 the rest is presumably the copies through two sockets.
 
+Three runs of `db1e7387` on a quiet host, with branches and tags only: first rounds of 6.7, 8.6 and 8.6 s against git's 2.7, 3.0 and 3.3 s, and later ones of 1.6–1.8 s against 1.9–2.4 s, or 1.1–1.3×.
+With the 3,480 refs of pull requests too, three attempts ended at our timeout of 190 s, probably in git's own repack.
+
 Stock clients would hide the difference. `git index-pack --threads=2` of this history took 28 s and 33 s of CPU time, so
 sixteen clients on 32 cores need at least 17 s with either server (extrapolated).

@@ -44,5 +44,16 @@ Three alternating pairs with default settings; all six were valid, without a fai
 
 The median is 11% longer, and two runs exceed the guard's 79 s. The slow start was not measured by itself, nor were the windows on separate machines or with 36,500 tiny resources.
 
-Still open: for about 20 s in the middle of a drain, probably while the volumes move, 12–14 cores are idle and a small move takes 2–8 s. A replica's creation
-may wait behind the volumes' small writes in the disk queue.
+Two later sets of three alternating pairs, each on a dedicated machine, were worse:
+
+| Build | Drain time, s | `006c4ee` beside it, s | Valid |
+|---|---|---|---|
+| `db1e7387` | 141.2 (with heavy steal), 83.7, 121.5 | 77.2, 65.8, 59.0 | Not the third: 99.56% within 2 s |
+| `2ed6d570`: at least 64 small moves | 94.8, 90.2, 82.3 | 76.8, 67.8, 63.7 | All |
+
+On the shared host, single runs gave the opposite order: 42.5 s and valid with 24 (`aa2b066b`), and, over an hour later, 121.4 s and invalid with 64 (90.5% within 2 s). So the minimum stays at 24:
+the gain of 64 is not established, and its failure was the worse one. That commit is in main's history.
+
+**Wrong guess:** that a replica's creation waits behind volumes in the disk queue. In thread dumps of a destination every 5 s, at most 5 restores waited for the scheduler, and 9–68 threads for `syncfs` rounds, of which
+each restore needs two in sequence. A small move is therefore bound by latency, which 256 concurrent moves had hidden and a window of 24 does not. With 64, the last switch came after 61–74 s against 53–64 s,
+and the sweep then took 16–21 s against 8–13 s. Storage nodes used 12.1 cores against 10.3. The check before each unlink and the tombstones on disk are new work there, but were not timed apart.

@@ -26,11 +26,18 @@ final class DrainQueue {
   /** Beyond that count, large moves start only while those in progress have fewer bytes. */
   static final long MAX_CONCURRENT_BYTES = 512 << 20;
 
+  /** A small move mostly waits for shared syncs, whose cost does not grow with the concurrency. */
+  static final int MIN_SMALL_WINDOW_SIZE = 64;
+
+  static final int MIN_LARGE_WINDOW_SIZE = 24;
+
   private final NavigableSet<Candidate> candidates =
       new TreeSet<>(
           Comparator.comparingLong(Candidate::sizeBytes).thenComparing(Candidate::resourceId));
-  private final DrainWindow smallWindow = new DrainWindow(/* initialSize= */ 2);
-  private final DrainWindow largeWindow = new DrainWindow(/* initialSize= */ 1);
+  private final DrainWindow smallWindow =
+      new DrainWindow(/* initialSize= */ 2, MIN_SMALL_WINDOW_SIZE);
+  private final DrainWindow largeWindow =
+      new DrainWindow(/* initialSize= */ 1, MIN_LARGE_WINDOW_SIZE);
   private long queuedBytes;
 
   void add(Candidate candidate) {

@@ -11,9 +11,6 @@ import java.util.List;
  * moves, it adds latency for clients and no throughput. Not thread-safe.
  */
 final class DrainWindow {
-  /** The size after the slow start, and from then on the lowest. */
-  static final int MIN_SIZE = 24;
-
   /** The first moves cost several times as much, as the nodes compile code and grow their heaps. */
   private static final double SLOW_START_DOUBLING_SECONDS = 1.5;
 
@@ -23,13 +20,17 @@ final class DrainWindow {
   private static final double MAX_GROWTH_FACTOR = 1.25;
 
   private final int initialSize;
+  private final int minSize;
   private final List<Long> roundDurationsNanos = new ArrayList<>();
   private long baseDurationNanos;
   private int maxConcurrentCount;
-  private int size = MIN_SIZE;
+  private int size;
 
-  DrainWindow(int initialSize) {
+  /** {@code minSize} is the size after the slow start, and from then on the lowest. */
+  DrainWindow(int initialSize, int minSize) {
     this.initialSize = initialSize;
+    this.minSize = minSize;
+    size = minSize;
   }
 
   int getSize(Duration drainAge) {
@@ -50,12 +51,12 @@ final class DrainWindow {
     Collections.sort(roundDurationsNanos);
     long medianNanos = roundDurationsNanos.get(size / 2);
     // The minimum size measures the base again, in case the cluster is slow for another reason.
-    baseDurationNanos = size == MIN_SIZE ? medianNanos : Math.min(baseDurationNanos, medianNanos);
+    baseDurationNanos = size == minSize ? medianNanos : Math.min(baseDurationNanos, medianNanos);
     double factor =
         Math.min(
             TARGET_DURATION_FACTOR * (double) baseDurationNanos / (double) medianNanos,
             MAX_GROWTH_FACTOR);
-    size = Math.max(MIN_SIZE, (int) (Math.min(size, maxConcurrentCount) * factor));
+    size = Math.max(minSize, (int) (Math.min(size, maxConcurrentCount) * factor));
     roundDurationsNanos.clear();
     maxConcurrentCount = 0;
   }

@@ -96,7 +96,7 @@ final class DrainSchedulerTest {
 
     drainAge = DRAIN_AGE;
     moves.addAll(beginMoves(destination));
-    assertThat(moves).hasSize(2 * DrainWindow.MIN_SIZE);
+    assertThat(moves).hasSize(DrainQueue.MIN_SMALL_WINDOW_SIZE + DrainQueue.MIN_LARGE_WINDOW_SIZE);
 
     for (BeginMove move : moves) {
       if (Long.parseLong(move.getResourceId()) < largeBytes) {
@@ -105,7 +105,7 @@ final class DrainSchedulerTest {
       }
     }
     assertThat(beginMoves(destination))
-        .hasSizeGreaterThan(DrainWindow.MIN_SIZE)
+        .hasSizeGreaterThan(DrainQueue.MIN_SMALL_WINDOW_SIZE)
         .allMatch(move -> Long.parseLong(move.getResourceId()) < largeBytes);
   }
 

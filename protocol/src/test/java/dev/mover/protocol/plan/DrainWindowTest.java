@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 final class DrainWindowTest {
   private static final int ROUND_COUNT = 30;
 
-  private final DrainWindow window = new DrainWindow(/* initialSize= */ 1);
+  private final DrainWindow window = new DrainWindow(/* initialSize= */ 1, /* minSize= */ 24);
 
   @Test
   void sizeSettlesJustAboveWhatSaturatesTheNodes() {

@@ -51,7 +51,7 @@ Two later sets of three alternating pairs, each on a dedicated machine, were wor
 | `db1e7387` | 141.2 (with heavy steal), 83.7, 121.5 | 77.2, 65.8, 59.0 | Not the third: 99.56% within 2 s |
 | `2ed6d570`: at least 64 small moves | 94.8, 90.2, 82.3 | 76.8, 67.8, 63.7 | All |
 
-On the shared host, single runs gave the opposite order: 42.5 s and valid with 24 (`aa2b066b`), and, over an hour later, 121.4 s and invalid with 64 (90.5% within 2 s). So the minimum stays at 24:
+On the shared host, single runs gave the opposite order: 42.5 s and valid with 24 (`aa2b066b`), and, over an hour later, 121.4 s and invalid with 64 (90.5% within 2 s, and 17,738 of 487,102 pushes failed). So the minimum stays at 24:
 the gain of 64 is not established, and its failure was the worse one. That commit is in main's history.
 
 **Wrong guess:** that a replica's creation waits behind volumes in the disk queue. In thread dumps of a destination every 5 s, at most 5 restores waited for the scheduler, and 9–68 threads for `syncfs` rounds, of which

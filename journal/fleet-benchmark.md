@@ -41,6 +41,8 @@ Single runs of `fleet-small` on a shared host. Its load average was 15 at the st
 | One member at 100 Mbit/s | 178 s | 12% | 3.58 |
 | One member dead | Not within 30 s of the last switch, which took 116 s | 20% of two links, to that switch | 3.24 |
 
+[The first baseline](baseline.md) cannot run this benchmark: it has neither TLS nor `cluster configure`.
+
 ## Decisions
 
 **The bytes moved come from the disk.** The first version divided by the drain's `movedBytes`. In a congested run that count was a quarter above

@@ -355,3 +355,14 @@ A reader who did not write `db1e7387` found no way to lose or repeat a write in 
 | A small push's body was sent with that request | It is empty |
 | A drain of named resources trusted the cache | It asks the directory |
 | A resumed advertisement could continue with the name's new owner | It is not repeated once a byte is sent |
+
+## Tests that failed at a load average above 100
+
+The suite ran beside the promise check. Each failure was a race in the test; the causes are inferred from the messages and the code.
+
+| Test | Race | Change, with the same assertions |
+|---|---|---|
+| `PartitionedNamespaceTest` | The gateway's last heartbeat outlived the members', so the declaration failed at its later check, with another message | It waits for that heartbeat to expire |
+| `ReplicaUnlinkTest` | A deferred flush after the report changed the files, which rightly needs a second read | The replica is flushed before the move |
+| `FeedFaultTest` | A create was refused while an erased member was still a learner | The tests' create repeats after that refusal only |
+| `NbdMemoryTest` | Paused readers reached the 5 s after which contention disconnects them | That timeout is 10 minutes in this case, so the transfer can no longer get its memory from a disconnection. Another case tests the timeout |

@@ -43,6 +43,9 @@ final class PartitionedNamespaceTest extends RecoveryTestBase {
             cluster.getCluster().getGatewayUrls().getLast().toString(), gateway.token());
 
     network.isolateNodes(partitionedIds);
+    waitUntil(
+        "the last heartbeat of " + gatewayId + " has expired",
+        () -> !connected.getJson("/nodes").findValuesAsText("id").contains(gatewayId));
     assertThat(connected.tryPostJson(DECLARATION_PATH, CONSENT).body())
         .contains("mover node remove " + gatewayId);
     repository.completeWrite();

@@ -122,7 +122,7 @@ final class ReplicaUnlinkTest extends RecoveryTestBase {
   @EnumSource
   void unmodifiedReplicaIsUnlinkedWithoutASecondRead(Kind kind) throws IOException {
     TestResource resource = createResource(kind, source, MEBIBYTE);
-    var _ = locateReplica(resource, source.awaitLeader());
+    source.awaitTruncation(); // A flush after the report would modify the replica.
     String movePath = moveResource(resource);
     CompletableFuture<JsonNode> sweep = sweepUntilReported();
 

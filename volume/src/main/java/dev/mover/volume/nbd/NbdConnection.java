@@ -21,9 +21,6 @@ final class NbdConnection {
   /** How long a client may hold reserved memory without sending or receiving. */
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
 
-  /** The same for a long payload, while other requests wait for memory. */
-  private static final Duration CONTENDED_STALL_TIMEOUT = Duration.ofSeconds(5);
-
   private static final int LONG_PAYLOAD_BYTES = 256 << 10;
 
   /** How long replies may wait for their client before they yield scarce memory. */
@@ -35,6 +32,7 @@ final class NbdConnection {
   private final ExportAuthenticator authenticator;
   private final SessionRegistry sessions;
   private final RefusalLog refusals;
+  private final Duration contendedStallTimeout;
   private final WriteBarrier barrier;
   private final ReplyQueue replies;
   private final long startNanos = System.nanoTime();
@@ -50,7 +48,9 @@ final class NbdConnection {
       ExportAuthenticator authenticator,
       SessionRegistry sessions,
       MemoryBudget budget,
-      RefusalLog refusals) {
+      RefusalLog refusals,
+      Duration contendedStallTimeout) {
+    this.contendedStallTimeout = contendedStallTimeout;
     this.transport = transport;
     this.access = access;
     this.authenticator = authenticator;
@@ -152,7 +152,7 @@ final class NbdConnection {
     return current != null
             && current.getReceivingBytes() + replies.getSendingBytes() > LONG_PAYLOAD_BYTES
             && PayloadMemory.isExhausted(budget)
-        ? CONTENDED_STALL_TIMEOUT
+        ? contendedStallTimeout
         : STALL_TIMEOUT;
   }
 

@@ -1,5 +1,6 @@
 package dev.mover.volume.nbd;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.runtime.failure.ThreadFailures;
 import dev.mover.runtime.memory.MemoryBudget;
@@ -34,6 +35,9 @@ public final class NbdServer implements Closeable {
   private final RefusalLog refusals = new RefusalLog();
   private final MemoryBudget budget;
   private final Set<NbdTransport> transports = ConcurrentHashMap.newKeySet();
+
+  /** How long a client may stall inside a long payload while other requests wait for memory. */
+  private volatile Duration contendedStallTimeout = Duration.ofSeconds(5);
 
   private NbdServer(
       ServerSocket listener,
@@ -77,6 +81,12 @@ public final class NbdServer implements Closeable {
 
   public InetSocketAddress getAddress() {
     return (InetSocketAddress) listener.getLocalSocketAddress();
+  }
+
+  /** Applies to later connections. */
+  @VisibleForTesting
+  void setContendedStallTimeout(Duration timeout) {
+    contendedStallTimeout = timeout;
   }
 
   public int getConnectionCount() {
@@ -125,7 +135,14 @@ public final class NbdServer implements Closeable {
               RefusalReason.CONNECTION_LIMIT,
               "the heap size permits " + maxCount + " connections");
         } else if (!listener.isClosed()) {
-          new NbdConnection(transport, access, authenticator, sessions, budget, refusals)
+          new NbdConnection(
+                  transport,
+                  access,
+                  authenticator,
+                  sessions,
+                  budget,
+                  refusals,
+                  contendedStallTimeout)
               .serveClient();
         }
       } finally {

@@ -43,12 +43,12 @@ class NbdMemoryTest extends AbstractNbdTest {
     for (int index = 0; index < READ_COUNT; index++) {
       volume.write(TestVolume.createWrite((long) index * READ_BYTES, READ_BYTES, index + 1));
     }
+    // The transfer must get its memory without any reader being disconnected.
+    server.setContendedStallTimeout(Duration.ofMinutes(10));
     List<Socket> clients = startReaders("i");
 
     transferLongestPayload();
 
-    // All resume at once. One that stays paused while the others exhaust the memory is
-    // disconnected.
     ParallelTasks.runAll(clients, CLIENT_COUNT, NbdMemoryTest::receiveAllReplies);
   }
 

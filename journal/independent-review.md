@@ -363,6 +363,9 @@ The suite ran beside the promise check. Each failure was a race in the test; the
 | Test | Race | Change, with the same assertions |
 |---|---|---|
 | `PartitionedNamespaceTest` | The gateway's last heartbeat outlived the members', so the declaration failed at its later check, with another message | It waits for that heartbeat to expire |
-| `ReplicaUnlinkTest` | A deferred flush after the report changed the files, which rightly needs a second read | The replica is flushed before the move |
-| `FeedFaultTest` | A create was refused while an erased member was still a learner | The tests' create repeats after that refusal only |
-| `NbdMemoryTest` | Paused readers reached the 5 s after which contention disconnects them | That timeout is 10 minutes in this case, so the transfer can no longer get its memory from a disconnection. Another case tests the timeout |
+| `ReplicaUnlinkTest` | The files' stamp changed after the report, which needs a second read: a late flush, or the unlink of a payload that shares a pack's inode | The log is truncated before the move |
+| `FeedFaultTest` | A create was refused just after an erased member had become a voter, probably from the directory's older heartbeats | It waits until a create is accepted. The brief refusal remains |
+| `NbdMemoryTest` | Paused readers reached the 5 s after which contention disconnects them | It is split. One case has the default timeout and no long transfer; the other checks every reply, with a timeout of 10 minutes |
+
+A reviewer rejected two first versions as weaker: a retry in every test's create, and the longer timeout without the other case. Left from that review: a lagging gateway still
+exports a purged volume whose name is unused, and all reads of it fail. Without the directory, a read-only attach with a token for all resources takes 5 s.

@@ -19,7 +19,6 @@ import dev.mover.faults.recovery.TestResource.Kind;
 import dev.mover.runtime.config.Settings;
 import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
-import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -111,25 +110,10 @@ abstract class RecoveryTestBase {
   /** Creates a resource in {@code namespace} with a first write of {@code sizeBytes}. */
   TestResource createResource(Kind kind, TestGroup namespace, int sizeBytes) throws IOException {
     String name = "test/" + UUID.randomUUID();
-    Map<String, Object> fields = new HashMap<>(Map.of("name", name, "namespace", namespace.name()));
-    if (kind == Kind.VOLUME) {
-      fields.put("sizeBytes", TestVolume.SIZE_BYTES);
-    }
-    // A member that has returned with an empty disk is ready before it votes again.
-    waitUntil(
-        namespace.name() + " has all its replicas",
-        () -> {
-          HttpResponse<String> response = gateway.tryPostJson(kind.apiPath, fields);
-          if (response.body().contains("`node add ")) {
-            return false;
-          }
-          assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
-          return true;
-        });
     TestResource resource =
         switch (kind) {
-          case REPOSITORY -> new TestRepository(gateway, directory, name);
-          case VOLUME -> new TestVolume(gateway, name);
+          case REPOSITORY -> new TestRepository(gateway, directory, name, namespace.name());
+          case VOLUME -> new TestVolume(gateway, name, namespace.name());
         };
     resource.writeData(sizeBytes);
     return resource;

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Pushes each commit to a new branch with stock git. Thread-safe. */
@@ -27,9 +28,10 @@ final class TestRepository implements TestResource {
   private final List<String> acknowledgedRefs = new ArrayList<>();
   private int pushCount;
 
-  TestRepository(GatewayClient gateway, Path directory, String name) {
+  TestRepository(GatewayClient gateway, Path directory, String name, String namespace) {
     this.name = name;
     this.directory = directory;
+    gateway.postJson("/repositories", Map.of("name", name, "namespace", namespace));
     url = gateway.getRepositoryUrl(name);
     git = GitClient.initRepository(directory, url);
     git.runGit("config", "core.compression", "0");

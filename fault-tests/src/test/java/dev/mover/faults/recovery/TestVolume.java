@@ -15,7 +15,7 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** Writes each extent after the previous one, over one NBD connection each. Thread-safe. */
 final class TestVolume implements TestResource {
-  static final long SIZE_BYTES = 1 << 30;
+  private static final long SIZE_BYTES = 1 << 30;
   private static final long FOREIGN_OFFSET = SIZE_BYTES - 1;
   private static final int MAX_EXTENT_BYTES = 4 << 20;
 
@@ -24,8 +24,10 @@ final class TestVolume implements TestResource {
   private final Map<Long, byte[]> acknowledgedExtents = new TreeMap<>();
   private long nextOffset;
 
-  TestVolume(GatewayClient gateway, String name) {
+  TestVolume(GatewayClient gateway, String name, String namespace) {
     this.name = name;
+    gateway.postJson(
+        "/volumes", Map.of("name", name, "namespace", namespace, "sizeBytes", SIZE_BYTES));
     uri = URI.create(gateway.attachVolume(name).nbdUri());
   }
 

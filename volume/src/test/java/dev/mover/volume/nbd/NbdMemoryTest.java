@@ -43,13 +43,22 @@ class NbdMemoryTest extends AbstractNbdTest {
     for (int index = 0; index < READ_COUNT; index++) {
       volume.write(TestVolume.createWrite((long) index * READ_BYTES, READ_BYTES, index + 1));
     }
-    // The transfer must get its memory without any reader being disconnected.
+    // On a slow host, the transfers outlast the default.
     server.setContendedStallTimeout(Duration.ofMinutes(10));
     List<Socket> clients = startReaders("i");
 
     transferLongestPayload();
 
     ParallelTasks.runAll(clients, CLIENT_COUNT, NbdMemoryTest::receiveAllReplies);
+  }
+
+  @Test
+  void pausedReadersYieldTheirMemoryBeforeTheDefaultStallTimeout() throws IOException {
+    var _ = startReaders("i");
+
+    waitUntil(() -> !PayloadMemory.isScarce(budget));
+
+    assertThat(server.getRefusalCount(RefusalReason.STALLED)).isZero();
   }
 
   private static void receiveAllReplies(Socket client) throws IOException {

@@ -45,7 +45,7 @@ class NbdMemoryTest extends AbstractNbdTest {
     }
     // On a slow host, the transfers outlast the default.
     server.setContendedStallTimeout(Duration.ofMinutes(10));
-    List<Socket> clients = startReaders("i");
+    List<Socket> clients = startReaders("i", READ_COUNT);
 
     transferLongestPayload();
 
@@ -54,7 +54,7 @@ class NbdMemoryTest extends AbstractNbdTest {
 
   @Test
   void pausedReadersYieldTheirMemoryBeforeTheDefaultStallTimeout() throws IOException {
-    var _ = startReaders("i");
+    var _ = startReaders("i", /* readCount= */ 20);
 
     waitUntil(() -> !PayloadMemory.isScarce(budget));
 
@@ -76,7 +76,7 @@ class NbdMemoryTest extends AbstractNbdTest {
 
   @Test
   void unavailableNamespaceHoldsOnlyItsShare() throws IOException {
-    var _ = startReaders(FakeResourceAccess.UNAVAILABLE_NAMESPACE);
+    var _ = startReaders(FakeResourceAccess.UNAVAILABLE_NAMESPACE, READ_COUNT);
     // Two connections can fill their windows before the namespace's share is exhausted.
     waitUntil(() -> budget.getWaiterCount(MemoryPool.NBD_PAYLOADS) >= CLIENT_COUNT - 2);
 
@@ -117,14 +117,14 @@ class NbdMemoryTest extends AbstractNbdTest {
   }
 
   /** Returns clients of different volumes in {@code namespace}, once they exhaust its share. */
-  private List<Socket> startReaders(String namespace) throws IOException {
+  private List<Socket> startReaders(String namespace, int readCount) throws IOException {
     List<Socket> clients = new ArrayList<>();
     for (int index = 0; index < CLIENT_COUNT; index++) {
       exports.put("reader" + index, new NbdExport(namespace + index, 0, SIZE_BYTES, true));
       clients.add(connectLegacyClient("reader" + index));
     }
     for (Socket client : clients) {
-      sendReads(client, READ_COUNT);
+      sendReads(client, readCount);
     }
     waitUntil(() -> PayloadMemory.isExhausted(budget));
     return clients;

@@ -132,9 +132,21 @@ public final class ResourceWriteRoutes {
             .setResourceId(resource.getId())
             .setClosed(copy.getAttributes().getClosed())
             .setVersion(copy.getVersion());
-    return ResourceView.from(
-        DirectoryCalls.executeOrThrow(directory, request.createCommand().setSetClosed(hint))
-            .getResource());
+    try {
+      return ResourceView.from(
+          DirectoryCalls.executeOrThrow(directory, request.createCommand().setSetClosed(hint))
+              .getResource());
+    } catch (IOException e) {
+      throw createUnrecordedError(formatCloseAction(kind, closed), resource, e);
+    }
+  }
+
+  /** A refusal would tell the client that nothing has changed, but storage has the write. */
+  private static HttpError createUnrecordedError(
+      String action, ResourceRoute resource, IOException cause) {
+    return HttpError.unavailable(
+        "%s of '%s' has taken effect, but the directory has not recorded it; repeat the request: %s"
+            .formatted(action, resource.getName(), cause.getMessage()));
   }
 
   private static String formatCloseAction(ResourceKind kind, boolean closed) {
@@ -174,12 +186,16 @@ public final class ResourceWriteRoutes {
           "the namespace of volume '%s' runs an older version, which cannot tell whether it was in use, so it was attached again but nothing was imported; pass --force to replace its data"
               .formatted(volume.getName()));
     }
-    DirectoryCalls.recordEvent(
-        directory,
-        request,
-        isFirstAttachment ? "volume.import" : "volume.overwrite",
-        volume.getName(),
-        isForced ? "forced" : "");
+    try {
+      DirectoryCalls.recordEvent(
+          directory,
+          request,
+          isFirstAttachment ? "volume.import" : "volume.overwrite",
+          volume.getName(),
+          isForced ? "forced" : "");
+    } catch (IOException e) {
+      throw createUnrecordedError("volume.attach", volume, e);
+    }
     return createExport(request, volume.getId(), Scope.WRITE, attachment);
   }
 

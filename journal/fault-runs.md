@@ -234,3 +234,22 @@ Each random run injected all 24 kinds of fault, checked the feed, and had no vio
 returned an export whose reads failed. That gateway's cache still held the former owner. Git's advertisement already asked the directory after such a refusal, but nothing else did.
 The API's writes now do, also if the former owner was of another kind. A read-only attach and a drain of named resources, which could have moved a renamed repository, ask the directory first. A fetch whose advertisement came from another gateway gets 503 instead of 404.
 A push is still refused for its refs, and succeeds when repeated.
+
+## A refused delete that took effect
+
+With seed 2201, `81f03879` passed the simulator and two random runs, and failed the third. While the directory was erased, three deletes were answered with 409, but storage had applied the first,
+and the sweep then purged the repository. The refusal came from the directory's record of the delete, which follows the write. A failure after the write is now a 503 that says that it has taken effect.
+
+## The check at `9de69967` did not pass
+
+Its steps ran concurrently and beside `bin/test`, at a load average of up to 217. All 10,000 simulator seeds and the rolling upgrade passed.
+
+| Run | Faults | Acknowledged ref writes; block writes | Violations |
+|---|---|---|---|
+| Plain, seed 2201 | 105 | 4,190; 3,988 | **Two of RECOVERY** |
+| TLS | 161 | 9,790; 8,098 | None |
+| Large drains | 185 | 47,702; 37,460 | None |
+
+In the first, REPLACE_NODE stopped one member, and a second later KILL hit the leader, before the membership had changed. The restarted leader waited for the stopped member, which is
+[the recovery barrier's stated limit](recovery-barrier.md), and a directory rebuild then timed out, presumably for lack of that namespace. The run reported no wrong answer, but did not reach its final read-back.
+Not fixed: the injector must either keep the group to itself until a replacement ends, or recover it as an operator would.

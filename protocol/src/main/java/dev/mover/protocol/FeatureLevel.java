@@ -10,8 +10,11 @@ public final class FeatureLevel {
   /** Version 0.1.0, which reports no level. */
   public static final int BASELINE = 1;
 
+  /** The entries, fields and calls that version 0.3.0 adds. Version 0.2.0 reports level 2. */
+  public static final int RELEASE_0_3 = 3;
+
   /** The highest level that this build supports. */
-  public static final int CURRENT = 2;
+  public static final int CURRENT = RELEASE_0_3;
 
   private FeatureLevel() {}
 

@@ -18,6 +18,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -188,6 +189,26 @@ public final class DurableFiles {
             return super.postVisitDirectory(directory, failure);
           }
         });
+  }
+
+  /** Unlike {@link Files#exists}, throws if the file system cannot tell, as after {@code EIO}. */
+  public static boolean exists(Path path, LinkOption... options) throws IOException {
+    return findAttributes(path, options).isPresent();
+  }
+
+  /** Unlike {@link Files#isDirectory}, throws if the file system cannot tell. */
+  public static boolean isDirectory(Path path, LinkOption... options) throws IOException {
+    return findAttributes(path, options).filter(BasicFileAttributes::isDirectory).isPresent();
+  }
+
+  /** Returns empty only if {@code path} does not exist. */
+  public static Optional<BasicFileAttributes> findAttributes(Path path, LinkOption... options)
+      throws IOException {
+    try {
+      return Optional.of(Files.readAttributes(path, BasicFileAttributes.class, options));
+    } catch (NoSuchFileException e) {
+      return Optional.empty();
+    }
   }
 
   /** Returns the absolute parent directory of {@code path}, which must not be the root. */

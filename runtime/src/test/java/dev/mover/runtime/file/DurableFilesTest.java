@@ -16,6 +16,20 @@ final class DurableFilesTest {
   @TempDir Path directory;
 
   @Test
+  void existsDistinguishesAbsenceFromFailure(@TempDir Path root) throws IOException {
+    Path file = Files.createFile(root.resolve("file"));
+    Path loop = Files.createSymbolicLink(root.resolve("loop"), root.resolve("loop"));
+
+    assertThat(DurableFiles.exists(file)).isTrue();
+    assertThat(DurableFiles.exists(root.resolve("absent"))).isFalse();
+    assertThat(DurableFiles.exists(file.resolve("child"))).isFalse();
+    assertThat(DurableFiles.isDirectory(root)).isTrue();
+    assertThat(DurableFiles.isDirectory(file)).isFalse();
+    assertThatThrownBy(() -> DurableFiles.exists(loop)).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> DurableFiles.isDirectory(loop)).isInstanceOf(IOException.class);
+  }
+
+  @Test
   void replaceLeavesOneOwnerOnlyFile() throws IOException {
     Path file = Files.writeString(directory.resolve("file"), "previous content");
     DurableFiles.replace(file, new byte[] {1});

@@ -1,5 +1,6 @@
 package dev.mover.git.store;
 
+import dev.mover.git.pack.io.BlockChecksums;
 import dev.mover.git.pack.io.ByteSource;
 import dev.mover.git.proto.FileChecksums;
 import dev.mover.storage.spi.CorruptCopyException;
@@ -92,19 +93,21 @@ record ChunkedFile(String name, FileChecksums checksums, ByteSource content) {
     return checksums.getSizeBytes();
   }
 
-  /** Returns whether {@code content} is readable and matches every checksum. */
-  boolean isIntact() {
+  /**
+   * Verifies {@code content}, and returns a source that yields only the bytes that were verified. A
+   * later read from the device, the page cache or the block cache may otherwise return others.
+   */
+  ByteSource openVerifiedContent() throws IOException {
+    BlockChecksums blockChecksums = new BlockChecksums();
     content.retain();
     try {
       for (Chunk chunk : getChunks()) {
-        chunk.copyTo(OutputStream.nullOutputStream());
+        chunk.copyTo(blockChecksums);
       }
-      return true;
-    } catch (IOException e) {
-      return false;
     } finally {
       content.release();
     }
+    return content.withChecksums(blockChecksums);
   }
 
   List<Chunk> getChunks() {

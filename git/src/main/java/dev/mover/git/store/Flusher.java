@@ -208,7 +208,7 @@ final class Flusher {
 
   private void mergePacks(List<StoredPack> inputs) throws IOException {
     packs.verifyChecksums(inputs, 1);
-    StoredPack merged = packs.writeMergedPack(Lists.transform(inputs, StoredPack::pack));
+    StoredPack merged = packs.writeMergedPack(StoredPack.openVerifiedPacks(inputs));
     PackMerge merge = new PackMerge(List.of(merged), inputs, 0);
     // The commit repeats this fsync, but then holds fileLock only briefly.
     DurableFiles.sync(Lists.transform(merged.getFiles(), packs::getPath));

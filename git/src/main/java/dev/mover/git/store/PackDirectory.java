@@ -81,7 +81,7 @@ final class PackDirectory {
     return pack;
   }
 
-  /** Writes a pack with all objects of the inputs. The caller has verified their checksums. */
+  /** Writes a pack with all objects of the inputs. See {@link StoredPack#openVerifiedPacks}. */
   StoredPack writeMergedPack(List<Pack> inputs) throws IOException {
     String id = RandomIds.generateId();
     Path dataFile = directory.resolve(StoredPack.getDataFileName(id));

@@ -1,6 +1,5 @@
 package dev.mover.git.store;
 
-import com.google.common.collect.Lists;
 import dev.mover.git.pack.Pack;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -28,11 +27,13 @@ record PackMerge(List<StoredPack> merged, List<StoredPack> replaced, int replace
   static PackMerge mergeUnflushedPacks(
       RepositoryState state, List<StoredPack> smallPacks, MergedPackWriter writer)
       throws IOException {
-    List<StoredPack> replaced =
-        PackDirectory.listFiles(smallPacks).stream().allMatch(ChunkedFile::isIntact)
-            ? smallPacks
-            : List.of();
-    List<Pack> inputs = new ArrayList<>(Lists.transform(replaced, StoredPack::pack));
+    List<StoredPack> replaced = smallPacks;
+    List<Pack> inputs = new ArrayList<>();
+    try {
+      inputs.addAll(StoredPack.openVerifiedPacks(smallPacks));
+    } catch (IOException e) {
+      replaced = List.of();
+    }
     inputs.addAll(state.listMemoryPacks());
     return inputs.isEmpty()
         ? NONE

@@ -9,6 +9,7 @@ import dev.mover.git.proto.PackRecord;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A pack with a git index, and the checksums of both files. */
@@ -43,6 +44,22 @@ record StoredPack(PackRecord record, Pack pack) {
         .setData(data)
         .setIndex(index)
         .build();
+  }
+
+  /**
+   * Returns {@code packs} as the inputs of a merge, which gives whatever it reads a valid checksum.
+   * See {@link ChunkedFile#openVerifiedContent}.
+   */
+  static List<Pack> openVerifiedPacks(List<StoredPack> packs) throws IOException {
+    List<Pack> verifiedPacks = new ArrayList<>();
+    for (StoredPack pack : packs) {
+      verifiedPacks.add(
+          Pack.withGitIndex(
+              pack.getFiles().getFirst().openVerifiedContent(),
+              pack.getFiles().getLast().openVerifiedContent(),
+              pack.record.getObjectCount()));
+    }
+    return verifiedPacks;
   }
 
   /** Returns the pack file, then the index. Git ignores a pack until its index exists. */

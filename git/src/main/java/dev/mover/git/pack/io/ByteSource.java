@@ -1,6 +1,9 @@
 package dev.mover.git.pack.io;
 
+import static dev.mover.git.pack.io.BlockCache.BLOCK_BYTES;
+
 import com.google.common.base.Preconditions;
+import com.google.common.primitives.ImmutableIntArray;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
 import java.io.IOException;
@@ -12,6 +15,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +34,11 @@ public final class ByteSource {
   private final boolean clientInput;
   private @Nullable FileChannel channel;
   private int userCount;
+
+  /** Set once, before a source that {@link #withChecksums} creates is shared. */
+  private @Nullable Verification verification;
+
+  private record Verification(ByteSource origin, ImmutableIntArray blockChecksums) {}
 
   private ByteSource(
       byte @Nullable [] array, @Nullable Path path, long sizeBytes, boolean clientInput) {
@@ -61,6 +70,17 @@ public final class ByteSource {
     return new ByteSource(array, path, prefixBytes, true);
   }
 
+  /**
+   * Returns the same file as a source that shares no cached block with this one, and whose reads
+   * throw {@link CorruptCopyException} unless they match {@code checksums}. It reads through this
+   * source's descriptor, so retaining it retains this source.
+   */
+  public ByteSource withChecksums(BlockChecksums checksums) {
+    ByteSource source = wrapFile(Objects.requireNonNull(path), sizeBytes);
+    source.verification = new Verification(this, checksums.finish());
+    return source;
+  }
+
   public long getSizeBytes() {
     return sizeBytes;
   }
@@ -72,10 +92,16 @@ public final class ByteSource {
 
   /** Allows reads until the matching {@link #release}. */
   public synchronized void retain() {
+    if (verification != null) {
+      verification.origin().retain();
+    }
     userCount++;
   }
 
   public synchronized void release() {
+    if (verification != null) {
+      verification.origin().release();
+    }
     if (--userCount == 0 && channel != null) {
       try {
         channel.close();
@@ -106,6 +132,10 @@ public final class ByteSource {
       System.arraycopy(array, (int) position, target, 0, length);
       return;
     }
+    if (verification != null) {
+      readVerifiedBlocks(verification, position, target, length);
+      return;
+    }
     FileChannel file = getChannel();
     ByteBuffer buffer = ByteBuffer.wrap(target, 0, length);
     while (buffer.hasRemaining()) {
@@ -128,6 +158,23 @@ public final class ByteSource {
     return clientInput
         ? new InvalidRequestException("malformed pack: " + problem)
         : new CorruptCopyException((path == null ? "unflushed pack" : path) + ": " + problem);
+  }
+
+  private void readVerifiedBlocks(Verification expected, long position, byte[] target, int length)
+      throws IOException {
+    long start = position - position % BLOCK_BYTES;
+    long end = Math.min(sizeBytes, Math.ceilDiv(position + length, BLOCK_BYTES) * BLOCK_BYTES);
+    byte[] blocks = new byte[(int) (end - start)];
+    expected.origin().readFully(start, blocks, blocks.length);
+    for (int offset = 0; offset < blocks.length; offset += BLOCK_BYTES) {
+      CRC32C checksum = new CRC32C();
+      checksum.update(blocks, offset, Math.min(BLOCK_BYTES, blocks.length - offset));
+      if ((int) checksum.getValue()
+          != expected.blockChecksums().get((int) ((start + offset) / BLOCK_BYTES))) {
+        throw createFormatError("checksum mismatch in the block at offset " + (start + offset));
+      }
+    }
+    System.arraycopy(blocks, (int) (position - start), target, 0, length);
   }
 
   private static int readFile(FileChannel file, ByteBuffer buffer, long position)

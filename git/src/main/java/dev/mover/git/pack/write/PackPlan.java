@@ -34,7 +34,11 @@ public final class PackPlan {
     Builder(ObjectReader reader, List<Pack> sourcePacks, int objectCount) {
       this.reader = reader;
       packs = new ArrayList<>(sourcePacks);
-      packs.sort(Comparator.comparingLong(pack -> pack.getData().getId()));
+      // Members with equal packs must send equal bytes. Packs in memory are created in log order.
+      packs.sort(
+          Comparator.comparing(
+                  (Pack pack) -> reader.getPacks().indexOf(pack), Integer::compareUnsigned)
+              .thenComparingLong(pack -> pack.getData().getId()));
       packs.forEach(pack -> packIndexes.put(pack, packIndexes.size()));
       keys = new long[objectCount];
     }

@@ -28,6 +28,7 @@ final class ReplicaVerifier {
   private final NavigableSet<ChunkRange> mismatches =
       new TreeSet<>(Comparator.comparingLong(ChunkRange::start));
 
+  private final BitSet nonZeroGroups = new BitSet();
   private long mismatchedChunkCount;
   private boolean reloadsHashes;
 
@@ -77,6 +78,7 @@ final class ReplicaVerifier {
                   "%s: the digest at version %d is %s, expected %s"
                       .formatted(files.getDirectory(), state.version(), actual, state.digest()));
             }
+            files.addNonZeroGroups(nonZeroGroups);
             return actual;
           });
     }
@@ -85,7 +87,12 @@ final class ReplicaVerifier {
   /** Reads {@code pages} into {@code pageSums} and returns the total of the map. */
   private Digest updatePageSums(BitSet pages, Map<Integer, Digest> pageSums) throws IOException {
     for (int pageIndex : pages.stream().toArray()) {
-      pageSums.put(pageIndex, Digest.fromHashes(files.readSumPage(pageIndex)));
+      byte[] page = files.readSumPage(pageIndex);
+      pageSums.put(pageIndex, Digest.fromHashes(page));
+      for (int index = 0; index < VolumeFiles.SUMS_PER_PAGE; index++) {
+        nonZeroGroups.set(
+            pageIndex * VolumeFiles.SUMS_PER_PAGE + index, ChunkHashes.isAllocated(page, index));
+      }
     }
     return pageSums.values().stream().reduce(Digest.EMPTY, Digest::plus);
   }

@@ -86,6 +86,11 @@ final class VolumeCopyStore implements CopyStore {
   }
 
   @Override
+  public long getHeapBytes() {
+    return files.getHeapBytes();
+  }
+
+  @Override
   public void apply(Change change, PayloadFiles payloads) throws IOException {
     long version = change.getReceipt().getVersion();
     long expectedVersion = replica.getState().version() + 1;

@@ -51,6 +51,12 @@ final class VolumeFiles implements Closeable {
   private final SparseFile sums;
   private final BackgroundWriter writer;
 
+  /**
+   * Groups that are known to have a non-zero sum. A truncated or deallocated part of the files
+   * reads as a consistent empty group, so only this tells it from one. Guarded by itself.
+   */
+  private final BitSet nonZeroGroups;
+
   /** Opens the files. With {@code Mode.CREATE}, it also creates them and corrects their sizes. */
   VolumeFiles(Path directory, VolumeGeometry geometry, ChunkHasher hasher, SparseFile.Mode mode)
       throws IOException {
@@ -62,7 +68,7 @@ final class VolumeFiles implements Closeable {
       VolumeGeometry geometry,
       ChunkHasher hasher,
       SparseFile.Mode mode,
-      @Nullable BackgroundWriter sharedWriter)
+      @Nullable VolumeFiles original)
       throws IOException {
     this.directory = directory;
     this.geometry = geometry;
@@ -78,7 +84,8 @@ final class VolumeFiles implements Closeable {
       openFiles.forEach(SparseFile::close);
       throw e;
     }
-    writer = sharedWriter != null ? sharedWriter : new BackgroundWriter(data);
+    writer = original != null ? original.writer : new BackgroundWriter(data);
+    nonZeroGroups = original != null ? original.nonZeroGroups : new BitSet();
   }
 
   Path getDirectory() {
@@ -95,7 +102,7 @@ final class VolumeFiles implements Closeable {
 
   /** Opens the files again, which detects one that was deleted or replaced. */
   VolumeFiles reopenReadOnly() throws IOException {
-    return new VolumeFiles(directory, geometry, hasher, SparseFile.Mode.READ_ONLY, writer);
+    return new VolumeFiles(directory, geometry, hasher, SparseFile.Mode.READ_ONLY, this);
   }
 
   /** Reads a group whose hashes may not match its sum. Nothing is verified. */
@@ -140,7 +147,25 @@ final class VolumeFiles implements Closeable {
           "%s: the hashes of %s do not match their sum"
               .formatted(directory, ChunkRange.ofGroup(group, geometry)));
     }
+    if (expectedSum.equals(Digest.EMPTY) && isKnownNonZero(group)) {
+      throw new CorruptCopyException(
+          "%s: the hashes and the sum of %s are missing"
+              .formatted(directory, ChunkRange.ofGroup(group, geometry)));
+    }
     return page;
+  }
+
+  /** Records groups whose non-zero sums have been checked against the digest. */
+  void addNonZeroGroups(BitSet groups) {
+    synchronized (nonZeroGroups) {
+      nonZeroGroups.or(groups);
+    }
+  }
+
+  long getHeapBytes() {
+    synchronized (nonZeroGroups) {
+      return nonZeroGroups.size() / Byte.SIZE;
+    }
   }
 
   byte[] readSumPage(int pageIndex) throws IOException {
@@ -179,7 +204,11 @@ final class VolumeFiles implements Closeable {
   int findNextGroup(int group) throws IOException {
     long nextWithHashes = hashes.findData((long) group * PAGE_BYTES) / PAGE_BYTES;
     long nextWithSum = sums.findData((long) group * HASH_BYTES) / HASH_BYTES;
-    return (int) Math.min(Math.min(nextWithHashes, nextWithSum), geometry.getGroupCount());
+    int next = (int) Math.min(Math.min(nextWithHashes, nextWithSum), geometry.getGroupCount());
+    synchronized (nonZeroGroups) {
+      int nextKnown = nonZeroGroups.nextSetBit(group);
+      return nextKnown < 0 ? next : Math.min(next, nextKnown);
+    }
   }
 
   /** Makes the next reads of the sums see the device's content. */
@@ -261,7 +290,9 @@ final class VolumeFiles implements Closeable {
   /** Writes a group's sum, and frees its page of hashes if the group is empty. */
   void writeSum(GroupSum sum) throws IOException {
     long group = sum.getGroup();
-    if (ChunkHashes.isAllocated(sum.getSum().toByteArray(), 0)) {
+    boolean isNonZero = ChunkHashes.isAllocated(sum.getSum().toByteArray(), 0);
+    setNonZero(group, group + 1, isNonZero);
+    if (isNonZero) {
       sums.write(group * HASH_BYTES, sum.getSum());
     } else {
       clearUnits(sums, group, group + 1, HASH_BYTES);
@@ -299,6 +330,7 @@ final class VolumeFiles implements Closeable {
   void recomputeHashes() throws IOException {
     hashes.clearRange(0, hashes.getSizeBytes());
     sums.clearRange(0, sums.getSizeBytes());
+    setNonZero(0, geometry.getGroupCount(), false);
     BulkTasks.runAll(findOccupiedGroups().stream().iterator(), this::recomputeGroupHashes);
   }
 
@@ -322,10 +354,24 @@ final class VolumeFiles implements Closeable {
     ChunkRange range = ChunkRange.ofRun(run);
     if (run.getData().isEmpty()) {
       clearUnits(hashes, range.start(), range.end(), HASH_BYTES);
-      clearUnits(
-          sums, Math.ceilDiv(range.start(), GROUP_CHUNKS), range.end() / GROUP_CHUNKS, HASH_BYTES);
+      long startGroup = Math.ceilDiv(range.start(), GROUP_CHUNKS);
+      long endGroup = Math.max(startGroup, range.end() / GROUP_CHUNKS);
+      clearUnits(sums, startGroup, endGroup, HASH_BYTES);
+      setNonZero(startGroup, endGroup, false);
     } else {
       hashes.write(range.start() * HASH_BYTES, run.getHashes());
+    }
+  }
+
+  private boolean isKnownNonZero(int group) {
+    synchronized (nonZeroGroups) {
+      return nonZeroGroups.get(group);
+    }
+  }
+
+  private void setNonZero(long startGroup, long endGroup, boolean isNonZero) {
+    synchronized (nonZeroGroups) {
+      nonZeroGroups.set(Math.toIntExact(startGroup), Math.toIntExact(endGroup), isNonZero);
     }
   }
 

@@ -26,6 +26,7 @@ import dev.mover.volume.TemporaryDirectoryTest;
 import dev.mover.volume.TestCommands;
 import dev.mover.volume.TestVolume;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,6 +81,41 @@ class VolumeCopyStoreTest extends TemporaryDirectoryTest {
       }
       model.assertMatches(volume);
     }
+  }
+
+  /** A later write at a higher offset extends a truncated file again. */
+  @Property
+  void truncatedFilesOfAnOpenReplicaAreNeverServedAsZeros(
+      @ForAll boolean isReopened, @ForAll boolean isExtended) throws IOException {
+    try (TestVolume volume = TestVolume.create(directory, SIZE_BYTES)) {
+      volume.write(createWrite(GROUP_BYTES, CHUNK_BYTES, 1));
+      volume.getStore().flush();
+      if (!isReopened) {
+        assertTruncationIsDetected(volume, isExtended);
+        return;
+      }
+    }
+    try (TestVolume volume = TestVolume.open(directory, SIZE_BYTES)) {
+      assertThat(volume.read(0, CHUNK_BYTES)).containsOnly(0);
+      assertTruncationIsDetected(volume, isExtended);
+    }
+  }
+
+  private void assertTruncationIsDetected(TestVolume volume, boolean isExtended)
+      throws IOException {
+    for (String name : SPARSE_FILES) {
+      try (RandomAccessFile file = new RandomAccessFile(directory.resolve(name).toFile(), "rw")) {
+        long sizeBytes = file.length();
+        file.setLength(0);
+        file.setLength(isExtended ? sizeBytes : 0);
+      }
+    }
+    assertThatThrownBy(() -> volume.readExtents(0, SIZE_BYTES))
+        .isInstanceOf(CorruptCopyException.class);
+    assertThatThrownBy(() -> volume.read(GROUP_BYTES, CHUNK_BYTES))
+        .isInstanceOf(CorruptCopyException.class);
+    assertThatThrownBy(() -> volume.write(BlockWrite.ofZeros(0, 3 * GROUP_BYTES)))
+        .isInstanceOf(CorruptCopyException.class);
   }
 
   @Example

@@ -6,8 +6,10 @@ import static dev.mover.volume.VolumeGeometry.GROUP_CHUNKS;
 import static dev.mover.volume.store.ChunkHashes.PAGE_BYTES;
 
 import com.google.common.hash.Hasher;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.mover.protocol.DivergedEntry;
+import dev.mover.runtime.file.DurableFiles;
 import dev.mover.storage.spi.DivergedReplica;
 import dev.mover.volume.VolumeGeometry;
 import dev.mover.volume.file.SparseFile;
@@ -18,13 +20,15 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a replica's raw image, whatever its size, at a cost proportional to its allocated bytes.
  *
  * <p>The chunks that {@link OverwrittenChunks} saved appear in place of the writes that replaced
- * them, which the current copy holds.
+ * them, which the current copy holds. A chunk that was modified more than once appears with its
+ * newest modification, and the listing reports the others as a problem.
  *
  * <p>An export is the image's size (0 if there is no image), then an offset, a length and the bytes
  * of each group that is not all zeros, then the offset -1.
@@ -38,13 +42,33 @@ record DivergedVolume(Path directory, VolumeGeometry geometry, ChunkHasher chunk
     void acceptGroup(long offset, byte[] data) throws IOException;
   }
 
-  /** A file with the {@code savedChunks}, if any, in place of its own. */
-  private record Image(SparseFile file, @Nullable OverwrittenChunks savedChunks) {
+  /** The saved chunks of a replica, and the hashes of what the log wrote in their place. */
+  private record Overlay(OverwrittenChunks chunks, SparseFile hashes, ChunkHasher hasher) {
+    /** Replaces each chunk of the group {@code data} that has no newer modification. */
+    void applyTo(long offset, byte[] data) throws IOException {
+      List<OverwrittenChunks.Entry> entries =
+          chunks.findEntries(ChunkRange.ofBytes(offset, offset + GROUP_BYTES));
+      if (entries.isEmpty()) {
+        return;
+      }
+      byte[] expected = readPadded(hashes, offset / GROUP_BYTES * PAGE_BYTES, PAGE_BYTES);
+      byte[] actual = hasher.computeHashes(offset / CHUNK_BYTES, ByteString.copyFrom(data));
+      for (OverwrittenChunks.Entry entry : entries) {
+        int index = (int) (entry.chunk() - offset / CHUNK_BYTES);
+        if (!ChunkHashes.differsAt(expected, actual, index)) {
+          chunks.readData(entry).copyTo(data, index * CHUNK_BYTES);
+        }
+      }
+    }
+  }
+
+  private record Image(SparseFile file, @Nullable Overlay overlay) {
     long findData(long offset) throws IOException {
       long savedOffset =
-          savedChunks == null
+          overlay == null
               ? SparseFile.NO_DATA
-              : savedChunks
+              : overlay
+                  .chunks()
                   .findNextEntry(offset / CHUNK_BYTES)
                   .map(entry -> entry.chunk() * CHUNK_BYTES)
                   .orElse(SparseFile.NO_DATA);
@@ -53,11 +77,8 @@ record DivergedVolume(Path directory, VolumeGeometry geometry, ChunkHasher chunk
 
     byte[] readGroup(long offset) throws IOException {
       byte[] data = readPadded(file, offset, GROUP_BYTES);
-      if (savedChunks != null) {
-        for (OverwrittenChunks.Entry entry :
-            savedChunks.findEntries(ChunkRange.ofBytes(offset, offset + GROUP_BYTES))) {
-          savedChunks.readData(entry).copyTo(data, (int) (entry.chunk() * CHUNK_BYTES - offset));
-        }
+      if (overlay != null) {
+        overlay.applyTo(offset, data);
       }
       return data;
     }
@@ -76,7 +97,10 @@ record DivergedVolume(Path directory, VolumeGeometry geometry, ChunkHasher chunk
   public void listEntries(EntryConsumer consumer) throws IOException {
     try (SparseFile data = openFile(VolumeFiles.DATA_FILE);
         SparseFile hashes = openFile(VolumeFiles.HASH_FILE)) {
-      listModifiedRanges(new Image(data, new OverwrittenChunks(directory)), hashes, consumer);
+      Overlay overlay = createOverlay(hashes);
+      Image image = new Image(data, overlay);
+      listModifiedRanges(image, hashes, consumer);
+      listSupersededChunks(image, overlay.chunks(), consumer);
     } catch (NoSuchFileException e) {
       consumer.acceptEntry(
           DivergedEntry.newBuilder().setProblem(e.getFile() + " is missing").build());
@@ -87,7 +111,7 @@ record DivergedVolume(Path directory, VolumeGeometry geometry, ChunkHasher chunk
   public void exportContent(OutputStream output) throws IOException {
     Path file = directory.resolve(VolumeFiles.DATA_FILE);
     DataOutputStream fields = new DataOutputStream(output);
-    if (!Files.exists(file)) {
+    if (!DurableFiles.exists(file)) {
       fields.writeLong(0);
       return;
     }
@@ -95,9 +119,11 @@ record DivergedVolume(Path directory, VolumeGeometry geometry, ChunkHasher chunk
     long sizeBytes =
         chunkCount > geometry.getChunkCount() ? chunkCount * CHUNK_BYTES : geometry.sizeBytes();
     fields.writeLong(sizeBytes);
-    try (SparseFile input = openFile(VolumeFiles.DATA_FILE)) {
+    boolean hasHashes = DurableFiles.exists(directory.resolve(VolumeFiles.HASH_FILE));
+    try (SparseFile input = openFile(VolumeFiles.DATA_FILE);
+        SparseFile hashes = hasHashes ? openFile(VolumeFiles.HASH_FILE) : null) {
       readNonZeroGroups(
-          new Image(input, new OverwrittenChunks(directory)),
+          new Image(input, hashes == null ? null : createOverlay(hashes)),
           (offset, data) -> {
             int length = (int) Math.min(data.length, sizeBytes - offset);
             fields.writeLong(offset);
@@ -132,6 +158,26 @@ record DivergedVolume(Path directory, VolumeGeometry geometry, ChunkHasher chunk
       }
     }
     reportRange(startChunk, endChunk, consumer);
+  }
+
+  private void listSupersededChunks(Image image, OverwrittenChunks chunks, EntryConsumer consumer)
+      throws IOException {
+    for (OverwrittenChunks.Entry entry : chunks.findEntries(ChunkRange.ALL)) {
+      long offset = entry.chunk() * CHUNK_BYTES;
+      int groupOffset = (int) (offset % GROUP_BYTES);
+      ByteString exported =
+          ByteString.copyFrom(image.readGroup(offset - groupOffset), groupOffset, CHUNK_BYTES);
+      if (!exported.equals(chunks.readData(entry))) {
+        String problem =
+            "the chunk at offset %d was modified again; its content before version %d is only in %s"
+                .formatted(offset, entry.version(), directory.resolve(OverwrittenChunks.FILE_NAME));
+        consumer.acceptEntry(DivergedEntry.newBuilder().setProblem(problem).build());
+      }
+    }
+  }
+
+  private Overlay createOverlay(SparseFile hashes) throws IOException {
+    return new Overlay(new OverwrittenChunks(directory), hashes, chunkHasher);
   }
 
   private static void reportRange(long startChunk, long endChunk, EntryConsumer consumer)

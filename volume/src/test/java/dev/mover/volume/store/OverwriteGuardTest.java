@@ -199,25 +199,57 @@ class OverwriteGuardTest extends TemporaryDirectoryTest {
     }
   }
 
-  private void assertModificationIsRecoverable() throws IOException {
-    DivergedReplica diverged =
-        new VolumeResourceStore()
-            .openDiverged(getFollowerPath(), TestVolume.createSpec(SIZE_BYTES));
+  @Property
+  void newestModificationIsExportedAndAnEarlierOneIsReported(@ForAll boolean isOverwrittenAgain)
+      throws IOException {
+    List<Change> changes = decideChanges(MissedWrite.WHOLE_CHUNK);
+    try (TestVolume follower = createFollower(changes.subList(0, 1))) {
+      modifyFollower();
+      follower.applyChange(changes.get(1));
+      follower.getStore().flush();
+      overwriteBytes(getFollowerPath().resolve("data"), MODIFIED_OFFSET, createBytes(1, 8));
+      if (isOverwrittenAgain) {
+        follower.applyChange(changes.get(2));
+        follower.getStore().flush();
+      }
+    }
+
+    assertThat(exportModifiedBytes()).containsExactly(2, 8, 2);
+    assertThat(listDivergedEntries())
+        .filteredOn(entry -> !entry.getProblem().isEmpty())
+        .singleElement()
+        .satisfies(entry -> assertThat(entry.getProblem()).contains("524288 was modified again"));
+  }
+
+  private DivergedReplica openDivergedFollower() {
+    return new VolumeResourceStore()
+        .openDiverged(getFollowerPath(), TestVolume.createSpec(SIZE_BYTES));
+  }
+
+  private List<DivergedEntry> listDivergedEntries() throws IOException {
     List<DivergedEntry> entries = new ArrayList<>();
-    diverged.listEntries(entries::add);
-    assertThat(entries)
+    openDivergedFollower().listEntries(entries::add);
+    return entries;
+  }
+
+  private void assertModificationIsRecoverable() throws IOException {
+    assertThat(listDivergedEntries())
         .containsExactly(
             DivergedEntry.newBuilder()
                 .setOffsetBytes(GROUP_BYTES)
                 .setLengthBytes(CHUNK_BYTES)
                 .build());
-    ByteBuffer export = ByteBuffer.wrap(TestVolume.encodeBody(diverged::exportContent));
+    assertThat(exportModifiedBytes()).containsExactly(2, 9, 2);
+  }
+
+  private byte[] exportModifiedBytes() throws IOException {
+    ByteBuffer export =
+        ByteBuffer.wrap(TestVolume.encodeBody(openDivergedFollower()::exportContent));
     byte[] image = new byte[(int) export.getLong()];
     for (long offset = export.getLong(); offset >= 0; offset = export.getLong()) {
       export.get(image, (int) offset, export.getInt());
     }
-    assertThat(Arrays.copyOfRange(image, MODIFIED_OFFSET - 1, MODIFIED_OFFSET + 2))
-        .containsExactly(2, 9, 2);
+    return Arrays.copyOfRange(image, MODIFIED_OFFSET - 1, MODIFIED_OFFSET + 2);
   }
 
   private List<Change> decideChanges(MissedWrite missedWrite) throws IOException {

@@ -20,6 +20,7 @@ final class FaultProxy implements Closeable {
   private final Queue<Socket> sockets = new ConcurrentLinkedQueue<>();
   private final CountDownLatch closed = new CountDownLatch(1);
   private volatile boolean frozen;
+  private volatile int targetPort;
 
   FaultProxy(int targetPort) throws IOException {
     this(targetPort, NO_CORRUPTION, NO_CORRUPTION);
@@ -27,12 +28,13 @@ final class FaultProxy implements Closeable {
 
   FaultProxy(int targetPort, long requestCorruptionOffset, long responseCorruptionOffset)
       throws IOException {
+    this.targetPort = targetPort;
     Thread.startVirtualThread(
         () -> {
           try {
             while (true) {
               Socket client = listener.accept();
-              Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort);
+              Socket server = new Socket(InetAddress.getLoopbackAddress(), this.targetPort);
               sockets.addAll(List.of(client, server));
               Thread.startVirtualThread(
                   () -> forwardBytes(client, server, requestCorruptionOffset));
@@ -53,13 +55,19 @@ final class FaultProxy implements Closeable {
     return sockets.size() / 2;
   }
 
+  /** Keeps an address across a server's restart. Another process could take a released port. */
+  void setTargetPort(int targetPort) {
+    this.targetPort = targetPort;
+  }
+
   void freeze() {
     frozen = true;
   }
 
   /** Closes the connections so far, and keeps accepting new ones. */
   void closeConnections() {
-    sockets.forEach(Connection::closeSocket);
+    // The queue's iterator would also reach the connection with which a client reacts.
+    List.copyOf(sockets).forEach(Connection::closeSocket);
   }
 
   private void forwardBytes(Socket source, Socket target, long corruptionOffset) {

@@ -185,14 +185,17 @@ class MultiplexedCallTest extends RpcFixture {
 
   @Test
   void closedConnectionFailsItsCallsAndIsReplaced() throws Exception {
-    String address = server.getAddress();
-    CompletableFuture<?> call = startBlockedCall(address, ONE_HOUR);
-    startedHandlers.acquire();
-    server.close();
-    assertFailure(Status.DISCONNECTED, call);
-    server = startServer(address);
-    registerEcho();
-    assertThat(startEcho(address, ByteString.EMPTY).join().message()).isEqualTo(REQUEST);
+    try (FaultProxy proxy = new FaultProxy(server.getPort())) {
+      String address = proxy.getAddress();
+      CompletableFuture<?> call = startBlockedCall(address, ONE_HOUR);
+      startedHandlers.acquire();
+      server.close();
+      assertFailure(Status.DISCONNECTED, call);
+      server = startServer("127.0.0.1:0");
+      proxy.setTargetPort(server.getPort());
+      registerEcho();
+      assertThat(startEcho(address, ByteString.EMPTY).join().message()).isEqualTo(REQUEST);
+    }
   }
 
   /** A write applies at most once only if a lost reply is reported instead of retried. */

@@ -93,12 +93,14 @@ class RpcFaultTest extends RpcFixture {
 
   @Test
   void stalePooledConnectionIsReplacedBeforeSending() throws Exception {
-    String address = server.getAddress();
-    client.call(address, ECHO, REQUEST, TIMEOUT);
-    server.close();
-    server = startServer(address);
-    Thread.sleep(ConnectionPool.VALIDATION_AGE.multipliedBy(2));
-    assertThat(client.call(address, ECHO, REQUEST, TIMEOUT)).isEqualTo(REQUEST);
+    try (FaultProxy proxy = new FaultProxy(server.getPort())) {
+      client.call(proxy.getAddress(), ECHO, REQUEST, TIMEOUT);
+      server.close();
+      server = startServer("127.0.0.1:0");
+      proxy.setTargetPort(server.getPort());
+      Thread.sleep(ConnectionPool.VALIDATION_AGE.multipliedBy(2));
+      assertThat(client.call(proxy.getAddress(), ECHO, REQUEST, TIMEOUT)).isEqualTo(REQUEST);
+    }
     assertThat(echoedRequests).hasSize(2);
   }
 

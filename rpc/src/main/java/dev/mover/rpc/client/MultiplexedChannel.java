@@ -9,6 +9,7 @@ import dev.mover.rpc.connection.FrameFormat;
 import dev.mover.rpc.connection.FrameQueue;
 import dev.mover.rpc.connection.FrameReader;
 import dev.mover.rpc.connection.FrameType;
+import dev.mover.rpc.connection.Handshake;
 import dev.mover.rpc.connection.MultiplexedFrames;
 import dev.mover.runtime.concurrent.WorkerThreads;
 import java.io.IOException;
@@ -125,7 +126,7 @@ final class MultiplexedChannel {
   private void runConnection() {
     IOException failure = new IOException("the connection's reader ended");
     try (Connection connection =
-        pool.connect(address, System.nanoTime() + ConnectionPool.SILENCE_TIMEOUT.toNanos())) {
+        pool.connect(address, System.nanoTime() + Handshake.TIMEOUT.toNanos())) {
       connection.setDeadlineNanos(
           System.nanoTime() + Connection.toBoundedNanos(ChronoUnit.FOREVER.getDuration()));
       connection.setReadTimeout(TICK);

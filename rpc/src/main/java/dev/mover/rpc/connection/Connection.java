@@ -162,12 +162,8 @@ public final class Connection implements Closeable {
   }
 
   private int readBytes(byte[] target, int offset, int length) throws IOException {
-    long remainingNanos = deadlineNanos - System.nanoTime();
-    if (remainingNanos <= 0) {
-      throw new SocketTimeoutException("deadline exceeded");
-    }
-    socket.setSoTimeout(toSocketTimeoutMillis(Math.min(remainingNanos, readTimeoutNanos)));
-    return input.read(target, offset, length);
+    return TimedReads.readBytes(
+        socket, input, target, offset, length, readTimeoutNanos, deadlineNanos);
   }
 
   /** Writes whole frames. Thread-safe. */

@@ -138,10 +138,9 @@ public final class ConnectionPool implements Closeable {
     int timeoutMillis =
         Connection.toSocketTimeoutMillis(
             Math.min(deadlineNanos - System.nanoTime(), SILENCE_TIMEOUT.toNanos()));
-    Socket socket = new Socket();
+    TimedReads.ClientSocket socket = new TimedReads.ClientSocket(deadlineNanos);
     try {
       socket.connect(target, timeoutMillis);
-      socket.setSoTimeout(timeoutMillis);
       Socket dataSocket = MutualTls.wrapClientSocket(tlsContext, socket, address);
       Connection connection = new Connection(socket, dataSocket, SILENCE_TIMEOUT);
       connections.add(connection);
@@ -149,6 +148,7 @@ public final class ConnectionPool implements Closeable {
         throw new IOException("the RPC client is closed");
       }
       Handshake.runAsClient(dataSocket, secret);
+      socket.finishHandshake();
       return connection;
     } catch (IOException e) {
       Connection.closeSocket(socket);

@@ -8,6 +8,7 @@ import java.net.ProtocolException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.time.Duration;
 
 /**
  * Mutual challenge-response authentication. All messages have a fixed size, so an unauthenticated
@@ -20,6 +21,9 @@ import java.security.SecureRandom;
  * </pre>
  */
 public final class Handshake {
+  /** For the whole exchange. A peer that is silent fails it sooner. */
+  public static final Duration TIMEOUT = Duration.ofSeconds(10);
+
   static final int MAGIC = 0x4d4f5652; // "MOVR"
   static final int WIRE_VERSION = 1;
   public static final int HELLO_BYTES = 40;

@@ -8,7 +8,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.Socket;
-import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLException;
@@ -18,7 +17,6 @@ import org.slf4j.LoggerFactory;
 /** Reads one accepted connection on one thread, which also runs its dedicated calls. */
 final class ServerSession implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ServerSession.class);
-  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
 
   /** A call that has sent less cannot have filled the socket's send buffer. */
   private static final int NONBLOCKING_SEND_BYTES = 4096;
@@ -57,7 +55,7 @@ final class ServerSession implements Closeable {
 
   /** Enforces timeouts and sends a keepalive, on {@code blockingExecutor} if it could block. */
   void handleTimer(Executor blockingExecutor) {
-    if (!authenticated && System.nanoTime() - acceptedNanos > HANDSHAKE_TIMEOUT.toNanos()) {
+    if (!authenticated && System.nanoTime() - acceptedNanos > Handshake.TIMEOUT.toNanos()) {
       close();
     }
     connection.checkBlockedWrite();

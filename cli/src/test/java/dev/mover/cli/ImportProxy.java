@@ -12,11 +12,13 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
-/** Forwards an importer's requests to a gateway, and intercepts its first write to a repository. */
+/** Forwards an importer's requests to a gateway, and intercepts its first writes. */
 final class ImportProxy implements AutoCloseable {
   private static final Set<String> TRANSPORT_HEADERS =
       Set.of("Connection", "Content-length", "Host", "Transfer-encoding");
@@ -29,14 +31,13 @@ final class ImportProxy implements AutoCloseable {
 
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-  private final AtomicBoolean hasIntercepted = new AtomicBoolean();
   private final HttpServer server;
   private final String gatewayUrl;
-  private final Interceptor interceptor;
+  private final Queue<Interceptor> interceptors;
 
-  ImportProxy(String gatewayUrl, Interceptor interceptor) throws IOException {
+  ImportProxy(String gatewayUrl, Interceptor... interceptors) throws IOException {
     this.gatewayUrl = gatewayUrl;
-    this.interceptor = interceptor;
+    this.interceptors = new ConcurrentLinkedQueue<>(List.of(interceptors));
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/", this::forwardRequest);
     server.start();
@@ -49,7 +50,7 @@ final class ImportProxy implements AutoCloseable {
   @Override
   public void close() {
     server.stop(0);
-    assertThat(hasIntercepted).as("the importer has sent a write").isTrue();
+    assertThat(interceptors).as("the importer has sent a write for each interceptor").isEmpty();
   }
 
   private void forwardRequest(HttpExchange exchange) throws IOException {
@@ -66,10 +67,8 @@ final class ImportProxy implements AutoCloseable {
     try (exchange) {
       HttpResponse<byte[]> response;
       try {
-        response =
-            isWrite(exchange) && !hasIntercepted.getAndSet(true)
-                ? interceptor.interceptWrite(delivery)
-                : delivery.call();
+        Interceptor interceptor = isWrite(exchange) ? interceptors.poll() : null;
+        response = interceptor != null ? interceptor.interceptWrite(delivery) : delivery.call();
       } catch (Exception e) {
         exchange.sendResponseHeaders(HttpURLConnection.HTTP_BAD_GATEWAY, -1);
         return;

@@ -124,6 +124,23 @@ final class ImportRaceTest extends ImportTestBase {
     assertTrunkEquals("first");
   }
 
+  @Test
+  void finalStepIncludesARepositoryThatIsCreatedDuringIt() throws Exception {
+    createRepository("root/early");
+    command = "repo import %s/root --name %s-batch --finalize".formatted(directory, name);
+
+    CommandRunner.Result result =
+        importThroughProxy(
+            delivery -> {
+              createRepository("root/late");
+              return delivery.call();
+            });
+
+    assertThat(result.exitStatus()).isZero();
+    assertThat(directory.resolve("root/late/.git/mover-import/moved")).exists();
+    assertReplicaMatches(name + "-batch/late", directory.resolve("root/late"));
+  }
+
   private void importWithoutResponse(Callable<?> precedingAction) throws Exception {
     CommandRunner.Result result =
         importThroughProxy(

@@ -215,6 +215,42 @@ final class LiveImportTest extends ImportTestBase {
     assertThat(follower.get().exitStatus()).isZero();
   }
 
+  @Test
+  void followMirrorsTheReversalOfAChangeThatItsFirstRoundImported() throws Exception {
+    createRepository("root/first");
+    Path second = createRepository("root/second");
+    String command =
+        "repo import %s/root --name reverted --state-dir %s/state".formatted(directory, directory);
+    String listRefs = "git ls-remote " + formatAuthorizedUrl("reverted/second");
+    try (ImportProxy proxy =
+        new ImportProxy(
+            getGatewayUrl(),
+            // The first write follows the start of the round, and the second the read of the tag.
+            delivery -> {
+              runGit(second, "tag temporary");
+              return delivery.call();
+            },
+            delivery -> {
+              runScript(second, "git tag -d temporary; touch ../../reverted");
+              return delivery.call();
+            })) {
+      var follower =
+          CompletableFuture.supplyAsync(
+              () ->
+                  runner.runCommand(
+                      command
+                          + " --follow --interval 20ms --concurrency 1 --url "
+                          + proxy.getUrl()),
+              Thread::startVirtualThread);
+      waitForFile("reverted");
+
+      waitUntil("refs=$(%s) && [[ $refs = *trunk* && $refs != *temporary* ]]".formatted(listRefs));
+
+      runner.runJson(command + " --finalize");
+      assertThat(follower.get().exitStatus()).isZero();
+    }
+  }
+
   /** Creates source.git, whose hook waits for the file "resume", and a client one commit ahead. */
   private Path createServedRepository(String hookName) throws Exception {
     Path work = createRepository("work");

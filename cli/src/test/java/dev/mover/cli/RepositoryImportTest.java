@@ -310,6 +310,49 @@ final class RepositoryImportTest extends ImportTestBase {
   }
 
   @Test
+  void nameMapFindsCompanionsBelowASymbolicLink() throws Exception {
+    createRepository("work");
+    runScript(
+        directory,
+        """
+        for path in root/one shard/two shard/two.wiki shard/two.design; do git clone --bare work $path.git; done
+        ln -s ../shard root/linked; echo linked/two linked/web >names
+        """);
+
+    JsonNode results =
+        runner.runJson("repo import %s/root --name-map %s/names".formatted(directory, directory));
+
+    assertThat(results.findValuesAsText("name"))
+        .containsExactly("linked/web", "linked/web.wiki", "linked/web.design");
+  }
+
+  @Test
+  void skipsASymbolicLinkToAnotherSource() throws Exception {
+    createRepository("work");
+    runScript(directory, "git clone --bare work root/web.git; ln -s web.git root/old-web.git");
+
+    JsonNode results = runner.runJson("repo import " + directory + "/root --name alias --finalize");
+
+    assertThat(results.findValuesAsText("name")).containsExactly("alias/web");
+  }
+
+  @Test
+  void reportsAnUnreadableDirectoryAndImportsTheOthers() throws Exception {
+    createRepository("root/readable");
+    runScript(
+        directory,
+        "mkdir root/damaged; touch root/damaged/HEAD; ln -s objects root/damaged/objects");
+
+    CommandRunner.Result result =
+        runner.runCommand("repo import " + directory + "/root --name partial");
+
+    assertThat(result.exitStatus()).isOne();
+    assertThat(result.standardError()).contains("cannot import partial/damaged");
+    assertThat(runner.runJson("repo list --prefix partial/").findValuesAsText("name"))
+        .containsExactly("partial/readable");
+  }
+
+  @Test
   void nameMapSelectsAndNamesRepositories() throws Exception {
     createRepository("work");
     runScript(

@@ -134,8 +134,9 @@ final class RepositoryImportCommand extends BaseCommand {
               directory.path(),
               adopt,
               runsFinalStep ? createFinalStep() : null);
+      NameMap names = nameMap == null ? null : new NameMap(nameMap);
       ImportRunner runner =
-          new ImportRunner(() -> findSources(report), concurrency, options, report);
+          new ImportRunner(() -> findSources(names, report), concurrency, options, report);
       if (dryRun) {
         report.printResults(runner.runDryRun(tryConnectForDryRun()));
       } else {
@@ -166,10 +167,13 @@ final class RepositoryImportCommand extends BaseCommand {
     return new ImportOptions.FinalStep(url, blockTimeout);
   }
 
-  private List<ImportSource> findSources(ImportReport report) throws IOException {
-    return nameMap == null
-        ? RepositoryFinder.findRepositories(path, name, report::printWarning)
-        : NameMap.findRepositories(path, nameMap, name, report::printWarning);
+  private List<ImportSource> findSources(@Nullable NameMap names, ImportReport report)
+      throws IOException {
+    return RepositoryFinder.removeAliases(
+        names == null
+            ? RepositoryFinder.findRepositories(path, name, report::printWarning)
+            : names.findRepositories(path, name, report::printWarning),
+        report::printWarning);
   }
 
   /** Fails once, and not for every repository, if the cluster, token or namespace is wrong. */

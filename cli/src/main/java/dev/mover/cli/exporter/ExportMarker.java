@@ -16,12 +16,13 @@ import java.util.Objects;
  * @param refsHashes for a bare repository, the hashes of its refs before and after the last update.
  *     Refs with any other hash were changed by another program
  */
-record ExportMarker(int formatVersion, RepositoryIdentity repository, List<String> refsHashes) {
-  static final String FILE_NAME = "mover-export.json";
+public record ExportMarker(
+    int formatVersion, RepositoryIdentity repository, List<String> refsHashes) {
+  public static final String FILE_NAME = "mover-export.json";
   private static final int FORMAT_VERSION = 1;
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
-  ExportMarker {
+  public ExportMarker {
     Preconditions.checkArgument(
         formatVersion == FORMAT_VERSION,
         "formatVersion is %s; this build reads version %s",

@@ -2,6 +2,7 @@ package dev.mover.cli.importer;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.mover.runtime.file.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -26,7 +27,8 @@ final class AlternateDirectories {
   static List<File> listDirectories(Path objectDirectory) throws IOException {
     List<File> directories = new ArrayList<>();
     Path listFile = objectDirectory.resolve(Constants.INFO_ALTERNATES);
-    for (String line : Files.exists(listFile) ? Files.readAllLines(listFile) : List.<String>of()) {
+    for (String line :
+        DurableFiles.exists(listFile) ? Files.readAllLines(listFile) : List.<String>of()) {
       if (!line.isEmpty() && !line.startsWith("#")) {
         directories.add(
             objectDirectory.toRealPath().resolve(QuotedString.GIT_PATH.dequote(line)).toFile());

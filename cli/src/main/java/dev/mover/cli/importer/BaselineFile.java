@@ -2,12 +2,13 @@ package dev.mover.cli.importer;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.mover.protocol.plan.ImportPlanner.Baseline;
 import dev.mover.runtime.file.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,7 @@ final class BaselineFile implements Closeable {
   private static final ObjectMapper MAPPER =
       new ObjectMapper().enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
 
-  record Content(String sourcePath, Baseline baseline) {}
+  record Content(String sourcePath, Baseline baseline, SourceIdentity identity) {}
 
   private final Path file;
   private final String sourcePath;
@@ -28,22 +29,46 @@ final class BaselineFile implements Closeable {
     sourcePath = gitDirectory.toRealPath().toString();
     lock = FileLocks.acquireLock(stateDirectory, resourceId + ".lock");
     try {
-      content = Files.exists(file) ? MAPPER.readValue(file.toFile(), Content.class) : null;
+      content = readContent(stateDirectory, resourceId);
     } catch (IOException e) {
       lock.close();
-      throw e instanceof JacksonException
-          ? new IOException(file + " is corrupt; delete it and pass --adopt", e)
-          : e;
+      throw e;
     }
   }
 
-  /** Returns null unless the destination was imported from this source. */
+  /** Needs no lock, because the file is replaced atomically. Returns null if it is absent. */
+  static @Nullable Content readContent(Path stateDirectory, String resourceId) throws IOException {
+    Path file = stateDirectory.resolve(resourceId + ".json");
+    if (!DurableFiles.exists(file)) {
+      return null;
+    }
+    try {
+      JsonNode fields = MAPPER.readTree(file.toFile());
+      if (fields instanceof ObjectNode object) {
+        object.putIfAbsent("identity", MAPPER.valueToTree(SourceIdentity.UNKNOWN));
+      }
+      Content content = MAPPER.treeToValue(fields, Content.class);
+      if (content == null) {
+        throw new IOException(file + " is empty; delete it and pass --adopt");
+      }
+      return content;
+    } catch (JacksonException e) {
+      throw new IOException(file + " is corrupt; delete it and pass --adopt", e);
+    }
+  }
+
+  /** Returns null unless the destination was imported from this source's path. */
   @Nullable Baseline getBaseline() {
     return content != null && content.sourcePath().equals(sourcePath) ? content.baseline() : null;
   }
 
-  void saveBaseline(Baseline baseline) throws IOException {
-    Content newContent = new Content(sourcePath, baseline);
+  /** Returns the identity of the source of {@link #getBaseline}. */
+  SourceIdentity getIdentity() {
+    return content != null && getBaseline() != null ? content.identity() : SourceIdentity.UNKNOWN;
+  }
+
+  void saveBaseline(Baseline baseline, SourceIdentity identity) throws IOException {
+    Content newContent = new Content(sourcePath, baseline, identity);
     if (!newContent.equals(content)) {
       DurableFiles.replace(file, MAPPER.writeValueAsBytes(newContent));
       content = newContent;

@@ -45,7 +45,7 @@ final class FenceHooks {
           "cannot locate the hooks of " + gitDirectory + ": " + location.output());
     }
     Path hookDirectory = gitDirectory.resolve(location.output());
-    if (Files.exists(hookDirectory) && !Files.isDirectory(hookDirectory)) {
+    if (DurableFiles.exists(hookDirectory) && !Files.isDirectory(hookDirectory)) {
       throw new IOException(
           "cannot block writes: the hooks path " + hookDirectory + " is not a directory");
     }
@@ -93,10 +93,10 @@ final class FenceHooks {
   /** The original hook runs at every moment: it is linked first, and then replaced atomically. */
   private static void installHook(Path hookDirectory, String name) throws IOException {
     Path hook = hookDirectory.resolve(name);
-    if (Files.exists(hook) && hasHeader(hook)) {
+    if (DurableFiles.exists(hook) && hasHeader(hook)) {
       return;
     }
-    if (Files.exists(hook, LinkOption.NOFOLLOW_LINKS)) {
+    if (DurableFiles.exists(hook, LinkOption.NOFOLLOW_LINKS)) {
       preserveOriginal(hookDirectory, name);
     }
     Path temporaryFile = hookDirectory.resolve(".mover-hook.tmp");
@@ -116,7 +116,7 @@ final class FenceHooks {
       Path link = originals.resolve(siblingName);
       if (!HOOK_NAMES.contains(siblingName)
           && !sibling.equals(originals)
-          && !Files.exists(link, LinkOption.NOFOLLOW_LINKS)) {
+          && !DurableFiles.exists(link, LinkOption.NOFOLLOW_LINKS)) {
         Files.createSymbolicLink(link, Path.of("..", siblingName));
       }
     }

@@ -3,13 +3,13 @@ package dev.mover.cli.importer;
 import dev.mover.cli.importer.ImportResult.Status;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** Repeats an import in rounds. A source that has not changed costs no request to the cluster. */
 final class ImportFollower {
@@ -19,57 +19,44 @@ final class ImportFollower {
     List<ImportResult> importAll(List<ImportResult> inspections) throws IOException;
   }
 
-  /** {@code fingerprint} was read before the import, so the import is at least as recent. */
-  private record Entry(ImportResult result, @Nullable String fingerprint) {}
-
   private final RepositoryImporter inspector;
   private final BatchImporter importer;
   private final int concurrency;
-  private final Map<ImportSource, Entry> entries = new HashMap<>();
+  private final Path stateDirectory;
+  private final Map<ImportSource, ImportResult> results = new ConcurrentHashMap<>();
   private final Map<ImportSource, ImportResult> inspections = new HashMap<>();
 
-  ImportFollower(BatchImporter importer, int concurrency) {
+  ImportFollower(BatchImporter importer, int concurrency, Path stateDirectory) {
     this.inspector = new RepositoryImporter(concurrency);
     this.importer = importer;
     this.concurrency = concurrency;
+    this.stateDirectory = stateDirectory;
   }
 
   /** Imports the sources that are new, have changed or failed, and returns a result for all. */
   List<ImportResult> runRound(List<ImportSource> sources) throws IOException {
-    Map<ImportSource, String> fingerprints = new ConcurrentHashMap<>();
+    results.keySet().retainAll(Set.copyOf(sources));
     ParallelTasks.runAll(
-        sources,
+        List.copyOf(results.values()),
         concurrency,
-        source -> {
-          String fingerprint = computeFingerprint(source);
-          if (fingerprint != null) {
-            fingerprints.put(source, fingerprint);
+        result -> {
+          if (!isCurrent(result)) {
+            results.remove(result.toSource());
           }
         });
-    entries.keySet().retainAll(Set.copyOf(sources));
-    entries
-        .entrySet()
-        .removeIf(
-            entry ->
-                entry.getValue().result().status() == Status.FAILED
-                    || entry.getValue().fingerprint() == null
-                    || !Objects.equals(
-                        entry.getValue().fingerprint(), fingerprints.get(entry.getKey())));
+    results.replaceAll((_, result) -> markUnchanged(result));
 
     inspections.values().removeIf(inspection -> inspection.status() == Status.FAILED);
     List<ImportResult> inspected = inspector.inspectAll(sources, inspections);
     inspections.clear();
     inspected.forEach(inspection -> inspections.put(inspection.toSource(), inspection));
 
-    Map<ImportSource, ImportResult> results = new HashMap<>();
-    entries.forEach((source, entry) -> results.put(source, markUnchanged(entry.result())));
     for (ImportResult result :
         importer.importAll(
             inspected.stream()
-                .filter(inspection -> !entries.containsKey(inspection.toSource()))
+                .filter(inspection -> !results.containsKey(inspection.toSource()))
                 .toList())) {
       results.put(result.toSource(), result);
-      entries.put(result.toSource(), new Entry(result, fingerprints.get(result.toSource())));
     }
     return sources.stream().map(source -> Objects.requireNonNull(results.get(source))).toList();
   }
@@ -79,14 +66,29 @@ final class ImportFollower {
         result.status() == Status.IMPORTED ? Status.UNCHANGED : result.status(), 0);
   }
 
-  /** Returns null if the source is unreadable, which its import then reports. */
-  private static @Nullable String computeFingerprint(ImportSource source) {
-    try (SourceRepository repository = SourceRepository.open(source.gitDirectory())) {
-      boolean hasMoved =
-          SourceFence.findDestination(repository.repository().getDirectory().toPath()) != null;
-      return repository.refs().computeFingerprint() + hasMoved;
+  /**
+   * Compares the source with its baseline, which has what was last imported, by any process.
+   * Returns false if either is unreadable, which the import then reports.
+   */
+  private boolean isCurrent(ImportResult result) {
+    String resourceId = result.resourceId();
+    if (resourceId == null) {
+      return false;
+    }
+    try (SourceRepository source = SourceRepository.open(Path.of(result.path()))) {
+      Path commonDirectory = source.repository().getDirectory().toPath();
+      boolean hasMoved = SourceFence.findDestination(commonDirectory) != null;
+      if (hasMoved != (result.status() == Status.FINALIZED)) {
+        return false;
+      }
+      BaselineFile.Content stored = BaselineFile.readContent(stateDirectory, resourceId);
+      return stored == null
+          ? hasMoved && SourceFence.wereVerified(commonDirectory, source.refs())
+          : !stored.baseline().hasPendingWrite()
+              && stored.identity().equals(source.identity())
+              && stored.baseline().common().equals(source.refs().toValueMap());
     } catch (IOException | RuntimeException e) {
-      return null;
+      return false;
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.mover.cli.importer;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param warnings what the source contains that the import omits or converts
  * @param error the reason if the status is FAILED
+ * @param resourceId the destination, if an import has succeeded
  */
 public record ImportResult(
     String name,
@@ -18,7 +20,8 @@ public record ImportResult(
     int refCount,
     long sentBytes,
     List<String> warnings,
-    @Nullable String error) {
+    @Nullable String error,
+    @JsonIgnore @Nullable String resourceId) {
   /**
    * IMPORTABLE is the result of a successful inspection; UNCHANGED means that there was nothing to
    * send; FINALIZED means that the source permanently refuses writes.
@@ -32,7 +35,13 @@ public record ImportResult(
   }
 
   ImportResult withStatus(Status newStatus, long newSentBytes) {
-    return new ImportResult(name, path, newStatus, refCount, newSentBytes, warnings, null);
+    return new ImportResult(
+        name, path, newStatus, refCount, newSentBytes, warnings, null, resourceId);
+  }
+
+  ImportResult withResourceId(String newResourceId) {
+    return new ImportResult(
+        name, path, status, refCount, sentBytes, warnings, error, newResourceId);
   }
 
   ImportSource toSource() {
@@ -41,10 +50,10 @@ public record ImportResult(
 
   ImportResult withWarnings(Collection<String> newWarnings) {
     return new ImportResult(
-        name, path, status, refCount, sentBytes, List.copyOf(newWarnings), error);
+        name, path, status, refCount, sentBytes, List.copyOf(newWarnings), error, resourceId);
   }
 
   ImportResult withError(String reason) {
-    return new ImportResult(name, path, Status.FAILED, refCount, sentBytes, warnings, reason);
+    return new ImportResult(name, path, Status.FAILED, refCount, sentBytes, warnings, reason, null);
   }
 }

@@ -12,6 +12,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.eclipse.jgit.lib.Constants;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,12 +33,14 @@ final class ImportWriter implements Closeable {
   private final BaselineFile file;
   private @Nullable Baseline baseline;
   private String lastWriteId = "";
+  private SourceIdentity identity;
 
   /** Takes ownership of {@code file}. */
   ImportWriter(RemoteRepository remote, String resourceId, BaselineFile file) {
     this.remote = remote;
     this.resourceId = resourceId;
     this.file = file;
+    identity = file.getIdentity();
   }
 
   /** Compares the stored baseline with the destination's record, and modifies neither. */
@@ -72,12 +76,38 @@ final class ImportWriter implements Closeable {
     return baseline;
   }
 
+  /** Returns whether the baseline has refs, and belongs to a source with an id. */
+  boolean requiresSourceId() {
+    return hasImportedRefs() && !identity.id().isEmpty();
+  }
+
+  /**
+   * Makes {@code source} the origin of the baselines that are saved from now on. If the current one
+   * has another origin, this discards it if {@code adopt} is set, and throws otherwise.
+   */
+  void bindSource(SourceRepository source, boolean adopt) throws IOException {
+    Optional<String> mismatch =
+        baseline != null && hasImportedRefs()
+            ? identity.findMismatch(source, baseline)
+            : Optional.empty();
+    if (mismatch.isPresent()) {
+      if (!adopt) {
+        throw new IOException(
+            "the source is partly deleted, or is not the repository that was imported from its path: %s. The repository in mover already exists with different refs or another origin, and was not changed; choose another name or, if the source continues its history, pass --adopt"
+                .formatted(mismatch.get()));
+      }
+      source.requireNotBeingDeleted();
+      baseline = null;
+    }
+    identity = source.identity();
+  }
+
   Baseline createBaseline(Map<String, String> commonValues) {
     return Baseline.create(commonValues, lastWriteId);
   }
 
   void saveBaseline(Baseline newBaseline) throws IOException {
-    file.saveBaseline(newBaseline);
+    file.saveBaseline(newBaseline, identity);
     baseline = newBaseline;
     lastWriteId = newBaseline.lastWriteId();
   }
@@ -93,6 +123,11 @@ final class ImportWriter implements Closeable {
   @Override
   public void close() throws IOException {
     file.close();
+  }
+
+  private boolean hasImportedRefs() {
+    return baseline != null
+        && baseline.common().keySet().stream().anyMatch(name -> !name.equals(Constants.HEAD));
   }
 
   private PushTarget createTarget(String writeId, ImportHeader header) {

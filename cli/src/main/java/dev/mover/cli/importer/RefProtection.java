@@ -41,12 +41,19 @@ final class RefProtection {
     }
   }
 
+  /** Returns whether {@link #protectRefs} has run, and its first step has not been undone. */
+  static boolean isProtected(Path gitDirectory) throws IOException {
+    Path directory = gitDirectory.resolve("refs");
+    return DurableFiles.exists(directory)
+        && ((Integer) Files.getAttribute(directory, MODE_ATTRIBUTE) & WRITE_PERMISSIONS) == 0;
+  }
+
   /** Lists a directory after protecting it, so that no subdirectory can appear unnoticed. */
   private static void removeWritePermissions(Path directory, List<Path> protectedDirectories)
       throws IOException {
     List<Path> children;
     try {
-      if (!Files.isDirectory(directory)) {
+      if (!DurableFiles.isDirectory(directory)) {
         return;
       }
       int mode = (Integer) Files.getAttribute(directory, MODE_ATTRIBUTE);

@@ -43,6 +43,18 @@ final class RemoteRepository implements PushTarget {
     this.name = name;
   }
 
+  String getName() {
+    return name;
+  }
+
+  /** Returns whether exactly this name belongs to the repository {@code resourceId}. */
+  boolean hasId(String resourceId) throws IOException {
+    JsonNode existing = findResource("/repositories/show");
+    return existing != null
+        && existing.path("id").asText().equals(resourceId)
+        && existing.path("name").asText().equals(name);
+  }
+
   /** Returns the id of the repository. */
   String createIfAbsent(@Nullable String namespace) throws IOException {
     try {

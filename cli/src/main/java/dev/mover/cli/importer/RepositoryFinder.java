@@ -3,6 +3,7 @@ package dev.mover.cli.importer;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.io.MoreFiles;
 import dev.mover.cli.exporter.ExportDirectory;
+import dev.mover.cli.output.ErrorMessages;
 import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -10,9 +11,12 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.eclipse.jgit.lib.Constants;
@@ -58,7 +62,7 @@ public final class RepositoryFinder {
     RepositoryFinder finder = new RepositoryFinder(root, name == null ? "" : name + "/", notices);
     finder.searchDirectory(root, false);
     Path gitDirectory = isGitDirectory(root) ? root : root.resolve(Constants.DOT_GIT);
-    if (Files.exists(gitDirectory)) {
+    if (DurableFiles.exists(gitDirectory)) {
       finder.sources.stream()
           .map(ImportSource::gitDirectory)
           .filter(nested -> !nested.equals(gitDirectory))
@@ -81,9 +85,49 @@ public final class RepositoryFinder {
     return finder.sources;
   }
 
-  static boolean isGitDirectory(Path directory) {
-    return Files.exists(directory.resolve(Constants.HEAD), LinkOption.NOFOLLOW_LINKS)
-        && Files.isDirectory(directory.resolve(Constants.OBJECTS));
+  /**
+   * Returns {@code sources} without each symbolic link to another of them, which would become a
+   * second writable repository. Of two such names, it keeps the one that has been finalized.
+   */
+  public static List<ImportSource> removeAliases(
+      List<ImportSource> sources, Consumer<String> notices) {
+    Map<Path, ImportSource> sourcesByRealPath = new LinkedHashMap<>();
+    for (ImportSource source : sources) {
+      Path realPath = findRealPath(source.gitDirectory());
+      ImportSource other = sourcesByRealPath.putIfAbsent(realPath, source);
+      if (other != null) {
+        boolean isPreferred =
+            hasMovedAs(source) || (!hasMovedAs(other) && realPath.equals(source.gitDirectory()));
+        ImportSource kept = isPreferred ? source : other;
+        sourcesByRealPath.put(realPath, kept);
+        notices.accept(
+            "%s is the same repository as %s and is skipped"
+                .formatted((isPreferred ? other : source).gitDirectory(), kept.gitDirectory()));
+      }
+    }
+    return List.copyOf(sourcesByRealPath.values());
+  }
+
+  static boolean isGitDirectory(Path directory) throws IOException {
+    return DurableFiles.exists(directory.resolve(Constants.HEAD), LinkOption.NOFOLLOW_LINKS)
+        && DurableFiles.isDirectory(directory.resolve(Constants.OBJECTS));
+  }
+
+  private static Path findRealPath(Path path) {
+    try {
+      return path.toRealPath();
+    } catch (IOException e) {
+      return path; // Its inspection reports the error.
+    }
+  }
+
+  private static boolean hasMovedAs(ImportSource source) {
+    try {
+      SourceFence.Destination move = SourceFence.findDestination(source.gitDirectory());
+      return move != null && move.url().endsWith("/" + source.name() + Constants.DOT_GIT);
+    } catch (IOException e) {
+      return false; // Its inspection reports the error.
+    }
   }
 
   /**
@@ -94,7 +138,7 @@ public final class RepositoryFinder {
    */
   private void searchDirectory(Path directory, boolean enclosingWorkTree) throws IOException {
     Path dotGit = directory.resolve(Constants.DOT_GIT);
-    boolean isWorkTree = Files.exists(dotGit, LinkOption.NOFOLLOW_LINKS);
+    boolean isWorkTree = DurableFiles.exists(dotGit, LinkOption.NOFOLLOW_LINKS);
     boolean isBare = isGitDirectory(directory);
     if (isWorkTree) {
       addSource(dotGit);
@@ -116,37 +160,61 @@ public final class RepositoryFinder {
           .forEach(excludedDirectories::add);
     }
     boolean inWorkTree = enclosingWorkTree || isWorkTree;
-    for (Path child : listChildren(directory, inWorkTree || isBare)) {
+    for (Path child : listChildren(directory)) {
       if (child.equals(dotGit)
           || child.endsWith(ExportDirectory.STATE_DIRECTORY_NAME)
-          || !Files.isDirectory(child)
           || excludedDirectories.remove(child)) {
         continue;
       }
-      if (!Files.isSymbolicLink(child)) {
-        searchDirectory(child, inWorkTree);
-      } else if (!inWorkTree
-          && (child.toString().endsWith(Constants.DOT_GIT) || isGitDirectory(child))) {
+      try {
+        searchChild(child, inWorkTree, isBare);
+      } catch (IOException e) {
+        // A directory inside a repository, or the file system's own, does not hold a project.
+        if (e instanceof AccessDeniedException
+            && (inWorkTree
+                || (isBare && !child.toString().endsWith(Constants.DOT_GIT))
+                || child.endsWith("lost+found"))) {
+          notices.accept(child + " is unreadable and is not searched");
+        } else {
+          notices.accept(child + " is not searched: " + ErrorMessages.describe(e));
+          addUnreadableSource(child);
+        }
+      }
+    }
+  }
+
+  private void searchChild(Path child, boolean inWorkTree, boolean inBareRepository)
+      throws IOException {
+    BasicFileAttributes attributes =
+        DurableFiles.findAttributes(child, LinkOption.NOFOLLOW_LINKS).orElse(null);
+    if (attributes != null && attributes.isDirectory()) {
+      searchDirectory(child, inWorkTree);
+    } else if (attributes != null && attributes.isSymbolicLink() && !inWorkTree) {
+      if (Files.isRegularFile(child)) {
+        return;
+      }
+      // A dangling *.git link may point to a disk that is not mounted.
+      if (child.toString().endsWith(Constants.DOT_GIT) || isGitDirectory(child)) {
         addSource(child);
-      } else if (!inWorkTree && !isBare) {
+      } else if (!inBareRepository) {
         notices.accept(child + " is a symbolic link and is not searched");
       }
     }
   }
 
-  /** An unreadable directory inside a repository does not prevent that repository's import. */
-  private List<Path> listChildren(Path directory, boolean optional) throws IOException {
+  private static List<Path> listChildren(Path directory) throws IOException {
     try {
       return MoreFiles.listFiles(directory).stream().sorted().toList();
     } catch (NoSuchFileException e) {
       // A live server has deleted it since its parent was listed.
       return List.of();
-    } catch (AccessDeniedException e) {
-      if (!optional && !directory.toString().endsWith(Constants.DOT_GIT)) {
-        throw e;
-      }
-      notices.accept(directory + " is unreadable and is not searched");
-      return List.of();
+    }
+  }
+
+  /** It may hold repositories, so it is listed as a source whose inspection fails. */
+  private void addUnreadableSource(Path directory) {
+    if (sources.stream().noneMatch(source -> source.gitDirectory().startsWith(directory))) {
+      addSource(directory);
     }
   }
 

@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of the import of one repository: an update of the destination and, optionally, the final
@@ -29,45 +30,52 @@ final class RepositoryImport {
 
   private final String name;
   private final Path gitDirectory;
-  private final RemoteRepository remote;
+  private final RepositoryNames names;
   private final ImportOptions options;
   private final LongConsumer progress;
   private final Consumer<String> warnings;
+  private RemoteRepository remote;
 
   /** {@code progress} receives the size of each block sent. */
   RepositoryImport(
       ImportSource source,
       ApiClient client,
+      RepositoryNames names,
       ImportOptions options,
       LongConsumer progress,
       Consumer<String> warnings) {
     this.name = source.name();
     this.gitDirectory = source.gitDirectory();
     this.remote = new RemoteRepository(client, name);
+    this.names = names;
     this.options = options;
     this.progress = progress;
     this.warnings = warnings;
   }
 
-  Status runImport() throws IOException {
+  /** The result of a successful run. */
+  record Outcome(Status status, String resourceId) {}
+
+  Outcome runImport() throws IOException {
     Path commonDirectory = SourceRepository.findCommonDirectory(gitDirectory);
     ImportOptions.FinalStep finalStep = options.finalStep();
-    SourceFence.Destination earlierMove = SourceFence.findDestination(commonDirectory);
-    if (finalStep != null
-        && earlierMove != null
-        && !earlierMove.resourceId().equals(remote.findId())) {
-      requireNotMoved(commonDirectory);
-    }
-    String resourceId = remote.createIfAbsent(options.namespace());
+    String movedId = findMovedId(commonDirectory);
+    String resourceId = movedId != null ? movedId : remote.createIfAbsent(options.namespace());
     try (ImportWriter writer = openWriter(resourceId)) {
       writer.recoverBaseline();
+      if (options.adopt() || !writer.requiresSourceId()) {
+        SourceIdentity.assignId(commonDirectory);
+      }
       SourceFence.Destination move = SourceFence.findDestination(commonDirectory);
       if (move == null || !move.resourceId().equals(resourceId)) {
+        requireNotMoved(commonDirectory);
         boolean isChanged = updateDestination(writer);
         if (finalStep == null) {
-          return isChanged ? Status.IMPORTED : Status.UNCHANGED;
+          return new Outcome(isChanged ? Status.IMPORTED : Status.UNCHANGED, resourceId);
         }
         commitMove(commonDirectory, finalStep, writer, resourceId);
+      } else if (!RefProtection.isProtected(commonDirectory)) {
+        requireAllFinalizedValues(writer);
       }
       if (finalStep != null) {
         try (SourceFence fence = new SourceFence(commonDirectory)) {
@@ -75,7 +83,48 @@ final class RepositoryImport {
         }
       }
       checkFinalizedSource(commonDirectory, writer);
-      return Status.FINALIZED;
+      return new Outcome(Status.FINALIZED, resourceId);
+    }
+  }
+
+  /**
+   * Returns null unless the source is finalized. Throws unless {@link #name} is its destination's
+   * current name, or the name that it had in the final step.
+   */
+  private @Nullable String findMovedId(Path commonDirectory) throws IOException {
+    SourceFence.Destination move = SourceFence.findDestination(commonDirectory);
+    if (move == null) {
+      return null;
+    }
+    if (!remote.hasId(move.resourceId())) {
+      RemoteRepository renamed =
+          move.url().endsWith("/" + name + ".git") ? names.findRepository(move.resourceId()) : null;
+      if (renamed == null) {
+        throw createMovedError(move);
+      }
+      remote = renamed;
+      warnings.accept("it was renamed to " + remote.getName() + " after the final step");
+    }
+    if (!move.resourceId().equals(remote.findId())) {
+      throw createMovedError(move);
+    }
+    return move.resourceId();
+  }
+
+  /** An operator makes the refs of a finalized source writable in order to delete it. */
+  private void requireAllFinalizedValues(ImportWriter writer) throws IOException {
+    Baseline baseline = writer.getBaseline();
+    if (baseline == null) {
+      return;
+    }
+    try (SourceRepository source = SourceRepository.open(gitDirectory)) {
+      for (Map.Entry<String, String> ref : baseline.common().entrySet()) {
+        if (source.hasDroppedValue(ref.getKey(), ref.getValue())) {
+          throw new IOException(
+              "the finalized source has lost %s and its refs are writable, as during its deletion, so nothing was changed; if a client made that change, run 'chmod -R a-w refs' there and repeat the command"
+                  .formatted(PacketLines.decodeText(ref.getKey())));
+        }
+      }
     }
   }
 
@@ -100,12 +149,14 @@ final class RepositoryImport {
    * Throws what an update of an existing destination would, and returns whether it has one to do.
    */
   boolean checkPendingUpdates(SourceRepository source) throws IOException {
-    String resourceId = remote.findId();
+    String movedId = findMovedId(SourceRepository.findCommonDirectory(gitDirectory));
+    String resourceId = movedId != null ? movedId : remote.findId();
     if (resourceId == null) {
       return true;
     }
     try (ImportWriter writer = openWriter(resourceId)) {
       writer.loadBaseline();
+      writer.bindSource(source, options.adopt());
       return !compareRefs(source, remote.listRefs(), writer).updates().isEmpty();
     }
   }
@@ -118,19 +169,32 @@ final class RepositoryImport {
   private static void requireNotMoved(Path commonDirectory) throws IOException {
     SourceFence.Destination move = SourceFence.findDestination(commonDirectory);
     if (move != null) {
-      throw new IOException("the source has already moved to another repository: " + move.url());
+      throw createMovedError(move);
     }
+  }
+
+  private static IOException createMovedError(SourceFence.Destination move) {
+    return new IOException(
+        "the source has already moved to another repository: %s (id %s); to import it again, delete its file mover-import/moved"
+            .formatted(move.url(), move.resourceId()));
   }
 
   /** Returns whether the destination changed. */
   private boolean updateDestination(ImportWriter writer) throws IOException {
     try (SourceRepository source = SourceRepository.open(gitDirectory)) {
+      writer.bindSource(source, options.adopt());
       RemoteRepository.Advertisement existing = remote.listRefs();
       boolean isNew = writer.getBaseline() == null && existing.refs().values().isEmpty();
       Decision decision = compareRefs(source, existing, writer);
       if (decision.updates().isEmpty() && !isNew) {
         writer.saveBaseline(decision.baseline());
         return false;
+      }
+      for (Update update : decision.updates()) {
+        if (source.hasDroppedValue(update.name(), update.oldValue())) {
+          source.requireNotBeingDeleted();
+          break;
+        }
       }
       // Setting an equal HEAD too stops pushes from choosing it, and permits deleting its branch.
       ImportHeader header =
@@ -155,6 +219,7 @@ final class RepositoryImport {
       throw new IOException("repository " + name + " was renamed during the final step");
     }
     try (SourceRepository source = SourceRepository.open(gitDirectory)) {
+      writer.bindSource(source, /* adopt= */ false);
       List<Update> updates = compareRefs(source, existing, writer).updates();
       if (!updates.isEmpty()) {
         throw new IOException(
@@ -167,15 +232,18 @@ final class RepositoryImport {
 
   /** Imports and reports what a writer that runs no hooks has added since the verification. */
   private void checkFinalizedSource(Path commonDirectory, ImportWriter writer) throws IOException {
-    Baseline baseline = writer.getBaseline();
     try (SourceRepository source = SourceRepository.open(gitDirectory)) {
-      if (baseline == null
-          ? SourceFence.wereVerified(commonDirectory, source.refs())
-          : source.refs().toValueMap().equals(baseline.common())) {
+      writer.bindSource(source, options.adopt());
+      Baseline baseline = writer.getBaseline();
+      if (baseline == null && SourceFence.wereVerified(commonDirectory, source.refs())) {
+        return;
+      }
+      if (baseline != null && source.refs().toValueMap().equals(baseline.common())) {
+        writer.saveBaseline(baseline);
         return;
       }
     }
-    if (baseline == null && !options.adopt()) {
+    if (writer.getBaseline() == null && !options.adopt()) {
       throw new IOException(
           "the source changed after its verification, and %s has no current baseline for importing that; pass the --state-dir of the final step, or --adopt"
               .formatted(options.stateDirectory()));

@@ -65,6 +65,7 @@ final class RepositoryImporter {
       ImportOptions options,
       ProgressListener listener)
       throws IOException {
+    RepositoryNames names = new RepositoryNames(client);
     AtomicLong finishedCount = new AtomicLong();
     AtomicLong totalSentBytes = new AtomicLong();
     LongConsumer progress =
@@ -74,7 +75,7 @@ final class RepositoryImporter {
         inspection -> {
           ImportResult result =
               inspection.status() == Status.IMPORTABLE
-                  ? importSource(inspection, client, options, progress)
+                  ? importSource(inspection, client, names, options, progress)
                   : inspection;
           listener.updateProgress(finishedCount.incrementAndGet(), totalSentBytes.get());
           return result;
@@ -85,6 +86,7 @@ final class RepositoryImporter {
   List<ImportResult> runDryRun(
       List<ImportResult> inspections, @Nullable ApiClient client, ImportOptions options)
       throws IOException {
+    RepositoryNames names = client == null ? null : new RepositoryNames(client);
     return mapInParallel(
         inspections,
         inspection -> {
@@ -93,7 +95,9 @@ final class RepositoryImporter {
           }
           try (SourceRepository repository = SourceRepository.open(Path.of(inspection.path()))) {
             if (client == null
-                || new RepositoryImport(inspection.toSource(), client, options, _ -> {}, _ -> {})
+                || names == null
+                || new RepositoryImport(
+                        inspection.toSource(), client, names, options, _ -> {}, _ -> {})
                     .checkPendingUpdates(repository)) {
               new RepositoryTransfer(repository, options.stageBytes()).runDryRun();
             }
@@ -117,6 +121,7 @@ final class RepositoryImporter {
           repository.refs().values().size(),
           0,
           repository.collectAllWarnings(),
+          null,
           null);
     } catch (IOException | RuntimeException e) {
       return createFailure(source, ErrorMessages.describe(e));
@@ -124,19 +129,27 @@ final class RepositoryImporter {
   }
 
   private static ImportResult importSource(
-      ImportResult inspection, ApiClient client, ImportOptions options, LongConsumer progress) {
+      ImportResult inspection,
+      ApiClient client,
+      RepositoryNames names,
+      ImportOptions options,
+      LongConsumer progress) {
     LongAdder sentBytes = new LongAdder();
     Set<String> warnings = new LinkedHashSet<>(inspection.warnings());
     try {
-      Status status =
+      RepositoryImport.Outcome outcome =
           new RepositoryImport(
                   inspection.toSource(),
                   client,
+                  names,
                   options,
                   progress.andThen(sentBytes::add),
                   warnings::add)
               .runImport();
-      return inspection.withStatus(status, sentBytes.sum()).withWarnings(warnings);
+      return inspection
+          .withStatus(outcome.status(), sentBytes.sum())
+          .withResourceId(outcome.resourceId())
+          .withWarnings(warnings);
     } catch (IOException | RuntimeException e) {
       return inspection.withError(ErrorMessages.describe(e));
     }
@@ -144,7 +157,14 @@ final class RepositoryImporter {
 
   private static ImportResult createFailure(ImportSource source, String reason) {
     return new ImportResult(
-        source.name(), source.gitDirectory().toString(), Status.FAILED, 0, 0, List.of(), reason);
+        source.name(),
+        source.gitDirectory().toString(),
+        Status.FAILED,
+        0,
+        0,
+        List.of(),
+        reason,
+        null);
   }
 
   private <T> List<ImportResult> mapInParallel(List<T> items, Function<T, ImportResult> function)

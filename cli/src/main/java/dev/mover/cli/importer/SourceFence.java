@@ -31,9 +31,9 @@ import org.jspecify.annotations.Nullable;
  * block has therefore finished once the locks that existed after the block are gone.
  */
 final class SourceFence implements Closeable {
-  private static final String DIRECTORY = "mover-import";
+  static final String DIRECTORY = "mover-import";
   private static final String MOVED_FILE = "moved";
-  private static final String VERIFIED_FILE = "verified";
+  static final String VERIFIED_FILE = "verified";
   private static final String BLOCK_PREFIX = "block.";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
@@ -57,7 +57,7 @@ final class SourceFence implements Closeable {
   /** Returns null unless the repository permanently refuses writes. */
   static @Nullable Destination findDestination(Path gitDirectory) throws IOException {
     Path file = gitDirectory.resolve(DIRECTORY).resolve(MOVED_FILE);
-    if (!Files.exists(file)) {
+    if (!DurableFiles.exists(file)) {
       return null;
     }
     List<String> lines = Files.readAllLines(file);
@@ -70,7 +70,7 @@ final class SourceFence implements Closeable {
   /** Returns whether {@code refs} are those that the final step verified. */
   static boolean wereVerified(Path gitDirectory, SourceRefs refs) throws IOException {
     Path file = gitDirectory.resolve(DIRECTORY).resolve(VERIFIED_FILE);
-    return Files.exists(file) && Files.readString(file).equals(refs.computeFingerprint());
+    return DurableFiles.exists(file) && Files.readString(file).equals(refs.computeFingerprint());
   }
 
   /** Follows a {@link #commitBlock}, whose process may have been killed before its fsync. */

@@ -2,8 +2,11 @@ package dev.mover.cli.importer;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.io.MoreFiles;
 import dev.mover.cli.JGitEnvironment;
 import dev.mover.git.wire.PacketLines;
+import dev.mover.protocol.plan.ImportPlanner;
+import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -25,10 +28,16 @@ import org.eclipse.jgit.util.FS;
 /**
  * A local repository that is open for reading and has passed inspection.
  *
+ * @param identity as read after {@code refs}
  * @param warnings what the import omits or converts
  */
 record SourceRepository(
-    Repository repository, SourceRefs refs, Set<String> corruptRefNames, List<String> warnings)
+    Repository repository,
+    SourceRefs refs,
+    SourceIdentity identity,
+    boolean usesReftable,
+    Set<String> corruptRefNames,
+    List<String> warnings)
     implements AutoCloseable {
   private static final String GIT_FILE_PREFIX = "gitdir: ";
   private static final ImmutableSet<String> SUPPORTED_EXTENSIONS =
@@ -53,6 +62,7 @@ record SourceRepository(
     Path directory = resolveGitFile(gitDirectory);
     Path commonDirectory = findCommonDirectory(gitDirectory);
     Config config = requireSupportedFormat(commonDirectory);
+    SourceIdentity initialIdentity = SourceIdentity.read(commonDirectory);
     Repository repository =
         new FileRepositoryBuilder()
             .setGitDir(commonDirectory.toFile())
@@ -66,8 +76,18 @@ record SourceRepository(
       boolean usesReftable = "reftable".equals(config.getString("extensions", null, "refstorage"));
       StoredRefs stored = StoredRefs.read(directory, commonDirectory, usesReftable, refWarnings);
       SourceRefs refs = SourceRefs.resolve(stored, repository, refWarnings);
+      SourceIdentity identity = SourceIdentity.read(commonDirectory);
+      if (!identity.includes(initialIdentity)) {
+        throw new IOException(
+            commonDirectory + " was replaced or partly deleted while it was read");
+      }
       return new SourceRepository(
-          repository, refs, stored.getCorruptNames(), List.copyOf(warnings));
+          repository,
+          refs,
+          identity,
+          usesReftable,
+          stored.getCorruptNames(),
+          List.copyOf(warnings));
     } catch (IOException | RuntimeException e) {
       repository.close();
       throw e;
@@ -90,6 +110,24 @@ record SourceRepository(
           || (walk.parseAny(id) instanceof RevCommit ancestor
               && walk.parseAny(currentId) instanceof RevCommit tip
               && walk.isMergedInto(ancestor, tip));
+    }
+  }
+
+  /** Returns whether the source has deleted or rewound a ref that had {@code value}. */
+  boolean hasDroppedValue(String name, String value) throws IOException {
+    return !name.equals(Constants.HEAD)
+        && !value.equals(ImportPlanner.ABSENT)
+        && !containsValue(name, ObjectId.fromString(value));
+  }
+
+  /** Throws if the source is being deleted, which may be why {@link #refs} lack a value. */
+  void requireNotBeingDeleted() throws IOException {
+    Path directory = repository.getDirectory().toPath();
+    DeletionMonitor.waitWhileShrinking(directory);
+    if (!RepositoryFinder.isGitDirectory(directory)
+        || !DurableFiles.isDirectory(directory.resolve(Constants.R_REFS))
+        || !SourceIdentity.read(directory).includes(identity)) {
+      throw new IOException(directory + " is incomplete or being deleted, so nothing was changed");
     }
   }
 
@@ -128,8 +166,11 @@ record SourceRepository(
 
   private static Config requireSupportedFormat(Path directory) throws IOException {
     if (!RepositoryFinder.isGitDirectory(directory)) {
-      throw new IOException(
-          directory + " is not a git repository: HEAD or objects is missing or unreadable");
+      // The search lists a directory as a source if it cannot be read. This throws the reason.
+      if (DurableFiles.isDirectory(directory)) {
+        var _ = MoreFiles.listFiles(directory);
+      }
+      throw new IOException(directory + " is not a git repository: HEAD or objects is missing");
     }
     Config config = readConfig(directory.resolve(Constants.CONFIG));
     requireSupportedExtensions(config);
@@ -141,7 +182,9 @@ record SourceRepository(
               + objectFormat
               + " is not supported: SHA-1 repositories can be imported, SHA-256 repositories cannot");
     }
-    if (directory.resolve(Constants.SHALLOW).toFile().length() > 0) {
+    if (DurableFiles.findAttributes(directory.resolve(Constants.SHALLOW))
+        .filter(attributes -> attributes.size() > 0)
+        .isPresent()) {
       throw new IOException(
           "the history is shallow; run 'git fetch --unshallow' in the source first");
     }
@@ -162,7 +205,7 @@ record SourceRepository(
     Config config = new Config();
     try {
       config.fromText(
-          Files.exists(file)
+          DurableFiles.exists(file)
               ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8).replace("\uFEFF", "")
               : "");
     } catch (ConfigInvalidException e) {

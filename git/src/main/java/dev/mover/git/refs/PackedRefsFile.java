@@ -88,7 +88,7 @@ final class PackedRefsFile {
 
   /** Returns the value of {@code name}, or the zero id, by binary search. */
   ObjectId findValue(String name) throws IOException {
-    if (!Files.exists(path)) {
+    if (!DurableFiles.exists(path)) {
       return ObjectId.zeroId();
     }
     ByteSource source = ByteSource.openFile(path);
@@ -145,7 +145,7 @@ final class PackedRefsFile {
 
   private PackedRefsReader openReader() throws IOException {
     return new PackedRefsReader(
-        Files.exists(path) ? Files.newInputStream(path) : InputStream.nullInputStream());
+        DurableFiles.exists(path) ? Files.newInputStream(path) : InputStream.nullInputStream());
   }
 
   /** Returns the first ref whose line starts at or after {@code position}. */

@@ -1,0 +1,113 @@
+package dev.mover.cli.importer;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Sets;
+import dev.mover.cli.exporter.ExportMarker;
+import dev.mover.protocol.plan.ImportPlanner.Baseline;
+import dev.mover.runtime.RandomIds;
+import dev.mover.runtime.file.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.ObjectId;
+
+/**
+ * What distinguishes a source from another repository at its path, and from its own remains while
+ * it is being deleted. A baseline applies only to a source that still has the recorded identity.
+ *
+ * @param id the content of {@link #ID_FILE}, or empty if the source has none
+ * @param permanentPaths those of {@link #PERMANENT_PATHS} that the source has
+ */
+record SourceIdentity(String id, Set<String> permanentPaths) {
+  /** The identity in a baseline of version 0.2.0. */
+  static final SourceIdentity UNKNOWN = new SourceIdentity("", Set.of());
+
+  private static final String ID_FILE = "mover-source-id";
+
+  /** Neither git nor the importer removes one of these, except in a conversion to reftables. */
+  private static final ImmutableList<String> PERMANENT_PATHS =
+      ImmutableList.of(
+          Constants.CONFIG,
+          Constants.PACKED_REFS,
+          "refs",
+          "refs/heads",
+          "refs/tags",
+          SourceFence.DIRECTORY + "/" + SourceFence.VERIFIED_FILE);
+
+  static SourceIdentity read(Path commonDirectory) throws IOException {
+    Set<String> paths = new TreeSet<>();
+    for (String path : PERMANENT_PATHS) {
+      if (DurableFiles.exists(commonDirectory.resolve(path))) {
+        paths.add(path);
+      }
+    }
+    Path idFile = commonDirectory.resolve(ID_FILE);
+    return new SourceIdentity(
+        DurableFiles.exists(idFile) ? Files.readString(idFile).strip() : "", paths);
+  }
+
+  /** Stores a random id in a source that has none, unless it is read-only or an export. */
+  static void assignId(Path commonDirectory) throws IOException {
+    Path idFile = commonDirectory.resolve(ID_FILE);
+    if (DurableFiles.exists(idFile)
+        || DurableFiles.exists(commonDirectory.resolve(ExportMarker.FILE_NAME))) {
+      return;
+    }
+    String id = RandomIds.generateId();
+    Path temporaryFile = commonDirectory.resolve("." + ID_FILE + "." + id + ".tmp");
+    try {
+      Files.writeString(temporaryFile, id + "\n");
+      Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString("rw-r--r--"));
+      DurableFiles.syncFile(temporaryFile);
+      Files.createLink(idFile, temporaryFile);
+      DurableFiles.syncDirectory(commonDirectory);
+    } catch (IOException e) {
+      // A concurrent importer has assigned an id, or the source is read-only or full. Without an
+      // id, findMismatch compares the history.
+    } finally {
+      if (DurableFiles.exists(temporaryFile)) {
+        Files.delete(temporaryFile);
+      }
+    }
+  }
+
+  /** Returns whether this has the id, if any, and every path of {@code earlier}. */
+  boolean includes(SourceIdentity earlier) {
+    return (earlier.id().isEmpty() || earlier.id().equals(id))
+        && permanentPaths.containsAll(earlier.permanentPaths());
+  }
+
+  /** Returns why {@code source} is not the complete repository that had {@code baseline}. */
+  Optional<String> findMismatch(SourceRepository source, Baseline baseline) throws IOException {
+    SourceIdentity current = source.identity();
+    if (!id.isEmpty() && !id.equals(current.id())) {
+      return Optional.of("its file " + ID_FILE + " is missing or different");
+    }
+    Set<String> missingPaths = Sets.difference(permanentPaths, current.permanentPaths());
+    if (!missingPaths.isEmpty() && !source.usesReftable()) {
+      return Optional.of("it no longer has " + String.join(", ", missingPaths));
+    }
+    return id.isEmpty() && !sharesHistory(source, baseline)
+        ? Optional.of("it has no refs, or none of the imported commits")
+        : Optional.empty();
+  }
+
+  private static boolean sharesHistory(SourceRepository source, Baseline baseline)
+      throws IOException {
+    if (source.refs().values().isEmpty()) {
+      return false;
+    }
+    for (String value : baseline.common().values()) {
+      if (ObjectId.isId(value)
+          && source.repository().getObjectDatabase().has(ObjectId.fromString(value))) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

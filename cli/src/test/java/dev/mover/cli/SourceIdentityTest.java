@@ -1,0 +1,181 @@
+package dev.mover.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only a change that git has made to the imported repository is mirrored. */
+final class SourceIdentityTest extends ImportTestBase {
+  private String name = "";
+  private String command = "";
+  private Path source = Path.of("");
+  private String importedRefs = "";
+
+  /** The source has the packed refs trunk, release and v1, and the loose ref topic. */
+  @BeforeEach
+  void importSource() throws Exception {
+    name = "identity/" + directory.getFileName();
+    runScript(
+        createRepository("work"),
+        """
+        git branch release; git tag v1; git clone --bare . ../source.git
+        git -C ../source.git branch topic trunk
+        """);
+    source = directory.resolve("source.git");
+    command = "repo import %s --name %s --state-dir %s/state".formatted(source, name, directory);
+    runner.runJson(command);
+    importedRefs = listImportedRefs();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "packed-refs",
+        "refs",
+        "refs/heads",
+        "config refs/heads/topic",
+        "mover-source-id refs/heads/topic"
+      })
+  void refusesAPartlyDeletedSource(String deletedPaths) throws Exception {
+    runScript(source, "rm -rf " + deletedPaths);
+
+    assertRefusal("partly deleted");
+    assertThat(runner.runCommand(command + " --adopt").exitStatus()).isOne();
+    assertThat(listImportedRefs()).isEqualTo(importedRefs);
+  }
+
+  @Test
+  void refusesAPartlyDeletedSourceWithABaselineOfThePreviousRelease() throws Exception {
+    removeIdentityFromBaseline();
+    runScript(source, "rm -r refs");
+
+    assertRefusal("incomplete or being deleted");
+    runScript(source, "rm packed-refs; mkdir refs");
+    assertRefusal("it has no refs");
+  }
+
+  @Test
+  void refusesAFinalizedSourceWhoseRefFilesAreBeingDeleted() throws Exception {
+    runner.runJson(command + " --finalize");
+    runScript(source, "chmod -R u+w refs; rm refs/heads/topic");
+
+    runner.assertFailure(command + " --finalize", 1, "as during its deletion");
+    assertRefusal("as during its deletion");
+
+    runScript(source, "chmod -R a-w refs");
+    runner.assertFailure(command, 1, "the changes are now imported");
+    assertReplicaMatches(name, source);
+  }
+
+  @Test
+  void refusesAnUnreadablePackedRefsFile() throws Exception {
+    removeIdentityFromBaseline();
+    runScript(source, "ln -sf packed-refs ../loop; mv ../loop packed-refs");
+
+    assertRefusal("packed-refs");
+  }
+
+  @Test
+  void refusesAForkAtThePathOfAFinalizedSource() throws Exception {
+    runner.runJson(command + " --finalize");
+    runScript(
+        directory,
+        "chmod -R u+w source.git; rm -rf source.git; git clone --bare --single-branch work source.git");
+
+    assertRefusal("mover-source-id is missing or different");
+    runner.assertFailure(command + " --dry-run", 1, "mover-source-id is missing or different");
+  }
+
+  @Test
+  void adoptsAReplacementThatContainsEveryRef() throws Exception {
+    runScript(
+        directory, "git clone --mirror source.git copy; rm -rf source.git; mv copy source.git");
+    runGit(source, "tag v2 trunk");
+
+    assertRefusal("--adopt");
+    runner.runJson(command + " --adopt");
+    runGit(source, "tag -d v1");
+    runner.runJson(command);
+
+    assertReplicaMatches(name, source);
+  }
+
+  @Test
+  void refusesAnUnrelatedHistoryWithABaselineOfThePreviousRelease() throws Exception {
+    removeIdentityFromBaseline();
+    createRepository("unrelated");
+    runScript(directory, "rm -rf source.git; git clone --bare unrelated source.git");
+
+    assertRefusal("none of the imported commits");
+  }
+
+  @Test
+  void mirrorsDeletionsWithABaselineOfThePreviousRelease() throws Exception {
+    removeIdentityFromBaseline();
+    runScript(source, "rm mover-source-id; git branch -D release topic");
+
+    runner.runJson(command);
+
+    assertReplicaMatches(name, source);
+  }
+
+  @Test
+  void mirrorsAnUnrelatedHistoryThatIsPushedToTheSameSource() throws Exception {
+    runGit(createRepository("unrelated"), "push --mirror ../source.git");
+    runGit(source, "gc --prune=now");
+
+    runner.runJson(command);
+
+    assertReplicaMatches(name, source);
+  }
+
+  @Test
+  void importsALateWriteIntoTheRenamedDestination() throws Exception {
+    runner.runJson(command + " --finalize");
+    runner.runJson("repo rename %s %s-renamed".formatted(name, name));
+    assertThat(runner.runJson(command + " --finalize").at("/0/status").asText())
+        .isEqualTo("FINALIZED");
+    runGit(source, "-c core.hooksPath=/dev/null symbolic-ref HEAD refs/heads/release");
+
+    runner.assertFailure(command, 1, "the changes are now imported");
+
+    assertReplicaMatches(name + "-renamed", source);
+    assertThat(runner.runJson("repo list --prefix " + name)).hasSize(1);
+  }
+
+  @Test
+  void createsNoSecondDestinationForAFinalizedSource() throws Exception {
+    runner.runJson(command + " --finalize");
+
+    runner.assertFailure(command.replace(name, name + "-second"), 1, "has already moved");
+
+    assertThat(runner.runJson("repo list --prefix " + name)).hasSize(1);
+  }
+
+  private void assertRefusal(String expectedMessage) throws Exception {
+    CommandRunner.Result result = runner.runCommand(command);
+    assertThat(listImportedRefs()).isEqualTo(importedRefs);
+    assertThat(result.exitStatus()).isOne();
+    assertThat(result.standardError()).contains(expectedMessage);
+  }
+
+  private String listImportedRefs() throws Exception {
+    return runGit(directory, "ls-remote " + formatAuthorizedUrl(name));
+  }
+
+  /** Gives the baseline the format of version 0.2.0. */
+  private void removeIdentityFromBaseline() throws IOException {
+    String id = runner.runJson("repo show " + name).get("id").asText();
+    File file = directory.resolve("state/" + id + ".json").toFile();
+    ObjectMapper mapper = new ObjectMapper();
+    mapper.writeValue(file, ((ObjectNode) mapper.readTree(file)).retain("sourcePath", "baseline"));
+  }
+}

@@ -7,6 +7,7 @@ import dev.mover.runtime.config.NodeConfig;
 import dev.mover.runtime.config.Settings;
 import dev.mover.runtime.failure.Fatal;
 import dev.mover.runtime.failure.ThreadFailures;
+import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
@@ -43,6 +44,7 @@ public final class NodeProcess {
             (message, cause) -> {
               throw Fatal.halt(message, cause);
             }));
+    DurableFiles.enableHaltOnSyncFailure();
     JGitEnvironment.isolateConfiguration();
     RunningNode node = RunningNode.start(config);
     HeapPrefaulter.start();

@@ -10,6 +10,7 @@ import dev.mover.git.refs.Ref;
 import dev.mover.git.refs.RefPager;
 import dev.mover.git.refs.RefTable;
 import dev.mover.git.refs.RefUpdate;
+import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryReservation;
@@ -212,6 +213,7 @@ final class Flusher {
     PackMerge merge = new PackMerge(List.of(merged), inputs, 0);
     // The commit repeats this fsync, but then holds fileLock only briefly.
     DurableFiles.sync(Lists.transform(merged.getFiles(), packs::getPath));
+    Failpoints.reach("git.merge.packSynced");
     synchronized (fileLock) {
       commitState(flushed.withMerge(merge), List.of());
       applied.finishMerge(merge);

@@ -130,7 +130,7 @@ final class PackDirectory {
   /** Returns the ids of the packs that this store wrote, complete or not. */
   Set<String> listPackIds() throws IOException {
     Set<String> ids = new HashSet<>();
-    if (Files.isDirectory(directory)) {
+    if (DurableFiles.isDirectory(directory)) {
       try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
         for (Path file : files) {
           Matcher matcher = OWN_FILE_NAME.matcher(file.getFileName().toString());

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import dev.mover.git.store.ChunkedFile.Chunk;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.file.DirectIo;
+import dev.mover.runtime.file.PageCache;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.Closeable;
 import java.io.EOFException;
@@ -71,6 +72,9 @@ final class PackFile implements Closeable {
 
   /** Returns whether the file holds the chunk, and ends with it if it is the last. */
   static boolean isStored(Path path, Chunk chunk) throws IOException {
+    if (chunk.file().getSizeBytes() < MIN_DIRECT_FILE_BYTES) {
+      PageCache.evictFile(path);
+    }
     try {
       verifyChunk(path, chunk);
     } catch (CorruptCopyException e) {

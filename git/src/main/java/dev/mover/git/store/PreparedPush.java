@@ -3,6 +3,7 @@ package dev.mover.git.store;
 import com.google.protobuf.ByteString;
 import dev.mover.git.pack.receive.PackReceiver;
 import dev.mover.git.pack.receive.ReceivedPack;
+import dev.mover.git.proto.FileChecksums;
 import dev.mover.git.proto.RepositoryChange;
 import dev.mover.git.refs.RefNames;
 import dev.mover.git.refs.RefState;
@@ -216,14 +217,16 @@ final class PreparedPush implements RepositoryWrite {
       case ReceivedPack.InMemory(ByteString data, ByteString compactIndex) ->
           template.setPack(data).setCompactIndex(compactIndex);
       case ReceivedPack.InFiles(Path data, Path gitIndex, int objectCount) -> {
+        // Reading the files after their fsync detects a failed writeback that Linux has forgotten.
+        template.setPackPayload(addPayload(data));
+        FileChecksums dataChecksums =
+            ChunkChecksums.computeForFile(files.getPath(payloads.getLast()));
+        template.setIndexPayload(addPayload(gitIndex));
+        FileChecksums indexChecksums =
+            ChunkChecksums.computeForFile(files.getPath(payloads.getLast()));
         template.setPayloadPack(
             StoredPack.createRecord(
-                RandomIds.generateId(),
-                objectCount,
-                ChunkChecksums.computeForFile(data),
-                ChunkChecksums.computeForFile(gitIndex)));
-        template.setPackPayload(addPayload(data));
-        template.setIndexPayload(addPayload(gitIndex));
+                RandomIds.generateId(), objectCount, dataChecksums, indexChecksums));
       }
     }
   }

@@ -3,16 +3,21 @@ package dev.mover.git.store;
 import dev.mover.git.refs.RefUpdate;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.background.ProcessorMeter;
+import dev.mover.runtime.file.DurableFiles;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +32,7 @@ final class RefUpdateSpool implements Closeable {
   private final Supplier<Path> temporaryPaths;
   private final List<RefUpdate> updates = new ArrayList<>();
   private @Nullable Path file;
+  private @Nullable FileChannel channel;
   private @Nullable OutputStream output;
   private int updateCount;
   private long encodedBytes;
@@ -41,7 +47,8 @@ final class RefUpdateSpool implements Closeable {
     encodedBytes += update.getEncodedBytes();
     if (output == null && getSize().isLarge()) {
       file = temporaryPaths.get();
-      output = new BufferedOutputStream(Files.newOutputStream(file));
+      channel = FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+      output = new BufferedOutputStream(Channels.newOutputStream(channel));
     }
     if (output != null) {
       for (RefUpdate pending : updates) {
@@ -83,10 +90,16 @@ final class RefUpdateSpool implements Closeable {
     }
   }
 
+  /**
+   * Only a descriptor that stays open from the write to the fsync reports every failed writeback.
+   */
   @Override
   public void close() throws IOException {
-    if (output != null) {
-      output.close();
+    try (OutputStream stream = output) {
+      if (stream != null) {
+        stream.flush();
+        DurableFiles.syncFile(Objects.requireNonNull(channel), Objects.requireNonNull(file));
+      }
     }
   }
 }

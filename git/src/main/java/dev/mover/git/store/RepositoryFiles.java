@@ -78,8 +78,8 @@ final class RepositoryFiles {
     return packs;
   }
 
-  boolean hasDirectory() {
-    return Files.exists(directory);
+  boolean hasDirectory() throws IOException {
+    return DurableFiles.exists(directory);
   }
 
   /** Returns whether the replica has been flushed at least once. */
@@ -95,7 +95,7 @@ final class RepositoryFiles {
 
   /** Completes an interrupted commit and returns its manifest, or null if there is no replica. */
   @Nullable Manifest recoverManifest() throws IOException {
-    StateRecord record = stateFile.readRecord();
+    StateRecord record = stateFile.recoverRecord();
     if (record != null) {
       manifest = record.getManifest();
       pendingUpdates = RefUpdate.readAll(record.getPendingRefUpdates().newInput());

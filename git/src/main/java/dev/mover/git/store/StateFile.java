@@ -6,6 +6,7 @@ import com.google.protobuf.CodedOutputStream;
 import dev.mover.git.proto.Manifest;
 import dev.mover.git.proto.StateRecord;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.runtime.file.PageCache;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -39,10 +40,16 @@ final class StateFile {
     this.path = repositoryDirectory.resolve("mover-state");
   }
 
+  /** Like {@link #readRecord}, but ignores a record that a failed writeback left in the cache. */
+  @Nullable StateRecord recoverRecord() throws IOException {
+    PageCache.evictFile(path);
+    return readRecord();
+  }
+
   /** Returns the last record, or null if there is none. A torn tail is ignored. */
   @Nullable StateRecord readRecord() throws IOException {
     ByteBuffer content =
-        ByteBuffer.wrap(Files.exists(path) ? Files.readAllBytes(path) : new byte[0]);
+        ByteBuffer.wrap(DurableFiles.exists(path) ? Files.readAllBytes(path) : new byte[0]);
     validBytes = 0;
     lastChecksum = 0;
     ByteBuffer lastBody = null;

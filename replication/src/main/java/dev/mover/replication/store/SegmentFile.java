@@ -2,6 +2,7 @@ package dev.mover.replication.store;
 
 import dev.mover.runtime.file.DirectIo;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.runtime.file.PageCache;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,6 +25,7 @@ record SegmentFile(Path path, FileChannel readChannel, FileChannel writeChannel)
   private static final int MAX_READ_BYTES = 256 << 10;
 
   static SegmentFile open(Path path) throws IOException {
+    PageCache.evictFile(path);
     FileChannel channel =
         FileChannel.open(
             path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);

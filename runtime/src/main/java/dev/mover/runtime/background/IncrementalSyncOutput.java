@@ -17,12 +17,14 @@ public final class IncrementalSyncOutput extends BulkOutputStream {
     void runSync(long byteCount, BackgroundScheduler.DiskOperation<?> sync) throws IOException;
   }
 
+  private final Path path;
   private final FileOutputStream file;
   private final int stepBytes;
   private final SyncRunner syncRunner;
   private long unsyncedBytes;
 
   public IncrementalSyncOutput(Path path, int stepBytes, SyncRunner syncRunner) throws IOException {
+    this.path = path;
     this.file = new FileOutputStream(path.toFile());
     this.stepBytes = stepBytes;
     this.syncRunner = syncRunner;
@@ -36,7 +38,7 @@ public final class IncrementalSyncOutput extends BulkOutputStream {
       syncRunner.runSync(
           unsyncedBytes,
           () -> {
-            DurableFiles.syncFile(file.getChannel());
+            DurableFiles.syncFile(file.getChannel(), path);
             return file;
           });
       unsyncedBytes = 0;

@@ -2,6 +2,8 @@ package dev.mover.runtime.file;
 
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.concurrent.ParallelTasks;
+import dev.mover.runtime.failure.Failpoints;
+import dev.mover.runtime.failure.Fatal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -41,16 +43,31 @@ public final class DurableFiles {
   /** Each grant needs a thread switch, which takes longer than an unlink on a busy host. */
   private static final int UNLINKS_PER_GRANT = 8;
 
+  private static volatile boolean haltsOnSyncFailure;
+
   private DurableFiles() {}
+
+  /**
+   * Makes a failed fsync of a path halt this process, whichever operation it belongs to. What is on
+   * the device is then unknown, and only recovery at a start finds out.
+   */
+  public static void enableHaltOnSyncFailure() {
+    haltsOnSyncFailure = true;
+  }
 
   /** Flushes the content and metadata of {@code file}, but not its directory entry. */
   public static void syncFile(Path file) throws IOException {
     try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ)) {
-      channel.force(true);
+      forceChannel(channel, file, /* includesMetadata= */ true);
     }
   }
 
-  /** Flushes the content of an open file and the metadata required to read it. */
+  /** Flushes the content of {@code file}, open as {@code channel}, and the metadata to read it. */
+  public static void syncFile(FileChannel channel, Path file) throws IOException {
+    forceChannel(channel, file, /* includesMetadata= */ false);
+  }
+
+  /** Like {@link #syncFile(FileChannel, Path)}, for a caller that halts on a failure by itself. */
   public static void syncFile(FileChannel channel) throws IOException {
     channel.force(false);
   }
@@ -98,7 +115,7 @@ public final class DurableFiles {
         while (buffer.hasRemaining()) {
           channel.write(buffer);
         }
-        syncFile(channel);
+        syncFile(channel, temporaryFile);
       }
       rename(temporaryFile, file);
     } catch (IOException e) {
@@ -214,6 +231,20 @@ public final class DurableFiles {
   /** Returns the absolute parent directory of {@code path}, which must not be the root. */
   public static Path getParent(Path path) {
     return Objects.requireNonNull(path.toAbsolutePath().getParent(), "path has no parent");
+  }
+
+  private static void forceChannel(FileChannel channel, Path file, boolean includesMetadata)
+      throws IOException {
+    try {
+      Failpoints.reach("file.sync", String.valueOf(file.getFileName()));
+      channel.force(includesMetadata);
+    } catch (IOException e) {
+      // A subclass stands for an interrupt or a closed channel.
+      if (haltsOnSyncFailure && e.getClass() == IOException.class) {
+        throw Fatal.halt("cannot flush " + file, e);
+      }
+      throw e;
+    }
   }
 
   /** Where the file system discards freed blocks, freeing a gigabyte at once stalls the device. */

@@ -1,5 +1,6 @@
 package dev.mover.runtime.file;
 
+import java.io.IOException;
 import java.nio.file.Path;
 
 /** Makes a verification see what the device stores, instead of what was written to the cache. */
@@ -16,6 +17,22 @@ public final class PageCache {
     if (descriptor >= 0) {
       var _ = reloadRange(descriptor, 0, 0);
       SystemCalls.close(descriptor);
+    }
+  }
+
+  /**
+   * Drops the clean pages of {@code file}, if it exists. Linux reports a failed writeback once and
+   * keeps its pages as clean, so a restarted process would read them as if they were durable.
+   */
+  public static void evictFile(Path file) throws IOException {
+    int descriptor = SystemCalls.open(file, SystemCalls.O_RDONLY);
+    long result = descriptor;
+    if (descriptor >= 0) {
+      result = SystemCalls.fadvise(descriptor, 0, 0, SystemCalls.POSIX_FADV_DONTNEED);
+      SystemCalls.close(descriptor);
+    }
+    if (result != -SystemCalls.ENOENT) {
+      SystemCalls.checkResult(result, file);
     }
   }
 

@@ -11,6 +11,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 
 /**
@@ -170,6 +171,13 @@ public final class SystemCalls {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment name = arena.allocateFrom(path.toString());
       return (int) invokeFunction(state -> (int) STATVFS.invokeExact(state, name, result));
+    }
+  }
+
+  /** Throws if {@code result}, which a call on {@code file} returned, is {@code -errno}. */
+  static void checkResult(long result, Path file) throws FileSystemException {
+    if (result < 0) {
+      throw new FileSystemException(file.toString(), null, describeError((int) -result));
     }
   }
 

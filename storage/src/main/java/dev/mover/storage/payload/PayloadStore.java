@@ -1,5 +1,8 @@
 package dev.mover.storage.payload;
 
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import com.google.common.base.Preconditions;
 import com.google.common.io.MoreFiles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -10,6 +13,7 @@ import dev.mover.storage.spi.PayloadFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -75,6 +79,7 @@ public final class PayloadStore implements PayloadFiles {
   public Payload addPayload(Path temporaryFile) throws IOException {
     try (InputStream input = Files.newInputStream(temporaryFile)) {
       Payload payload = copyContent(RandomIds.generateId(), input, OutputStream.nullOutputStream());
+      DurableFiles.syncFile(temporaryFile);
       publishFile(temporaryFile, payload);
       return payload;
     }
@@ -164,11 +169,15 @@ public final class PayloadStore implements PayloadFiles {
   void receivePayload(Payload payload, InputStream content) throws IOException {
     Path temporaryFile = allocateTemporaryPath();
     try {
-      try (OutputStream output = BulkPayloads.openOutput(temporaryFile, payload)) {
-        if (!copyContent(payload.getId(), content, output).equals(payload)) {
-          throw new IOException(
-              "payload " + payload.getId() + " does not match its size or checksum");
+      // Linux forgets a failed writeback when it evicts the inode, which an open file prevents.
+      try (FileChannel channel = FileChannel.open(temporaryFile, CREATE_NEW, WRITE)) {
+        try (OutputStream output = BulkPayloads.openOutput(temporaryFile, payload)) {
+          if (!copyContent(payload.getId(), content, output).equals(payload)) {
+            throw new IOException(
+                "payload " + payload.getId() + " does not match its size or checksum");
+          }
         }
+        DurableFiles.syncFile(channel, temporaryFile);
       }
       publishFile(temporaryFile, payload);
     } finally {
@@ -194,7 +203,6 @@ public final class PayloadStore implements PayloadFiles {
   }
 
   private void publishFile(Path temporaryFile, Payload payload) throws IOException {
-    DurableFiles.syncFile(temporaryFile);
     DurableFiles.rename(temporaryFile, getPath(payload));
     references.putIfAbsent(
         payload.getId(),

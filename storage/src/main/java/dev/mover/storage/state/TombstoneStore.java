@@ -10,6 +10,7 @@ import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.runtime.failure.Fatal;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.runtime.file.PageCache;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
@@ -71,6 +72,7 @@ public final class TombstoneStore {
    */
   TombstoneStore(Path dataDirectory, long requiredBytes) throws IOException {
     path = dataDirectory.resolve("tombstones");
+    PageCache.evictFile(path);
     writer = new RandomAccessFile(path.toFile(), "rw");
     reader = new RandomAccessFile(path.toFile(), "r");
     AtomicLong entryCount = new AtomicLong();

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.runtime.file.PageCache;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.DivergedReplica;
@@ -71,6 +72,7 @@ public final class VolumeResourceStore implements ResourceStore {
     VolumeFiles files = createFiles(directory, spec);
     try {
       if (!trustHashes) {
+        PageCache.evictFile(directory.resolve(VolumeFiles.DATA_FILE));
         files.recomputeHashes();
       }
       VolumeState state = new VolumeRestore(files, source).copyFromSource();

@@ -2,7 +2,6 @@ package dev.mover.replication.store;
 
 import com.google.common.base.Preconditions;
 import dev.mover.replication.proto.LogPosition;
-import dev.mover.replication.proto.Member;
 import dev.mover.replication.proto.MemberState;
 import dev.mover.replication.proto.Membership;
 import dev.mover.replication.proto.SnapshotMarker;
@@ -33,6 +32,7 @@ public final class LogStore implements Closeable {
   private record PendingRecord(LogRecord record, @Nullable StoredEntry entry) {}
 
   private final SegmentLog segments;
+  private final EndMarker endMarker;
   private final EntryIndex entries = new EntryIndex();
   private final Object flushLock = new Object();
   private List<PendingRecord> pendingRecords = new ArrayList<>();
@@ -46,7 +46,8 @@ public final class LogStore implements Closeable {
   /** Guarded by {@code flushLock}. After a failed fsync, a later one would prove nothing. */
   private @Nullable IOException flushFailure;
 
-  private LogStore(SegmentLog segments) {
+  private LogStore(SegmentLog segments, EndMarker endMarker) {
+    this.endMarker = endMarker;
     this.segments = segments;
   }
 
@@ -56,7 +57,8 @@ public final class LogStore implements Closeable {
   }
 
   static LogStore open(Path directory, long segmentBytes) throws IOException {
-    LogStore store = new LogStore(new SegmentLog(directory, segmentBytes));
+    LogStore store =
+        new LogStore(new SegmentLog(directory, segmentBytes), new EndMarker(directory));
     try {
       store.recoverState();
       store.flush();
@@ -207,6 +209,8 @@ public final class LogStore implements Closeable {
         return;
       }
       updateState(builder -> builder.setBase(createMarker(index)));
+      // The released segments cannot replace a damaged record of the base, so it is written twice.
+      appendState(LogRecord.Type.STATE, state);
     }
     flush();
     segments.releaseSegments(index);
@@ -250,12 +254,15 @@ public final class LogStore implements Closeable {
   @Override
   public void close() throws IOException {
     cacheUsage.setBytes(0);
-    segments.close();
+    try (endMarker) {
+      segments.close();
+    }
   }
 
   private void writePendingRecords() throws IOException {
     List<PendingRecord> batch;
     long baseIndex;
+    boolean soleVoter;
     synchronized (this) {
       if (pendingRecords.isEmpty()) {
         return;
@@ -264,12 +271,16 @@ public final class LogStore implements Closeable {
       pendingRecords = new ArrayList<>();
       pendingBytes = 0;
       baseIndex = getBaseIndex();
+      soleVoter = isSoleVoter(getCommittedMembership()) || isSoleVoter(getLatestMembership());
     }
     List<Segment.Location> locations = new ArrayList<>(batch.size());
     for (PendingRecord pending : batch) {
       locations.add(segments.appendRecord(pending.record()));
     }
     segments.sync();
+    if (soleVoter) {
+      endMarker.writePosition(segments.getEnd());
+    }
     for (int i = 0; i < batch.size(); i++) {
       StoredEntry entry = batch.get(i).entry();
       if (entry != null) {
@@ -301,19 +312,57 @@ public final class LogStore implements Closeable {
             applyState(record.type(), MemberState.parseFrom(record.body()));
           }
         });
-    if (entries.getRange(getBaseIndex(), getLastIndex()).size() != entries.getEntryCount()) {
-      throw new CorruptLogException("entry " + (getBaseIndex() + 1) + " is missing");
+    if (hasGap() || state.getDiskId().isEmpty()) {
+      resetToDiscardedState();
     }
-    // A sole voter commits only what it has flushed, and has no peer that could restore it.
-    if (getLatestMembership().getVotersList().stream()
-            .map(Member::getDiskId)
-            .toList()
-            .equals(List.of(state.getDiskId()))
-        && segments.findDiscardedCommitIndex() > getLastIndex()) {
-      throw new CorruptLogException("committed entry " + (getLastIndex() + 1) + " is unreadable");
-    }
+    checkSoleVoterLog();
     String diskId = state.getDiskId().isEmpty() ? UUID.randomUUID().toString() : state.getDiskId();
     // Writing a record also syncs what the previous process left in the page cache.
     updateState(builder -> builder.setDiskId(diskId));
+  }
+
+  private boolean hasGap() {
+    return entries.getRange(getBaseIndex(), getLastIndex()).size() != entries.getEntryCount();
+  }
+
+  /**
+   * Damage can hide the state record that allowed the release of the older segments. The log then
+   * restarts at that record's base, which to the group is a rolled-back disk.
+   */
+  private void resetToDiscardedState() throws IOException {
+    List<LogRecord> records =
+        segments.listDiscardedRecords().stream().filter(record -> !record.isEntry()).toList();
+    if (!records.isEmpty()) {
+      appendState(LogRecord.Type.RESET, MemberState.parseFrom(records.getLast().body()));
+    } else if (hasGap()) {
+      throw new CorruptLogException("entry " + (getBaseIndex() + 1) + " is missing");
+    }
+  }
+
+  /** A sole voter commits only what it has flushed, and has no peer that could restore it. */
+  private void checkSoleVoterLog() throws IOException {
+    Optional<EndMarker.Position> syncedEnd = endMarker.readPosition();
+    boolean soleVoter = isSoleVoter(getLatestMembership());
+    if (soleVoter
+        && segments.listDiscardedRecords().stream()
+            .anyMatch(record -> record.commitIndex() > getLastIndex())) {
+      throw new CorruptLogException("committed entry " + (getLastIndex() + 1) + " is unreadable");
+    }
+    if (syncedEnd.isPresent() && syncedEnd.get().isAfter(segments.getEnd())) {
+      throw new CorruptLogException(
+          "the only voter synced %d bytes of segment %d, but nothing after entry %d is readable"
+              .formatted(syncedEnd.get().length(), syncedEnd.get().sequence(), getLastIndex()));
+    }
+    // A build before 0.3.0 writes no marker.
+    Optional<Path> damagedFile =
+        soleVoter && syncedEnd.isEmpty() ? segments.findDamagedFile() : Optional.empty();
+    if (damagedFile.isPresent()) {
+      throw new CorruptLogException("the header of " + damagedFile.get() + " is invalid");
+    }
+  }
+
+  private boolean isSoleVoter(Membership membership) {
+    return membership.getVotersCount() == 1
+        && membership.getVoters(0).getDiskId().equals(state.getDiskId());
   }
 }

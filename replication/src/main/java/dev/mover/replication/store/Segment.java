@@ -6,6 +6,8 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +82,19 @@ final class Segment {
     return Optional.of(new Segment(file, header.getLong(), header.getLong(), header.getLong()));
   }
 
+  /**
+   * Returns the records of a file without a valid header, if its first record is intact. A released
+   * file has none, since its first block is zeroed.
+   */
+  static Optional<Segment> openDamaged(SegmentFile file) throws IOException {
+    byte[] recordSalt = new byte[Long.BYTES];
+    if (!file.readFully(recordSalt, HEADER_BYTES + Integer.BYTES)) {
+      return Optional.empty();
+    }
+    Segment segment = new Segment(file, 0, ByteBuffer.wrap(recordSalt).getLong(), 0);
+    return segment.readRecord(HEADER_BYTES) == null ? Optional.empty() : Optional.of(segment);
+  }
+
   long getLength() {
     return length;
   }
@@ -95,19 +110,21 @@ final class Segment {
     }
   }
 
-  /** Returns the highest commit index in the valid records that follow the first invalid one. */
-  long findCommitIndexBeyondEnd() throws IOException {
+  /** Returns the valid records beyond the part that has been scanned. */
+  List<LogRecord> listRecordsBeyondEnd() throws IOException {
     byte[] rest = new byte[Math.toIntExact(file.getSizeBytes() - length)];
-    long commitIndex = 0;
+    List<LogRecord> records = new ArrayList<>();
     if (file.readFully(rest, length)) {
       ByteBuffer view = ByteBuffer.wrap(rest);
       for (int offset = 0; offset + RECORD_HEADER_BYTES <= rest.length; offset++) {
         LogRecord record =
             view.getLong(offset + Integer.BYTES) == salt ? readRecord(length + offset) : null;
-        commitIndex = Math.max(commitIndex, record == null ? 0 : record.commitIndex());
+        if (record != null) {
+          records.add(record);
+        }
       }
     }
-    return commitIndex;
+    return records;
   }
 
   @CanIgnoreReturnValue

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,9 +61,28 @@ final class SegmentLog implements Closeable {
     }
   }
 
-  /** Returns the highest commit index in the part of the last segment that replay discarded. */
-  synchronized long findDiscardedCommitIndex() throws IOException {
-    return segments.getLast().findCommitIndexBeyondEnd();
+  /**
+   * Returns the intact records that replay discarded: those after the damage in the last segment,
+   * or all of them if the header of the only segment is damaged.
+   */
+  synchronized List<LogRecord> listDiscardedRecords() throws IOException {
+    if (!segments.isEmpty()) {
+      return segments.getLast().listRecordsBeyondEnd();
+    }
+    List<Segment> damaged = pool.listDamagedSegments();
+    return damaged.size() == 1 ? damaged.getFirst().listRecordsBeyondEnd() : List.of();
+  }
+
+  /** Returns the file of a segment that replay skipped because its header is damaged. */
+  synchronized Optional<Path> findDamagedFile() throws IOException {
+    return pool.listDamagedSegments().stream().map(segment -> segment.file.path()).findFirst();
+  }
+
+  synchronized EndMarker.Position getEnd() {
+    Segment last = segments.peekLast();
+    return last == null
+        ? new EndMarker.Position(0, 0)
+        : new EndMarker.Position(last.sequence, last.getLength());
   }
 
   synchronized Segment.Location appendRecord(LogRecord record) throws IOException {

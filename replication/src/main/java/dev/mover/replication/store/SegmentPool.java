@@ -52,6 +52,15 @@ final class SegmentPool implements Closeable {
     return segments;
   }
 
+  /** Returns the spare files that are segments with a damaged header. */
+  List<Segment> listDamagedSegments() throws IOException {
+    List<Segment> segments = new ArrayList<>();
+    for (SegmentFile file : spareFiles) {
+      Segment.openDamaged(file).ifPresent(segments::add);
+    }
+    return segments;
+  }
+
   boolean hasSpare() {
     return !spareFiles.isEmpty();
   }

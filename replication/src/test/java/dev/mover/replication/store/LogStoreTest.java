@@ -202,12 +202,7 @@ class LogStoreTest {
     Random random = new Random(6);
     long offset;
     try (LogStore store = LogStore.open(directory)) {
-      store.updateState(
-          state ->
-              state
-                  .getBaseBuilder()
-                  .getMembershipBuilder()
-                  .addVoters(Member.newBuilder().setDiskId(state.getDiskId())));
+      makeSoleVoter(store);
       appendRandomEntry(store, 1, random);
       offset = flushAndGetSize(store) - 1;
       store.advanceCommitIndex(1);
@@ -220,6 +215,78 @@ class LogStoreTest {
     Files.write(file, content);
     assertThatThrownBy(() -> LogStore.open(directory))
         .hasMessageContaining("committed entry 1 is unreadable");
+  }
+
+  @Property(tries = 40, seed = "7", shrinking = ShrinkingMode.OFF)
+  void soleVoterRefusesAnyDamageToItsNewestSegment(@ForAll long seed) throws IOException {
+    Random random = new Random(seed);
+    Path file = writeSecondSegmentAsSoleVoter(random);
+    long length = readValidLength(file);
+    long offset =
+        switch (random.nextInt(3)) {
+          case 0 -> random.nextLong(Segment.HEADER_BYTES);
+          case 1 -> length - 1;
+          default -> random.nextLong(length);
+        };
+    damageFile(file, offset, random);
+
+    assertThatThrownBy(() -> LogStore.open(directory)).isInstanceOf(CorruptLogException.class);
+  }
+
+  @Example
+  void soleVoterWithoutAnEndMarkerRefusesADamagedHeader() throws IOException {
+    flipBit(writeSecondSegmentAsSoleVoter(new Random(8)), 24);
+    Files.delete(directory.resolve("end"));
+
+    assertThatThrownBy(() -> LogStore.open(directory)).hasMessageContaining("header");
+  }
+
+  @Example
+  void soleVoterDiscardsAnEntryThatWasNeverSynced() throws IOException {
+    Random random = new Random(9);
+    Path file = writeSecondSegmentAsSoleVoter(random);
+    long length = readValidLength(file);
+    byte[] content = Files.readAllBytes(file);
+    // The start of a record, as a torn write leaves it.
+    System.arraycopy(content, Segment.HEADER_BYTES, content, (int) length, 20);
+    Files.write(file, content);
+
+    try (LogStore store = LogStore.open(directory)) {
+      assertThat(store.getLastIndex()).isEqualTo(3);
+    }
+  }
+
+  @Property(tries = 100, seed = "10", shrinking = ShrinkingMode.OFF)
+  void flippedBitInTheOnlySegmentLeavesAnEarlierStateOfTheLog(@ForAll long seed)
+      throws IOException {
+    Random random = new Random(seed);
+    NavigableMap<Long, WireEntry> written = new TreeMap<>();
+    String diskId;
+    try (LogStore store = LogStore.open(directory)) {
+      diskId = store.getState().getDiskId();
+      appendRandomEntry(store, 1, random);
+      store.flush();
+    }
+    Path releasedFile = listFiles().getFirst();
+    try (LogStore store = LogStore.open(directory)) {
+      for (long index = 2; index <= 4; index++) {
+        written.put(index, appendRandomEntry(store, index, random));
+      }
+      store.advanceCommitIndex(3);
+      store.compactThrough(3);
+    }
+    Path file = findOtherFile(releasedFile);
+    flipBit(
+        file,
+        random.nextLong(random.nextInt(4) == 0 ? Segment.HEADER_BYTES : readValidLength(file)));
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      try (LogStore store = LogStore.open(directory)) {
+        assertThat(store.getState().getDiskId()).isEqualTo(diskId);
+        assertThat(readEntries(store))
+            .isEqualTo(written.subMap(store.getBaseIndex(), false, store.getLastIndex(), true));
+      }
+    }
   }
 
   @Example
@@ -255,6 +322,42 @@ class LogStoreTest {
     checksum.update(content.slice(4, Segment.HEADER_BYTES - 4));
     Files.write(file, content.putInt(0, (int) checksum.getValue()).array());
     assertThatThrownBy(() -> LogStore.open(directory)).hasMessageContaining("format version 2");
+  }
+
+  private static void makeSoleVoter(LogStore store) {
+    store.updateState(
+        state ->
+            state
+                .getBaseBuilder()
+                .getMembershipBuilder()
+                .addVoters(Member.newBuilder().setDiskId(state.getDiskId())));
+  }
+
+  /** Returns the file of the second segment, which holds the entries 1 to 3. */
+  private Path writeSecondSegmentAsSoleVoter(Random random) throws IOException {
+    try (LogStore store = LogStore.open(directory)) {
+      makeSoleVoter(store);
+      store.flush();
+    }
+    Path firstFile = listFiles().getFirst();
+    try (LogStore store = LogStore.open(directory)) {
+      for (long index = 1; index <= 3; index++) {
+        appendRandomEntry(store, index, random);
+        store.flush();
+        store.advanceCommitIndex(index);
+      }
+    }
+    return findOtherFile(firstFile);
+  }
+
+  private Path findOtherFile(Path excluded) throws IOException {
+    return listFiles().stream().filter(file -> !file.equals(excluded)).findFirst().orElseThrow();
+  }
+
+  private static void flipBit(Path file, long offset) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    content[(int) offset] ^= 1;
+    Files.write(file, content);
   }
 
   @CanIgnoreReturnValue
@@ -304,7 +407,7 @@ class LogStoreTest {
 
   private List<Path> listFiles() throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
-      return files.toList();
+      return files.filter(file -> file.toString().endsWith(".segment")).toList();
     }
   }
 }

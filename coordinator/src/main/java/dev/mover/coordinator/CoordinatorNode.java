@@ -123,7 +123,8 @@ public final class CoordinatorNode implements Closeable {
   }
 
   private PlanDrainResponse planDrain(PlanDrainRequest request) throws IOException {
-    List<NamespaceStatus> namespaces = cluster.directory().getClusterView().getNamespacesList();
+    List<NamespaceStatus> namespaces =
+        cluster.directory().getCompleteClusterView().getNamespacesList();
     List<String> requestedNames = new ArrayList<>(request.getDestinationsList());
     requestedNames.addFirst(request.getNamespace());
     for (String name : requestedNames) {

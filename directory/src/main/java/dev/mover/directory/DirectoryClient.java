@@ -156,9 +156,32 @@ public final class DirectoryClient {
         .findFirst();
   }
 
+  /** The namespaces may be incomplete; see {@link #getCompleteClusterView}. */
   public ClusterView getClusterView() throws RpcException {
     return updateAddresses(
         group.call(DirectoryMethods.GET_CLUSTER_VIEW, Empty.getDefaultInstance(), timeout));
+  }
+
+  /**
+   * Returns a view in which the absence of a namespace or member is a fact. An erased directory
+   * answers {@link #getClusterView} too, even before it has detected its loss.
+   */
+  public ClusterView getCompleteClusterView() throws RpcException {
+    ClusterView view = getClusterView();
+    if (view.getNamespacesCount() == 0 && view.getDirectoryLoss().isEmpty()) {
+      // Only a serving directory answers a query.
+      var _ =
+          query(
+              DirectoryQuery.newBuilder()
+                  .setTable(DirectoryQuery.Table.NAMESPACES)
+                  .setLimit(1)
+                  .build());
+      view = getClusterView();
+    }
+    if (!view.getDirectoryLoss().isEmpty()) {
+      throw new RpcException(RpcException.Status.LOST, view.getDirectoryLoss());
+    }
+    return view;
   }
 
   /** Returns the members of every group, unless they still have {@code knownFingerprint}. */

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
@@ -33,6 +34,7 @@ public final class Topology implements NamespaceLocator, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Topology.class);
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(2);
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration RECORD_TIMEOUT = Duration.ofSeconds(1);
 
   private final RpcClient rpcClient;
   private final DirectoryClient directory;
@@ -41,6 +43,7 @@ public final class Topology implements NamespaceLocator, Closeable {
   private final ReentrantLock missLock = new ReentrantLock();
   private final PeriodicTask refreshTask;
   private volatile ClusterView view = ClusterView.getDefaultInstance();
+  private volatile List<NamespaceStatus> namespaces = List.of();
 
   private long membershipFingerprint;
 
@@ -67,9 +70,20 @@ public final class Topology implements NamespaceLocator, Closeable {
   /** Reads the directory's current view, and returns it. */
   @CanIgnoreReturnValue
   public ClusterView refresh() throws RpcException {
-    ClusterView latest = directory.getClusterView();
+    return storeView(directory.getClusterView());
+  }
+
+  /** Like {@link #refresh}, but throws if the directory is erased. */
+  public ClusterView refreshCompleteView() throws RpcException {
+    return storeView(directory.getCompleteClusterView());
+  }
+
+  private ClusterView storeView(ClusterView latest) {
     mergeRecords(latest);
     view = latest;
+    if (latest.getNamespacesCount() > 0 && latest.getDirectoryLoss().isEmpty()) {
+      namespaces = latest.getNamespacesList();
+    }
     return latest;
   }
 
@@ -127,9 +141,9 @@ public final class Topology implements NamespaceLocator, Closeable {
     return view;
   }
 
-  /** Returns the namespaces as of the last refresh, by name. */
+  /** Returns the namespaces by name, as of the last refresh at which the directory had any. */
   public List<NamespaceStatus> getNamespaces() {
-    return view.getNamespacesList();
+    return namespaces;
   }
 
   /** Returns the live coordinators by node id. Asks the directory if none is known. */
@@ -143,6 +157,19 @@ public final class Topology implements NamespaceLocator, Closeable {
   public List<NodeAddress> getMembers(String namespace) {
     refreshUnless(() -> records.containsKey(namespace));
     return records.getOrDefault(namespace, NamespaceRecord.getDefaultInstance()).getMembersList();
+  }
+
+  /** Accepts an empty directory, which serves only after the first namespace has formed. */
+  @Override
+  public Optional<NamespaceRecord> fetchRecord(String namespace) throws RpcException {
+    ClusterView latest = directory.withTimeout(RECORD_TIMEOUT).getClusterView();
+    if (!latest.getDirectoryLoss().isEmpty()) {
+      throw new RpcException(RpcException.Status.LOST, latest.getDirectoryLoss());
+    }
+    return latest.getNamespacesList().stream()
+        .map(NamespaceStatus::getRecord)
+        .filter(record -> record.getName().equals(namespace))
+        .findFirst();
   }
 
   @Override

@@ -166,6 +166,8 @@ class DirectoryClusterTest {
             .hasMessageContainingAll("namespace ns-1 holds data", "mover directory rebuild");
       }
       assertThat(topology.refresh().getDirectoryLoss()).contains("mover directory rebuild");
+      assertThatThrownBy(topology::refreshCompleteView).hasMessageContaining("has lost its state");
+      assertThat(topology.getNamespaces()).hasSize(2);
       assertThatThrownBy(() -> cache.refreshById(ids.getFirst())).isInstanceOf(RpcException.class);
       assertThat(cache.getRouteCount()).isEqualTo(ids.size());
       assertThat(topology.getMembers("ns-1")).hasSize(1);
@@ -226,6 +228,8 @@ class DirectoryClusterTest {
       assertThatThrownBy(() -> client.withTimeout(Duration.ofSeconds(3)).execute(reserve))
           .isInstanceOf(RpcException.class);
       assertThat(client.getClusterView().getNamespacesList()).isEmpty();
+      assertThatThrownBy(client.withTimeout(Duration.ofSeconds(3))::getCompleteClusterView)
+          .isInstanceOf(RpcException.class);
       assertThat(verdicts).containsOnly(IncarnationVerdict.UNDECIDED);
     }
   }

@@ -159,7 +159,7 @@ final class DirectoryRebuildTest extends RecoveryTestBase {
   }
 
   @Test
-  @Order(3)
+  @Order(4)
   void directoryIsRebuiltAfterTwoOfItsMembersWereReplaced() throws IOException {
     TestResource resource = createResource(Kind.REPOSITORY, source, 4096);
     List<String> names = listNames();
@@ -171,14 +171,19 @@ final class DirectoryRebuildTest extends RecoveryTestBase {
     commands.runMover("directory", "rebuild");
 
     assertThat(listNames()).isEqualTo(names);
-    assertThat(readMetrics())
-        .contains("mover_directory_replicas 3", "mover_directory_configured_replicas 3");
+    waitUntil(
+        "the metrics count three replicas",
+        () -> {
+          String metrics = readMetrics();
+          return metrics.contains("mover_directory_replicas 3")
+              && metrics.contains("mover_directory_configured_replicas 3");
+        });
     awaitMove(startMove(resource, destination), "SWITCHED");
     resource.assertContent();
   }
 
   @Test
-  @Order(4)
+  @Order(5)
   void namespaceThatIsLostWithTheDirectoryIsRecoveredFromOldCopies() throws IOException {
     TestResource resource = createResource(Kind.REPOSITORY, source, 4096);
     moveResource(resource);
@@ -195,6 +200,31 @@ final class DirectoryRebuildTest extends RecoveryTestBase {
 
     resource.completeWrite();
     resource.assertContent();
+  }
+
+  @Test
+  @Order(3)
+  void erasedDirectoryDeniesNoMember() throws IOException {
+    var _ = createResource(Kind.REPOSITORY, source, 4096);
+    gateway.getJson("/namespaces");
+    eraseDirectory();
+    waitUntil(
+        "the directory reports its loss",
+        () -> gateway.sendRequest("GET", "/api/v1/namespaces", "").statusCode() == 409);
+
+    // A member that is not recovering ignores this request.
+    gateway.postJson(
+        "/nodes/" + source.getMemberIds().getFirst() + "/force-recover",
+        Map.of("acceptDataLoss", true));
+    Map<String, String> newNode = Map.of("newNodeId", "new", "newAddress", "127.0.0.1:1");
+    assertThat(
+            List.of(
+                gateway.sendRequest("GET", "/api/v1/nodes", ""),
+                gateway.tryPostJson("/nodes/unknown/remove", Map.of()),
+                gateway.tryPostJson("/nodes/unknown/replace", newNode),
+                gateway.tryPostJson("/namespaces/ns-1/nodes", newNode)))
+        .allSatisfy(response -> assertThat(response.body()).contains("has lost its state"));
+    commands.runMover("directory", "rebuild");
   }
 
   private String divergeOldCopy(TestResource resource) throws IOException {
@@ -218,13 +248,24 @@ final class DirectoryRebuildTest extends RecoveryTestBase {
     directory.startMembers();
   }
 
-  /** The leader halts after it has restored the resources, and before it finishes. */
+  /** Whichever member leads halts after it has restored the resources, and before it finishes. */
   private void interruptRebuild() throws IOException {
     String failpoint = "directory.afterCommit.RESTORE_RESOURCE";
-    String leaderId = cluster.awaitLeader(directory.name());
-    cluster.getFailpoints(leaderId).setAction(failpoint, Action.HALT);
+    directory.forEachMember(id -> cluster.getFailpoints(id).setAction(failpoint, Action.HALT));
     commands.tryMover("directory", "rebuild").assertFailure();
-    awaitHalt(leaderId, failpoint);
+    List<String> haltedIds = new ArrayList<>();
+    waitUntil(
+        "a member has halted",
+        () -> {
+          for (String nodeId : directory.getMemberIds()) {
+            if (!cluster.isRunning(nodeId)) {
+              haltedIds.add(nodeId);
+            }
+          }
+          return !haltedIds.isEmpty();
+        });
+    awaitHalt(haltedIds.getFirst(), failpoint);
+    directory.forEachMember(id -> cluster.getFailpoints(id).clearAction(failpoint));
     directory.startMembers();
     assertThat(commands.tryMover("repo", "list").assertFailure()).contains("directory rebuild");
   }

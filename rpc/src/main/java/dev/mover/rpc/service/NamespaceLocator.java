@@ -1,8 +1,11 @@
 package dev.mover.rpc.service;
 
+import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NodeAddress;
+import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.GroupClient;
 import java.util.List;
+import java.util.Optional;
 
 /** Resolves a namespace name to its storage nodes. */
 public interface NamespaceLocator {
@@ -11,6 +14,15 @@ public interface NamespaceLocator {
 
   /** Returns the shared client that tracks the leader of {@code namespace}. */
   GroupClient getClient(String namespace);
+
+  /**
+   * Reads the current record of {@code namespace} from the directory.
+   *
+   * @throws RpcException LOST if the directory has lost its state
+   */
+  default Optional<NamespaceRecord> fetchRecord(String namespace) throws RpcException {
+    return Optional.empty();
+  }
 
   /** Returns whether the members of {@code namespace} must get no client request. Never blocks. */
   default boolean isDeclaredLost(String namespace) {

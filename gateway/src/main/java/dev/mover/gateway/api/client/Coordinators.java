@@ -48,8 +48,7 @@ public final class Coordinators {
   public <Q extends MessageLite, R extends MessageLite> R callAny(
       RpcMethod<Q, R> method, Q request, Duration timeout) throws IOException {
     String failure = "none is running";
-    for (NodeHeartbeat coordinator :
-        DirectoryCalls.checkNotLost(directory.getClusterView()).getCoordinatorsList()) {
+    for (NodeHeartbeat coordinator : directory.getCompleteClusterView().getCoordinatorsList()) {
       try {
         return client.call(coordinator.getNode().getAddress(), method, request, timeout);
       } catch (RpcException e) {

@@ -90,7 +90,7 @@ public final class NamespaceRoutes {
 
   /** This gateway can reach every namespace that it has listed, even without the directory. */
   private Stream<NamespaceStatus> listStatuses() throws IOException {
-    return DirectoryCalls.checkNotLost(topology.refresh()).getNamespacesList().stream();
+    return topology.refreshCompleteView().getNamespacesList().stream();
   }
 
   private NamespaceView showNamespace(ApiRequest request) throws IOException {

@@ -24,6 +24,7 @@ import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.GroupClient;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.service.GroupMethods;
+import dev.mover.rpc.service.GroupStatuses;
 import dev.mover.rpc.service.NodeMetrics;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.config.NodeConfig;
@@ -89,7 +90,7 @@ public final class NodeRoutes {
 
   /** A heartbeat outlives its node, and a rolling restart must not mistake it for readiness. */
   private Page<NodeView> listNodes() throws IOException {
-    List<NodeView> reported = NodeView.listNodes(directory.getClusterView());
+    List<NodeView> reported = NodeView.listNodes(directory.getCompleteClusterView());
     Map<NodeView, NodeView> probed = new ConcurrentHashMap<>();
     ParallelTasks.runAll(
         reported.stream().filter(NodeView::ready).toList(),
@@ -111,8 +112,7 @@ public final class NodeRoutes {
           GroupStatus status =
               client.call(node.address(), GroupMethods.GET_STATUS, request, PROBE_TIMEOUT);
           yield node.withStatus(
-              status.getLeaderNodeId().equals(node.id()),
-              status.getPhase() == GroupStatus.Phase.READY);
+              status.getLeaderNodeId().equals(node.id()), GroupStatuses.isReadyVoter(status));
         }
       };
     } catch (RpcException e) {
@@ -140,11 +140,13 @@ public final class NodeRoutes {
         cluster ->
             cluster.getGatewaysList().stream()
                 .anyMatch(gateway -> gateway.getNode().getNodeId().equals(nodeId));
-    if (findStorageMember(nodeId).isPresent()) {
+    if (findStorageMember(topology.getNamespaces(), nodeId).isPresent()
+        || probeDirectoryMembers(nodeId).isPresent()) {
       return false; // Its removal works without the directory.
     }
     ClusterView view =
-        LongPoll.waitUntil(REGISTRATION_TIMEOUT, directory::getClusterView, isRunning.negate());
+        LongPoll.waitUntil(
+            REGISTRATION_TIMEOUT, directory::getCompleteClusterView, isRunning.negate());
     if (isRunning.test(view)) {
       throw HttpError.refused("gateway " + nodeId + " is running; stop it first");
     }
@@ -161,7 +163,7 @@ public final class NodeRoutes {
 
   private Map<String, String> addStorageNode(ApiRequest request) throws IOException {
     String name = request.pathVariable();
-    if (topology.refresh().getNamespacesList().stream()
+    if (topology.refreshCompleteView().getNamespacesList().stream()
         .noneMatch(namespace -> namespace.getRecord().getName().equals(name))) {
       throw HttpError.notFound("namespace '" + name + "' does not exist");
     }
@@ -178,6 +180,7 @@ public final class NodeRoutes {
     DirectoryCalls.recordCompletedAction(
         directory, request, "node.add", newNode.getNodeId(), "at " + newNode.getAddress());
     awaitPromotion(
+        group,
         newNode,
         (status, newMember) ->
             status.getSupportedFeatureLevel() <= FeatureLevel.BASELINE
@@ -208,6 +211,7 @@ public final class NodeRoutes {
         nodeId,
         "with " + newNode.getNodeId() + " at " + newNode.getAddress());
     awaitPromotion(
+        group,
         newNode,
         (status, _) ->
             status.getMembersList().stream()
@@ -215,14 +219,17 @@ public final class NodeRoutes {
                     member ->
                         member.getNode().getNodeId().equals(nodeId)
                             && !member.getDiskId().equals(status.getDiskId())));
+    awaitRegistration(newNode.getNodeId(), true);
     return Map.of("id", nodeId);
   }
 
   /** Polls the new node, since an old member may never learn of the change. */
-  private void awaitPromotion(NodeAddress newNode, CompletionCheck check) throws IOException {
+  private void awaitPromotion(GroupClient group, NodeAddress newNode, CompletionCheck check)
+      throws IOException {
     GroupClient newMember = new GroupClient(client, () -> List.of(newNode.getAddress()));
     LongPoll.Query<Boolean> isComplete =
         () -> {
+          checkNotAbandoned(group, newNode);
           GroupStatus status =
               newMember.call(GroupMethods.GET_STATUS, Empty.getDefaultInstance(), CALL_TIMEOUT);
           return status.getMembersList().stream()
@@ -235,13 +242,44 @@ public final class NodeRoutes {
     }
   }
 
+  /** A removed node is not notified, so only the rest of {@code group} knows of the removal. */
+  private static void checkNotAbandoned(GroupClient group, NodeAddress newNode) throws IOException {
+    LongPoll.Query<Boolean> isOmittedByLeader =
+        () -> {
+          String address = group.getLeaderAddress();
+          try {
+            GroupStatus status =
+                group
+                    .getRpcClient()
+                    .call(
+                        address,
+                        GroupMethods.GET_STATUS,
+                        Empty.getDefaultInstance(),
+                        PROBE_TIMEOUT);
+            if (!status.getLeaderNodeId().equals(status.getNode().getNodeId())) {
+              throw RpcException.notLeader(null);
+            }
+            return status.getMembersList().stream()
+                .noneMatch(member -> member.getNode().equals(newNode));
+          } catch (RpcException e) {
+            group.reportFailure(address, e);
+            return false;
+          }
+        };
+    // A new leader's membership can lag briefly, and so can that of a node that changes its disk.
+    if (LongPoll.waitUntil(REGISTRATION_TIMEOUT, isOmittedByLeader, isOmitted -> !isOmitted)) {
+      throw HttpError.refused(
+          "node " + newNode.getNodeId() + " was removed from the group before it had caught up");
+    }
+  }
+
   /** Waits briefly for the heartbeat after a change, so that the next placement knows of it. */
   private void awaitRegistration(String nodeId, boolean isMember) {
     try {
       var _ =
           LongPoll.waitUntil(
               REGISTRATION_TIMEOUT,
-              () -> NodeView.listNodes(topology.refresh()),
+              () -> NodeView.listNodes(topology.refreshCompleteView()),
               nodes ->
                   nodes.stream()
                           .anyMatch(node -> node.id().equals(nodeId) && (node.ready() || !isMember))
@@ -263,22 +301,25 @@ public final class NodeRoutes {
     return Map.of("id", nodeId);
   }
 
-  /** Works without a directory majority, which a forced recovery may be about to restore. */
+  /**
+   * Works without a directory majority, which a forced recovery may be about to restore. Answers
+   * 404 only from a complete view, because callers then stop the node.
+   */
   private Member findMember(String nodeId) throws HttpError {
     try {
-      topology.refresh();
-      for (NodeAddress node : directory.getClusterView().getDirectoryMembersList()) {
+      ClusterView view = topology.refreshCompleteView();
+      for (NodeAddress node : view.getDirectoryMembersList()) {
         if (node.getNodeId().equals(nodeId)) {
           return new Member(node, directory.getGroupClient());
         }
       }
-      return findStorageMember(nodeId)
+      return findStorageMember(view.getNamespacesList(), nodeId)
           .orElseThrow(
               () ->
                   HttpError.notFound(
                       "'" + nodeId + "' is not a member of the directory or of a namespace"));
     } catch (RpcException e) {
-      return findStorageMember(nodeId)
+      return findStorageMember(topology.getNamespaces(), nodeId)
           .or(() -> probeDirectoryMembers(nodeId))
           .orElseThrow(() -> HttpError.from(e));
     }
@@ -297,8 +338,8 @@ public final class NodeRoutes {
     }
   }
 
-  private Optional<Member> findStorageMember(String nodeId) {
-    for (NamespaceStatus namespace : topology.getNamespaces()) {
+  private Optional<Member> findStorageMember(List<NamespaceStatus> namespaces, String nodeId) {
+    for (NamespaceStatus namespace : namespaces) {
       for (NodeAddress node : namespace.getRecord().getMembersList()) {
         if (node.getNodeId().equals(nodeId)) {
           return Optional.of(new Member(node, topology.getClient(namespace.getRecord().getName())));

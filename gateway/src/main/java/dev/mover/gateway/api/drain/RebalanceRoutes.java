@@ -65,7 +65,7 @@ public final class RebalanceRoutes {
     boolean dryRun = parameters.getBooleanOrDefault("dryRun", false);
     PlanDrainRequest requested = DrainRoutes.parseOptions(parameters);
     String name = requested.getNamespace();
-    List<NamespaceStatus> cluster = directory.getClusterView().getNamespacesList();
+    List<NamespaceStatus> cluster = directory.getCompleteClusterView().getNamespacesList();
     NamespaceStatus source = getAvailableNamespace(cluster, name);
     for (String destination : requested.getDestinationsList()) {
       getAvailableNamespace(cluster, destination);

@@ -66,7 +66,8 @@ public interface ReplicatedStateMachine<R> {
 
   /**
    * Names data that applied commands refer to, that does not travel in the log, and that this
-   * member has yet to fetch. A voter is removed only once its successors lack nothing.
+   * member has yet to fetch. A learner is promoted, and a voter is removed, only once the new
+   * voters lack nothing.
    */
   default List<String> listMissingData() throws IOException {
     return List.of();

@@ -9,6 +9,7 @@ import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.service.CoordinatorMethods;
 import dev.mover.rpc.service.GroupMethods;
+import dev.mover.rpc.service.GroupStatuses;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.config.NodeConfig;
 import dev.mover.runtime.config.NodeRole;
@@ -86,7 +87,7 @@ final class NodeProbe implements Closeable {
                   Empty.getDefaultInstance(),
                   TIMEOUT);
           yield new Observation(
-              group.getPhase() == GroupStatus.Phase.READY ? State.READY : State.RECOVERING,
+              GroupStatuses.isReadyVoter(group) ? State.READY : State.RECOVERING,
               group.getLeaderNodeId().equals(config.id()));
         }
         case COORDINATOR -> {

@@ -21,14 +21,15 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 
 /**
- * Orders the removal of a voter with the commands whose data does not travel in the log.
+ * Orders the removal or promotion of a member with the commands whose data does not travel in the
+ * log.
  *
- * <p>Such a command is proposed only while its holders are voters. A removal holds those commands
+ * <p>Such a command is proposed only while its holders are voters. A change holds those commands
  * back, waits until the members that take over have the data of all earlier ones, and then commits.
- * So no command lands between the check and the removal.
+ * So no command lands between the check and the change.
  */
 final class DataHandover {
-  /** Bounds how long one removal holds commands back. */
+  /** Bounds how long one change holds commands back. */
   private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(5);
 
   private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(15);
@@ -71,7 +72,7 @@ final class DataHandover {
 
   /**
    * Returns whether {@code successor} has fetched all that it lacked at an earlier call, so that
-   * only recent items remain and {@link #commitRemoval} is likely to succeed.
+   * only recent items remain and {@link #commitChange} is likely to succeed.
    */
   boolean isNearlyComplete(Member successor) throws IOException {
     Set<String> missing = new HashSet<>(fetchMissingItems(successor));
@@ -80,8 +81,8 @@ final class DataHandover {
     return awaitedItems.remove(successor.getDiskId(), Set.of());
   }
 
-  /** Runs {@code removal} once each of {@code successors} holds all data, or throws. */
-  void commitRemoval(List<Member> successors, Commit<?> removal) throws IOException {
+  /** Runs {@code change} once each of {@code successors} holds all data, or throws. */
+  void commitChange(List<Member> successors, Commit<?> change) throws IOException {
     barrier.writeLock().lock();
     try {
       Stopwatch sinceStart = Stopwatch.createStarted();
@@ -99,7 +100,7 @@ final class DataHandover {
           Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
         }
       }
-      var _ = removal.runCommit();
+      var _ = change.runCommit();
     } finally {
       barrier.writeLock().unlock();
     }

@@ -84,6 +84,13 @@ final class MembershipManager {
     checkRequest(
         previous.stream().allMatch(old -> fetchStatus(old).isEmpty()),
         "another running member has the node id " + joiner.getNodeId());
+    for (Member learner : membership.getLearnersList()) {
+      checkRequest(
+          learner.getNodeId().equals(joiner.getNodeId())
+              || !learner.getReplacedDiskId().equals(previous.getFirst().getDiskId()),
+          "node %s is being replaced by node %s"
+              .formatted(joiner.getNodeId(), learner.getNodeId()));
+    }
     addLearner(joiner, joiner.getNodeId());
   }
 
@@ -94,6 +101,10 @@ final class MembershipManager {
     List<Member> previous = Memberships.findByNodeId(membership, oldNodeId);
     Optional<Member> existing = Memberships.findMember(membership, joiner.getDiskId());
     if (existing.isPresent()) {
+      checkRequest(
+          !previous.isEmpty() || oldNodeId.isEmpty() || mayHaveReplaced(existing.get(), oldNodeId),
+          "node %s is not a member, and node %s did not replace it"
+              .formatted(oldNodeId, joiner.getNodeId()));
       boolean repeated =
           previous.isEmpty()
               || oldNodeId.equals(joiner.getNodeId())
@@ -117,6 +128,13 @@ final class MembershipManager {
     addLearner(joiner, oldNodeId);
   }
 
+  /** A build before 0.3.0 records only the disk that a member replaced. */
+  private static boolean mayHaveReplaced(Member successor, String oldNodeId) {
+    return !successor.hasReplacedNodeId()
+        ? !successor.getReplacedDiskId().isEmpty()
+        : successor.getReplacedNodeId().equals(oldNodeId);
+  }
+
   /** A voter that does not respond has no data to offer, so it never waits for the others. */
   synchronized void removeNode(String nodeId) throws IOException {
     for (Member target : Memberships.findByNodeId(getLeaderMembership(), nodeId)) {
@@ -132,7 +150,7 @@ final class MembershipManager {
     }
   }
 
-  /** Takes the next steps of each replacement whose learner has caught up. */
+  /** Takes the next steps of each addition or replacement whose new member holds all data. */
   synchronized void advanceReplacements() throws IOException {
     if (!status.getStatus().leader()) {
       return;
@@ -144,20 +162,29 @@ final class MembershipManager {
       if ((!learner && replaced.isEmpty()) || !isCaughtUp(candidate)) {
         continue;
       }
-      if (replaced.isPresent()
-          && (!learner || membership.getVotersCount() == RaftOptions.MAX_VOTER_COUNT)) {
-        // The erased disk of the same node holds nothing that the new one could wait for.
-        boolean awaitsData =
-            !replaced.get().getNodeId().equals(candidate.getNodeId())
-                && listsMissingData(candidate);
-        if (awaitsData && !handover.isNearlyComplete(candidate)) {
-          continue;
-        }
-        removeMember(replaced.get(), awaitsData ? List.of(candidate) : List.of());
+      boolean isFull = membership.getVotersCount() == RaftOptions.MAX_VOTER_COUNT;
+      Optional<Member> target = replaced.filter(_ -> !learner || isFull);
+      if (target.isEmpty() && isFull) {
+        continue;
       }
-      if (learner && getLeaderMembership().getVotersCount() < RaftOptions.MAX_VOTER_COUNT) {
-        commitChange(candidate, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
+      boolean awaitsData = listsMissingData(candidate);
+      if (awaitsData && !handover.isNearlyComplete(candidate)) {
+        continue;
       }
+      if (target.isPresent()) {
+        prepareRemoval(target.get());
+      }
+      handover.commitChange(
+          awaitsData ? List.of(candidate) : List.of(),
+          () -> {
+            if (target.isPresent()) {
+              commitChange(target.get(), MembershipChangeMode.REMOVE_MEMBER);
+            }
+            if (learner) {
+              commitChange(candidate, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
+            }
+            return candidate;
+          });
     }
   }
 
@@ -215,6 +242,10 @@ final class MembershipManager {
     commitChange(
         joiner.toBuilder()
             .setReplacedDiskId(replacedDiskId)
+            .setReplacedNodeId(
+                oldNodeId.equals(joiner.getNodeId())
+                    ? Memberships.findByNodeId(membership, oldNodeId).getFirst().getReplacedNodeId()
+                    : oldNodeId)
             .setConfiguredReplicaCount(
                 isThirdMember
                     ? RaftOptions.MAX_VOTER_COUNT
@@ -225,6 +256,17 @@ final class MembershipManager {
 
   /** Removes {@code target} once each of {@code successors} holds all data. */
   private void removeMember(Member target, List<Member> successors) throws IOException {
+    prepareRemoval(target);
+    handover.commitChange(
+        successors,
+        () -> {
+          commitChange(target, MembershipChangeMode.REMOVE_MEMBER);
+          return target;
+        });
+  }
+
+  /** Throws unless this leader can remove {@code target} now. Resigns if it is the target. */
+  private void prepareRemoval(Member target) throws IOException {
     Membership membership = getLeaderMembership();
     if (Memberships.isVoter(membership, target.getDiskId())) {
       checkRequest(
@@ -241,12 +283,6 @@ final class MembershipManager {
       resignLeadership();
       throw RpcException.notLeader(null);
     }
-    handover.commitRemoval(
-        successors,
-        () -> {
-          commitChange(target, MembershipChangeMode.REMOVE_MEMBER);
-          return target;
-        });
   }
 
   private void commitChange(Member subject, MembershipChangeMode mode) throws IOException {

@@ -16,6 +16,7 @@ import java.util.function.BiConsumer;
  * @param directory holds the log and nothing else
  * @param peers the initial members; a node that is not among them waits to be added
  * @param currentAddresses the addresses of the current members, if the configuration lists them
+ * @param registry names the current members, if the directory records them
  * @param settings supplies the {@code log.*} keys
  * @param haltHandler stops the process after a failure that the member must not survive
  */
@@ -25,6 +26,7 @@ public record RaftOptions(
     Path directory,
     List<NodeAddress> peers,
     List<String> currentAddresses,
+    MemberRegistry registry,
     Settings settings,
     BiConsumer<String, Throwable> haltHandler) {
   public static final int MAX_VOTER_COUNT = 3;
@@ -40,12 +42,17 @@ public record RaftOptions(
   }
 
   public static RaftOptions fromConfig(NodeConfig config) {
+    return fromConfig(config, MemberRegistry.NONE);
+  }
+
+  public static RaftOptions fromConfig(NodeConfig config, MemberRegistry registry) {
     return new RaftOptions(
         config.namespace().isEmpty() ? "directory" : "namespace " + config.namespace(),
         toNodeAddress(config.id(), config.advertisedAddress()),
         config.dataDirectory().resolve("log"),
         config.peers().stream().map(peer -> toNodeAddress(peer.id(), peer.address())).toList(),
         config.namespace().isEmpty() ? config.directoryAddresses() : List.of(),
+        registry,
         config.settings(),
         (message, cause) -> {
           throw Fatal.halt(message, cause);

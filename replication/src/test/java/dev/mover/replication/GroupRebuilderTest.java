@@ -6,8 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.ReplaceMemberRequest;
 import dev.mover.replication.recovery.GroupRebuilder;
+import dev.mover.rpc.ClusterSecret;
+import dev.mover.rpc.client.RpcClient;
+import dev.mover.rpc.server.RpcServer;
 import dev.mover.rpc.service.GroupMethods;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -120,6 +125,30 @@ final class GroupRebuilderTest {
 
       assertThat(survivor.getLog().getStatus().configuredReplicaCount()).isEqualTo(3);
     }
+  }
+
+  @Test
+  void memberThatAcceptsConnectionsButReportsNoStatusPreventsARebuild() throws IOException {
+    try (TestGroup group = TestGroup.start(directory, 2, Map.of());
+        RpcServer starting = RpcServer.start("127.0.0.1:0", group.secret);
+        ServerSocket frozen = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
+        RpcClient wrongSecretClient = new RpcClient(ClusterSecret.generate())) {
+      TestNode survivor = group.members.getFirst();
+      String address = group.getAddress(group.members.getLast()).getAddress();
+      survivor.crash();
+
+      assertRebuildIsRefused(survivor, wrongSecretClient);
+      for (String target : List.of(starting.getAddress(), "127.0.0.1:" + frozen.getLocalPort())) {
+        try (RpcClient client = new RpcClient(group.secret, Map.of(address, target))) {
+          assertRebuildIsRefused(survivor, client);
+        }
+      }
+    }
+  }
+
+  private static void assertRebuildIsRefused(TestNode survivor, RpcClient client) {
+    assertThatThrownBy(() -> GroupRebuilder.rebuildGroup(survivor.createOptions(), 0, client))
+        .hasMessageContaining("may be running");
   }
 
   @Test

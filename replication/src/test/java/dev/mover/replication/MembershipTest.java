@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.RemoveMemberRequest;
-import dev.mover.protocol.ReplaceMemberRequest;
+import dev.mover.replication.context.Memberships;
+import dev.mover.replication.proto.JoinRequest;
+import dev.mover.rpc.RpcMethod;
 import dev.mover.rpc.service.GroupMethods;
+import dev.mover.rpc.service.GroupStatuses;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -103,8 +108,8 @@ class MembershipTest {
       }
       dead.crash();
       group.spare.start(state -> state.transferFails = true);
-      replaceMember(group, dead.id);
-      replaceMember(group, dead.id);
+      group.addSpare(dead.id);
+      group.addSpare(dead.id);
       assertThat(leader.getLog().getStatus().voterIds())
           .contains(dead.id)
           .doesNotContain(group.spare.id);
@@ -135,7 +140,7 @@ class MembershipTest {
       }
       expected.addAll(group.proposeNames("b", 5));
       group.spare.start();
-      replaceMember(group, "");
+      group.addSpare("");
       group.waitForVoters(group.getRunningNodes());
       group.waitForNames(expected);
     }
@@ -156,7 +161,7 @@ class MembershipTest {
                       isFetched.get()
                           ? List.of()
                           : List.of("item-" + checkCount.incrementAndGet()));
-      replaceMember(group, old.id);
+      group.addSpare(old.id);
       group.waitUntil("the leader holds back commands and polls", () -> checkCount.get() > 5);
       assertThat(leader.getLog().getStatus().voterIds()).contains(old.id);
       CompletableFuture<Void> proposal =
@@ -182,12 +187,103 @@ class MembershipTest {
   }
 
   @Test
+  void addedMemberVotesOnlyAfterItHasFetchedItsData() throws IOException {
+    try (TestGroup group = TestGroup.start(directory, 2, Map.of())) {
+      AtomicInteger checkCount = startWithMissingData(group.spare);
+      group.addSpare("");
+
+      assertPromotionAwaitsData(group, group.spare, checkCount);
+    }
+  }
+
+  @Test
+  void erasedMemberVotesOnlyAfterItHasFetchedItsData() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      TestNode erased = group.getOtherMembers(group.waitForLeader()).getFirst();
+      erased.crash();
+      erased.wipeDisk();
+
+      assertPromotionAwaitsData(group, erased, startWithMissingData(erased));
+    }
+  }
+
+  @Test
+  void erasedNodeDoesNotCancelItsReplacement() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      TestNode old = group.getOtherMembers(group.waitForLeader()).getFirst();
+      old.crash();
+      old.wipeDisk();
+      var _ = startWithMissingData(group.spare);
+      group.addSpare(old.id);
+      old.start();
+      group.waitUntil(
+          "the old node has found the group",
+          () -> group.getStatus(old).getPhase() == GroupStatus.Phase.NOT_MEMBER);
+      GroupStatus status = group.getStatus(old);
+      JoinRequest join =
+          JoinRequest.newBuilder()
+              .setGroupId(status.getGroupId())
+              .setMember(Memberships.createMember(status.getNode(), status.getDiskId()))
+              .setSupportedFeatureLevel(FeatureLevel.CURRENT)
+              .build();
+      RpcMethod<JoinRequest, Empty> method =
+          new RpcMethod<>("raft.join", JoinRequest.parser(), Empty.parser());
+
+      assertThatThrownBy(() -> group.createGroupClient().call(method, join, TestGroup.TIMEOUT))
+          .hasMessageContaining("is being replaced by node " + group.spare.id);
+
+      group.spare.getState().missingData = List::of;
+      group.waitForVoters(
+          Stream.concat(group.getOtherMembers(old).stream(), Stream.of(group.spare)).toList());
+    }
+  }
+
+  @Test
+  void finishedReplacementIsRepeatedOnlyForItsOwnOldNode() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      TestNode old = group.getOtherMembers(group.waitForLeader()).getFirst();
+      old.crash();
+      group.spare.start();
+      group.addSpare(old.id);
+      group.waitForVoters(group.getRunningNodes());
+
+      group.addSpare(old.id);
+      assertThatThrownBy(() -> group.addSpare("misspelled"))
+          .hasMessageContaining("misspelled is not a member");
+    }
+  }
+
+  /** Returns the number of times that the leader has asked {@code node} for its missing data. */
+  private static AtomicInteger startWithMissingData(TestNode node) throws IOException {
+    AtomicInteger checkCount = new AtomicInteger();
+    node.start(
+        state ->
+            state.missingData =
+                () -> {
+                  checkCount.incrementAndGet();
+                  return List.of("copy");
+                });
+    return checkCount;
+  }
+
+  private static void assertPromotionAwaitsData(
+      TestGroup group, TestNode node, AtomicInteger checkCount) throws IOException {
+    group.waitUntil(
+        "the leader has checked the data repeatedly",
+        () -> checkCount.get() > 2 || GroupStatuses.isReadyVoter(group.getStatus(node)));
+    assertThat(GroupStatuses.isReadyVoter(group.getStatus(node))).isFalse();
+    assertThat(group.waitForLeader().getLog().getStatus().voterIds()).doesNotContain(node.id);
+
+    node.getState().missingData = List::of;
+    group.waitForVoters(group.getRunningNodes());
+  }
+
+  @Test
   void fourthMemberAndUnknownOldNodeAreRefused() throws IOException {
     try (TestGroup group = TestGroup.start(directory)) {
       group.spare.start();
-      assertThatThrownBy(() -> replaceMember(group, ""))
-          .hasMessageContaining("already has 3 members");
-      assertThatThrownBy(() -> replaceMember(group, "unknown"))
+      assertThatThrownBy(() -> group.addSpare("")).hasMessageContaining("already has 3 members");
+      assertThatThrownBy(() -> group.addSpare("unknown"))
           .hasMessageContaining("unknown is not a member");
       group.waitForVoters(group.members);
     }
@@ -198,7 +294,7 @@ class MembershipTest {
       List<String> expected = group.proposeNames("a", 5);
       TestNode leader = group.waitForLeader();
       group.spare.start();
-      replaceMember(group, leader.id);
+      group.addSpare(leader.id);
       group.waitForVoters(
           Stream.concat(group.getOtherMembers(leader).stream(), Stream.of(group.spare)).toList());
       leader.crash();
@@ -206,18 +302,6 @@ class MembershipTest {
       group.waitForNames(expected);
       assertThat(group.spare.getLog().getStatus().configuredReplicaCount()).isEqualTo(memberCount);
     }
-  }
-
-  private static void replaceMember(TestGroup group, String oldNodeId) throws IOException {
-    group
-        .createGroupClient()
-        .call(
-            GroupMethods.REPLACE_MEMBER,
-            ReplaceMemberRequest.newBuilder()
-                .setOldNodeId(oldNodeId)
-                .setNewNode(group.getAddress(group.spare))
-                .build(),
-            TestGroup.TIMEOUT);
   }
 
   private static void removeMember(TestGroup group, String nodeId) throws IOException {

@@ -8,6 +8,7 @@ import com.google.protobuf.Empty;
 import dev.mover.protocol.GroupMember;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.NodeAddress;
+import dev.mover.protocol.ReplaceMemberRequest;
 import dev.mover.rpc.ClusterSecret;
 import dev.mover.rpc.client.GroupClient;
 import dev.mover.rpc.client.RpcClient;
@@ -40,6 +41,9 @@ final class TestGroup implements Closeable {
 
   /** A node that is not started and is not among the configured peers. */
   final TestNode spare;
+
+  /** Applies to the nodes that start after an assignment. */
+  MemberRegistry registry = MemberRegistry.NONE;
 
   private final List<TestNode> nodes = new ArrayList<>();
   private final Map<List<TestNode>, TestLink> links = new HashMap<>();
@@ -97,6 +101,18 @@ final class TestGroup implements Closeable {
             Collectors.toMap(
                 target -> getAddress(target).getAddress(),
                 target -> links.get(List.of(source, target)).getAddress()));
+  }
+
+  /** Adds {@link #spare} as a learner in place of {@code oldNodeId}, which may be empty. */
+  void addSpare(String oldNodeId) throws IOException {
+    createGroupClient()
+        .call(
+            GroupMethods.REPLACE_MEMBER,
+            ReplaceMemberRequest.newBuilder()
+                .setOldNodeId(oldNodeId)
+                .setNewNode(getAddress(spare))
+                .build(),
+            TIMEOUT);
   }
 
   GroupClient createGroupClient() {

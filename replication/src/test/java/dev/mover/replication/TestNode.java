@@ -1,5 +1,6 @@
 package dev.mover.replication;
 
+import dev.mover.protocol.NodeAddress;
 import dev.mover.replication.group.RaftLog;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.server.RpcServer;
@@ -20,6 +21,11 @@ final class TestNode {
   final Path directory;
   final Queue<Throwable> haltCauses = new ConcurrentLinkedQueue<>();
   volatile boolean partitioned;
+
+  /** Replaces the group's peers in this node's configuration, unless it is empty. */
+  List<NodeAddress> peers = List.of();
+
+  List<String> currentAddresses = List.of();
   private final TestGroup group;
   private volatile int port;
   private volatile Instance instance;
@@ -63,8 +69,9 @@ final class TestNode {
         "test",
         group.getAddress(this),
         directory.resolve("log"),
-        group.getPeers(),
-        List.of(),
+        peers.isEmpty() ? group.getPeers() : peers,
+        currentAddresses,
+        group.registry,
         group.settings,
         (_, cause) -> haltCauses.add(cause));
   }

@@ -162,7 +162,9 @@ public final class StorageNode implements Closeable {
     }
     DurableFiles.enableGroupSync(config.dataDirectory());
     StorageNode node = new StorageNode(config, stores, client, namespaces);
-    node.group.attachLog(RaftLog.start(RaftOptions.fromConfig(config), node.state, server, client));
+    RaftOptions options =
+        RaftOptions.fromConfig(config, () -> namespaces.fetchRecord(config.namespace()));
+    node.group.attachLog(RaftLog.start(options, node.state, server, client));
     server.setCallGuard(node.incarnationCheck::checkCall);
     node.registerMethods(server, secret);
     node.startTasks(reportSink);

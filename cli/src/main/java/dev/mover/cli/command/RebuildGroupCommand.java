@@ -6,6 +6,7 @@ import dev.mover.cli.cluster.LocalCluster;
 import dev.mover.directory.DirectoryNode;
 import dev.mover.replication.RaftOptions;
 import dev.mover.replication.recovery.GroupRebuilder;
+import dev.mover.rpc.ClusterSecret;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.runtime.config.DataDirectory;
 import dev.mover.runtime.config.NodeConfig;
@@ -59,7 +60,11 @@ final class RebuildGroupCommand extends CommandSupport implements Callable<Integ
               + " had not received, and if the other members still run behind a partition, both sides accept writes; pass --accept-data-loss to proceed");
     }
     try (var _ = DataDirectory.open(config);
-        RpcClient client = RpcClient.createWithCredentials(config)) {
+        RpcClient client =
+            new RpcClient(
+                ClusterSecret.load(config.clusterSecretFile()),
+                config.loadTlsContext(),
+                config.addressOverrides())) {
       long durableIndex =
           config.role() == NodeRole.DIRECTORY
               ? DirectoryNode.readDurableIndex(config, client)

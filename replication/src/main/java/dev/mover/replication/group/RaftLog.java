@@ -319,13 +319,18 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
   }
 
   private void registerPeerMethods(RpcServer server) {
-    server.registerStreaming(PeerTransport.STREAM, transport::serveStream);
+    server.registerStreaming(
+        PeerTransport.STREAM,
+        (header, exchange) -> {
+          prober.addContact(Memberships.toNodeAddress(header.getSender()));
+          transport.serveStream(header, exchange);
+        });
     server.register(PeerTransport.GET_TERM, transport::reportTerm);
     server.register(
         Prober.PROBE,
         request -> {
           transport.resetLink(request.getStartingDiskId());
-          return prober.answerProbe(request);
+          return prober.answerProbe(request, !recoveryBarrier.isPassed());
         });
     server.register(
         GroupJoiner.JOIN,
@@ -367,6 +372,12 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
 
   /** Either branch starts a new history before the member can support an incomplete log. */
   private void forceRecovery() throws IOException {
+    if (context.store().getState().getSuperseded()) {
+      throw new RpcException(
+          RpcException.Status.INVALID,
+          "%s was rebuilt without the disk of node %s, which never rejoins; stop the node and move its data directory away"
+              .formatted(context.options().groupName(), context.getNodeId()));
+    }
     LOG.warn(
         "An operator forced {} to recover without {}; acknowledged writes are lost if its disk was rolled back",
         context.getNodeId(),

@@ -1,9 +1,13 @@
 package dev.mover.replication.recovery;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NodeAddress;
+import dev.mover.protocol.directory.Namespaces;
 import dev.mover.replication.RaftOptions;
 import dev.mover.replication.context.MemberContext;
 import dev.mover.replication.context.Memberships;
@@ -12,27 +16,45 @@ import dev.mover.replication.proto.MemberState;
 import dev.mover.replication.proto.Membership;
 import dev.mover.replication.proto.ProbeResponse;
 import dev.mover.replication.proto.SnapshotMarker;
+import dev.mover.rpc.RpcException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives an empty disk its group. It adopts the group of any configured node. Only if every founder
- * answers that it has none does the one with the lowest node id form one. The founders are the
- * current members if the configuration lists them, because a replaced peer never answers.
+ * Gives an empty disk its group. It asks the configured nodes, the members that the directory
+ * records, and every node that has contacted it, and adopts the group with the newest membership.
+ *
+ * <p>Only if every founder and every recorded member answers that it has no group does the founder
+ * with the lowest node id form one. The founders are the current members if the configuration lists
+ * them, because a replaced peer never answers.
  */
 public final class GroupBootstrap {
   private static final Logger LOG = LoggerFactory.getLogger(GroupBootstrap.class);
   private static final int INCARNATION_ID_LENGTH = 32;
+  private static final Duration RECORD_TTL = Duration.ofSeconds(1);
+
+  private enum RegistryState {
+    INTACT,
+    LOST,
+    UNREACHABLE
+  }
 
   private final MemberContext context;
   private final Prober prober;
+  private final Stopwatch sinceRefresh = Stopwatch.createUnstarted();
+  private RegistryState registryState = RegistryState.UNREACHABLE;
+  private NamespaceRecord record = NamespaceRecord.getDefaultInstance();
   private volatile List<String> awaitedNodes = List.of();
 
   public GroupBootstrap(MemberContext context, Prober prober) {
@@ -45,12 +67,12 @@ public final class GroupBootstrap {
    * group. Every member stores them, and {@link GroupRebuilder} keeps them.
    */
   public static String deriveIncarnationId(MemberState state) {
-    if (state.getGroupId().isEmpty()) {
-      return "";
-    }
+    return state.getGroupId().isEmpty() ? "" : deriveIncarnationId(state.getInitialMembership());
+  }
+
+  private static String deriveIncarnationId(Membership initialMembership) {
     Hasher hasher = Hashing.sha256().newHasher();
-    state
-        .getInitialMembership()
+    initialMembership
         .getVotersList()
         .forEach(voter -> hasher.putString(voter.getDiskId(), StandardCharsets.UTF_8));
     return hasher.hash().toString().substring(0, INCARNATION_ID_LENGTH);
@@ -61,43 +83,121 @@ public final class GroupBootstrap {
     if (!context.getGroupId().isEmpty()) {
       return true;
     }
-    List<NodeAddress> founders = listFounders();
+    refreshRecord();
     List<ProbeResponse> replies =
-        prober.probeNodes(Stream.concat(context.options().peers().stream(), founders.stream()));
+        prober.probeNodes(
+            Streams.concat(
+                prober.streamKnownNodes(), streamCurrentNodes(), record.getMembersList().stream()));
+    Set<String> formerGroupIds =
+        replies.stream()
+            .flatMap(reply -> reply.getFormerGroupIdsList().stream())
+            .collect(Collectors.toSet());
+    Optional<ProbeResponse> source =
+        replies.stream()
+            .filter(reply -> !reply.getGroupId().isEmpty())
+            .filter(reply -> !formerGroupIds.contains(reply.getGroupId()))
+            .filter(reply -> !reply.getRecovering() || isCurrent(reply))
+            .max(Comparator.comparingLong(reply -> reply.getLatestMembership().getIndex()));
+    if (source.isEmpty()) {
+      return tryFormGroup(replies);
+    }
+    ProbeResponse reply = source.get();
+    prober.addContact(Memberships.toNodeAddress(reply.getMember()));
+    storeGroup(reply.getGroupId(), reply.getInitialMembership(), reply.getFormerGroupIdsList());
+    return true;
+  }
+
+  private void refreshRecord() {
+    if (registryState == RegistryState.INTACT && sinceRefresh.elapsed().compareTo(RECORD_TTL) < 0) {
+      return;
+    }
+    try {
+      // The members of a fenced incarnation are gone for good, and a new group takes its name.
+      record =
+          context
+              .options()
+              .registry()
+              .fetchRecord()
+              .filter(namespace -> !Namespaces.isFenced(namespace))
+              .orElse(NamespaceRecord.getDefaultInstance());
+      registryState = RegistryState.INTACT;
+      sinceRefresh.reset().start();
+    } catch (RpcException e) {
+      LOG.debug("The directory did not name the members of {}", context.options().groupName(), e);
+      registryState =
+          e.getStatus() == RpcException.Status.LOST
+              ? RegistryState.LOST
+              : RegistryState.UNREACHABLE;
+    }
+  }
+
+  /**
+   * Returns whether the group of a recovering node may be revived. The members that a rebuild gave
+   * up look like restarted ones, and this node's answer may be the last that they wait for. A lost
+   * directory cannot tell, and its rebuild needs the group.
+   */
+  private boolean isCurrent(ProbeResponse reply) {
+    Membership membership = reply.getLatestMembership();
+    List<String> currentAddresses = context.options().currentAddresses();
+    return registryState != RegistryState.UNREACHABLE
+        && (!record.getIncarnationId().equals(deriveIncarnationId(reply.getInitialMembership()))
+            || membership.getIndex() >= record.getMembershipIndex())
+        && (!currentAddresses.contains(context.options().localNode().getAddress())
+            || currentAddresses.contains(reply.getMember().getAddress())
+            || Memberships.streamMembers(membership)
+                .map(Member::getAddress)
+                .toList()
+                .containsAll(currentAddresses));
+  }
+
+  private boolean tryFormGroup(List<ProbeResponse> replies) {
     List<Member> emptyMembers = new ArrayList<>(List.of(context.getLocalMember()));
-    for (ProbeResponse reply : replies) {
-      if (!reply.getGroupId().isEmpty()) {
-        storeGroup(reply.getGroupId(), reply.getInitialMembership());
-        return true;
-      }
-      emptyMembers.add(reply.getMember());
+    replies.stream()
+        .filter(reply -> reply.getGroupId().isEmpty())
+        .forEach(reply -> emptyMembers.add(reply.getMember()));
+    List<NodeAddress> founders = listFounders(emptyMembers);
+    Set<String> awaited = new LinkedHashSet<>();
+    Streams.concat(founders.stream(), streamPossibleMembers(founders))
+        .filter(node -> findVoter(node, emptyMembers).isEmpty())
+        .forEach(
+            node -> awaited.add(node.getNodeId().isEmpty() ? node.getAddress() : node.getNodeId()));
+    if (registryState != RegistryState.INTACT) {
+      awaited.add("the directory");
     }
-    Membership.Builder membership = Membership.newBuilder();
-    List<String> silentNodes = new ArrayList<>();
-    for (NodeAddress founder : founders) {
-      findVoter(founder, emptyMembers)
-          .ifPresentOrElse(
-              membership::addVoters,
-              () ->
-                  silentNodes.add(
-                      founder.getNodeId().isEmpty() ? founder.getAddress() : founder.getNodeId()));
+    if (!awaited.isEmpty() && !List.copyOf(awaited).equals(awaitedNodes)) {
+      LOG.info("{} has an empty data directory and waits for {}", context.getNodeId(), awaited);
     }
-    if (!silentNodes.isEmpty() && !silentNodes.equals(awaitedNodes)) {
-      LOG.info(
-          "{} has an empty data directory and waits for its configured peers {}; if they have all"
-              + " left the group, use 'mover node replace' on this node",
-          context.getNodeId(),
-          silentNodes);
-    }
-    awaitedNodes = List.copyOf(silentNodes);
-    List<String> nodeIds =
-        membership.getVotersList().stream().map(Member::getNodeId).sorted().toList();
-    if (!silentNodes.isEmpty() || !nodeIds.getFirst().equals(context.getNodeId())) {
+    awaitedNodes = List.copyOf(awaited);
+    if (!awaited.isEmpty()) {
       return false;
     }
-    storeGroup(UUID.randomUUID().toString(), membership.build());
+    // Without a recorded count, a member takes the size of its own peer list.
+    int replicaCount = founders.size() > context.options().peers().size() ? founders.size() : 0;
+    List<Member> voters =
+        founders.stream()
+            .map(founder -> findVoter(founder, emptyMembers).orElseThrow())
+            .map(voter -> voter.toBuilder().setConfiguredReplicaCount(replicaCount).build())
+            .toList();
+    List<String> nodeIds = voters.stream().map(Member::getNodeId).sorted().toList();
+    if (!nodeIds.getFirst().equals(context.getNodeId())) {
+      return false;
+    }
+    storeGroup(
+        UUID.randomUUID().toString(),
+        Membership.newBuilder().addAllVoters(voters).build(),
+        List.of());
     LOG.info("Formed the group of {} with members {}", context.options().groupName(), nodeIds);
     return true;
+  }
+
+  /** Returns the nodes that may hold the group although all {@code founders} are empty. */
+  private Stream<NodeAddress> streamPossibleMembers(List<NodeAddress> founders) {
+    RaftOptions options = context.options();
+    boolean hasGrown =
+        founders.size() < RaftOptions.MAX_VOTER_COUNT
+            && options.currentAddresses().contains(options.localNode().getAddress());
+    return Stream.concat(
+        record.getMembersList().stream(), hasGrown ? streamCurrentNodes() : Stream.empty());
   }
 
   /** Returns the id, or else the address, of each node that the last attempt got no answer from. */
@@ -107,23 +207,35 @@ public final class GroupBootstrap {
 
   /**
    * Returns the nodes that form a new group. A member that is known only by its address has an
-   * empty node id. A partial list of addresses must not form a smaller group.
+   * empty node id. Fewer addresses than peers are what a removal leaves, but may be a partial list:
+   * they form a group only if they are a majority and a peer is silent.
    */
-  private List<NodeAddress> listFounders() {
+  private List<NodeAddress> listFounders(List<Member> emptyMembers) {
     RaftOptions options = context.options();
     Set<String> addresses = ImmutableSet.copyOf(options.currentAddresses());
-    if (addresses.size() != options.peers().size()
+    boolean mayBePartial =
+        addresses.size() < options.peers().size()
+            && (2 * addresses.size() <= options.peers().size()
+                || options.peers().stream()
+                    .allMatch(peer -> findVoter(peer, emptyMembers).isPresent()));
+    if (mayBePartial
+        || addresses.size() > RaftOptions.MAX_VOTER_COUNT
         || !addresses.contains(options.localNode().getAddress())) {
       return options.peers();
     }
-    return addresses.stream()
+    return streamCurrentNodes().toList();
+  }
+
+  private Stream<NodeAddress> streamCurrentNodes() {
+    RaftOptions options = context.options();
+    return options.currentAddresses().stream()
+        .distinct()
         .map(
             address ->
                 Stream.concat(Stream.of(options.localNode()), options.peers().stream())
                     .filter(node -> node.getAddress().equals(address))
                     .findFirst()
-                    .orElse(NodeAddress.newBuilder().setAddress(address).build()))
-        .toList();
+                    .orElse(NodeAddress.newBuilder().setAddress(address).build()));
   }
 
   private static Optional<Member> findVoter(NodeAddress founder, List<Member> emptyMembers) {
@@ -140,13 +252,14 @@ public final class GroupBootstrap {
                     founder.toBuilder().setNodeId(member.getNodeId()).build(), member.getDiskId()));
   }
 
-  private void storeGroup(String groupId, Membership membership) {
+  private void storeGroup(String groupId, Membership membership, List<String> formerGroupIds) {
     context
         .store()
         .updateState(
             state ->
                 state
                     .setGroupId(groupId)
+                    .addAllFormerGroupIds(formerGroupIds)
                     .setInitialMembership(membership)
                     .setBase(SnapshotMarker.newBuilder().setMembership(membership)));
     context.flushLog();

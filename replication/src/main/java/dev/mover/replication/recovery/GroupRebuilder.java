@@ -1,6 +1,7 @@
 package dev.mover.replication.recovery;
 
 import com.google.protobuf.Empty;
+import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.replication.RaftOptions;
 import dev.mover.replication.context.Memberships;
@@ -59,11 +60,7 @@ public final class GroupRebuilder {
               .distinct()
               .toList();
       for (NodeAddress node : lostNodes) {
-        if (isRunning(client, node)) {
-          throw new IOException(
-              "node %s of %s is running. If it has its data, no rebuild is needed; if not, stop it and move its data directory away"
-                  .formatted(node.getNodeId(), options.groupName()));
-        }
+        checkStopped(client, node, options.groupName());
       }
       startNewGroup(store, durableIndex);
       long lastIndex = store.getLastIndex();
@@ -86,6 +83,8 @@ public final class GroupRebuilder {
     store.updateState(
         state ->
             state
+                .addFormerGroupIds(state.getGroupId())
+                .clearSuperseded()
                 .setGroupId(UUID.randomUUID().toString())
                 .setTerm(term)
                 .setVotedDiskId(state.getDiskId()));
@@ -122,19 +121,29 @@ public final class GroupRebuilder {
     store.flush();
   }
 
-  private static boolean isRunning(RpcClient client, NodeAddress node) {
+  private static void checkStopped(RpcClient client, NodeAddress node, String groupName)
+      throws IOException {
+    GroupStatus status;
     try {
-      return client
-          .call(
+      status =
+          client.call(
               node.getAddress(),
               GroupMethods.GET_STATUS,
               Empty.getDefaultInstance(),
-              STATUS_TIMEOUT)
-          .getNode()
-          .getNodeId()
-          .equals(node.getNodeId());
+              STATUS_TIMEOUT);
     } catch (RpcException e) {
-      return false;
+      if (e.isUnregisteredMethod() || client.isListening(node.getAddress())) {
+        throw new IOException(
+            "node %s of %s may be running: %s accepts connections, but reports no status (%s). Correct that, or stop the process"
+                .formatted(node.getNodeId(), groupName, node.getAddress(), e.getMessage()),
+            e);
+      }
+      return;
+    }
+    if (status.getNode().getNodeId().equals(node.getNodeId())) {
+      throw new IOException(
+          "node %s of %s is running. If it has its data, no rebuild is needed; if not, stop it and move its data directory away"
+              .formatted(node.getNodeId(), groupName));
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.mover.replication.recovery;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.replication.context.MemberContext;
+import dev.mover.replication.context.Memberships;
 import dev.mover.replication.proto.LogPosition;
 import dev.mover.replication.proto.MemberState;
 import dev.mover.replication.proto.ProbeRequest;
@@ -12,6 +13,7 @@ import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -32,13 +34,27 @@ public final class Prober {
 
   private final MemberContext context;
   private final Set<NodeAddress> reportedMismatches = ConcurrentHashMap.newKeySet();
+  private final Map<String, NodeAddress> contactsByNodeId = new ConcurrentHashMap<>();
 
   public Prober(MemberContext context) {
     this.context = context;
   }
 
-  public ProbeResponse answerProbe(ProbeRequest request) throws RpcException {
+  /** Remembers a node that may be a current member, although no configuration names it. */
+  public void addContact(NodeAddress node) {
+    contactsByNodeId.put(node.getNodeId(), node);
+  }
+
+  /** Returns the configured peers and the contacts. */
+  Stream<NodeAddress> streamKnownNodes() {
+    return Stream.concat(context.options().peers().stream(), contactsByNodeId.values().stream());
+  }
+
+  public ProbeResponse answerProbe(ProbeRequest request, boolean recovering) throws RpcException {
     context.lifecycle().checkRunning();
+    if (request.hasSender()) {
+      addContact(Memberships.toNodeAddress(request.getSender()));
+    }
     LogStore store = context.store();
     LogPosition last = store.getLastPosition();
     MemberState state = store.getState();
@@ -55,6 +71,9 @@ public final class Prober {
             .setLatestMembership(store.getLatestMembership())
             .setFeatureLevel(context.getFeatureLevel())
             .setSupportedFeatureLevel(FeatureLevel.CURRENT)
+            .addAllFormerGroupIds(state.getFormerGroupIdsList())
+            .addAllFormerGroupIds(state.getSuperseded() ? List.of(state.getGroupId()) : List.of())
+            .setRecovering(recovering)
             .build();
     context.flushLog(); // No candidate could reach a reported position that a crash then erased.
     return response;
@@ -93,14 +112,34 @@ public final class Prober {
         ProbeRequest.newBuilder()
             .setNonce(UUID.randomUUID().toString())
             .setStartingDiskId(startingDiskId)
+            .setSender(context.getLocalMember())
             .build();
     try {
-      return Optional.of(context.client().call(node.getAddress(), PROBE, request, TIMEOUT))
-          .filter(
-              reply -> reply.getNonce().equals(request.getNonce()) && isExpectedNode(node, reply));
+      ProbeResponse reply = context.client().call(node.getAddress(), PROBE, request, TIMEOUT);
+      if (!reply.getNonce().equals(request.getNonce())) {
+        return Optional.empty();
+      }
+      if (!startingDiskId.isEmpty()) {
+        recordSupersession(reply);
+      }
+      return Optional.of(reply).filter(_ -> isExpectedNode(node, reply));
     } catch (RpcException e) {
       LOG.debug("Node {} did not answer a probe", node.getNodeId(), e);
       return Optional.empty();
+    }
+  }
+
+  /** Durable, because the node that knows of the rebuild may lose its disk. */
+  private void recordSupersession(ProbeResponse reply) {
+    MemberState state = context.store().getState();
+    if (!state.getSuperseded() && reply.getFormerGroupIdsList().contains(state.getGroupId())) {
+      LOG.error(
+          "Node {} reports that {} was rebuilt without this disk, which never rejoins. Stop {} and move its data directory away",
+          reply.getMember().getNodeId(),
+          context.options().groupName(),
+          context.getNodeId());
+      context.store().updateState(builder -> builder.setSuperseded(true));
+      context.flushLog();
     }
   }
 

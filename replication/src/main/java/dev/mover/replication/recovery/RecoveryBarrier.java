@@ -52,13 +52,17 @@ public final class RecoveryBarrier {
   public boolean tryPass() {
     Stream<NodeAddress> targets = findMissingVoters().map(Memberships::toNodeAddress);
     if (!isListed()) {
-      targets = Stream.concat(targets, context.options().peers().stream());
+      targets = Stream.concat(targets, prober.streamKnownNodes());
     }
-    prober
-        .probeNodes(targets)
+    // An empty disk counts once it has adopted this group. It may belong to a rebuilt one instead.
+    prober.probeNodes(targets).stream()
+        .filter(reply -> reply.getGroupId().equals(context.getGroupId()))
         .forEach(reply -> repliesByNodeId.put(reply.getMember().getNodeId(), reply));
-    if (!isListed()
-        && repliesByNodeId.values().stream().anyMatch(reply -> !reply.getGroupId().isEmpty())) {
+    if (context.store().getState().getSuperseded()) {
+      var _ = hasRequiredReplies(); // Updates the awaited nodes for the status.
+      return false;
+    }
+    if (!isListed() && !repliesByNodeId.isEmpty()) {
       // A new identity has never voted or acknowledged, so it has nothing to forget.
       context.store().updateState(state -> state.setDiskId(UUID.randomUUID().toString()));
     } else if (hasRequiredReplies()) {

@@ -29,6 +29,7 @@ public final class RpcClient implements Closeable {
   public static final int MAX_MULTIPLEXED_BODY_BYTES = 128 << 10;
 
   private final ConnectionPool pool;
+  private final Map<String, String> addressOverrides;
   private final Map<String, MultiplexedChannel> channelsByAddress = new ConcurrentHashMap<>();
 
   public RpcClient(ClusterSecret secret) {
@@ -44,12 +45,21 @@ public final class RpcClient implements Closeable {
   public RpcClient(
       ClusterSecret secret, @Nullable SSLContext tlsContext, Map<String, String> addressOverrides) {
     pool = new ConnectionPool(secret, tlsContext, addressOverrides);
+    this.addressOverrides = Map.copyOf(addressOverrides);
   }
 
   /** Creates a client with the credentials of a node, for a tool that dials addresses directly. */
   public static RpcClient createWithCredentials(NodeConfig config) throws IOException {
     return new RpcClient(
         ClusterSecret.load(config.clusterSecretFile()), config.loadTlsContext(), Map.of());
+  }
+
+  /**
+   * Returns whether a process accepts connections at {@code address}. Only false shows that a node
+   * has stopped or is cut off; no failure of a call does.
+   */
+  public boolean isListening(String address) {
+    return ListenerProbe.isListening(addressOverrides.getOrDefault(address, address));
   }
 
   /** Makes a call without bodies. {@code timeout} covers connecting, sending and receiving. */

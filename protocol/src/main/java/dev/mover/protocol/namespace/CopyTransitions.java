@@ -64,10 +64,10 @@ final class CopyTransitions {
       case SEAL -> applySeal(command.getSeal());
       case ACTIVATE -> applyActivate(command.getActivate());
       case RECOVER -> applyRecover(command.getRecover().getClosed(), command.getTimeMillis());
-      case RETIRE -> applyRetire(command.getRetire().getMoveEpoch(), command.getTimeMillis());
+      case RETIRE -> applyRetire(command);
       case ABORT -> applyAbort(command.getAbort().getMoveEpoch());
       case DISCARD -> applyDiscard();
-      case QUARANTINE -> applyQuarantine(command.getQuarantine());
+      case QUARANTINE -> applyQuarantine(command);
       case RECLAIM -> applyReclaim(command.getReclaim());
       case PURGE -> applyPurge(command.getPurge(), command.getTimeMillis());
       case RESOLVE -> applyResolve(command.getResolve());
@@ -226,9 +226,15 @@ final class CopyTransitions {
     return enterState(ACTIVE).clearDigest().clearVerifiedMembers().clearMinimumReplicaVersion();
   }
 
-  private CommandResult applyRetire(long moveEpoch, long timeMillis) {
+  /** Takes the later of two clocks, so that one that is behind does not shorten the retention. */
+  private CommandResult applyRetire(NamespaceCommand command) {
+    NamespaceCommand.Retire retire = command.getRetire();
+    long timeMillis =
+        command.getFeatureLevel() >= FeatureLevel.RELEASE_0_3
+            ? Math.max(command.getTimeMillis(), retire.getCoordinatorTimeMillis())
+            : command.getTimeMillis();
     return applyIf(
-        hasState(SEALED) && Copies.isSealedFor(copy, moveEpoch),
+        hasState(SEALED) && Copies.isSealedFor(copy, retire.getMoveEpoch()),
         "Retire needs a copy that is SEALED for its move",
         enterState(RETIRED).clearPinEpoch().setRetiredAtMillis(timeMillis));
   }
@@ -249,10 +255,16 @@ final class CopyTransitions {
         enterState(DELETED).clearDigest());
   }
 
-  private CommandResult applyQuarantine(NamespaceCommand.Quarantine quarantine) {
+  private CommandResult applyQuarantine(NamespaceCommand command) {
+    NamespaceCommand.Quarantine quarantine = command.getQuarantine();
+    boolean isRetained =
+        command.getFeatureLevel() >= FeatureLevel.RELEASE_0_3
+            && command.getTimeMillis() < quarantine.getNotBeforeMillis();
     return applyIf(
-        hasState(RETIRED) && copy.getDigest().equals(quarantine.getDigest()),
-        "Quarantine needs a RETIRED copy with the expected digest",
+        hasState(RETIRED) && copy.getDigest().equals(quarantine.getDigest()) && !isRetained,
+        isRetained
+            ? "Quarantine needs the retention to have passed by the namespace leader's clock too"
+            : "Quarantine needs a RETIRED copy with the expected digest",
         enterState(QUARANTINED));
   }
 

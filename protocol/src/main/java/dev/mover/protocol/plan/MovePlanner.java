@@ -43,10 +43,12 @@ final class MovePlanner {
   private final MoveView view;
   private final MoveRecord move;
   private final long epoch;
+  private final long nowMillis;
   private final CopyAddress source;
   private final CopyAddress destination;
 
-  private MovePlanner(MoveView view) {
+  private MovePlanner(MoveView view, long nowMillis) {
+    this.nowMillis = nowMillis;
     this.view = view;
     this.move = view.move();
     this.epoch = move.getDestination().getEpoch();
@@ -54,8 +56,8 @@ final class MovePlanner {
     this.destination = new CopyAddress(move.getResourceId(), move.getDestination());
   }
 
-  static Plan planMove(MoveView view) {
-    return new MovePlanner(view).planNextStep();
+  static Plan planMove(MoveView view, long nowMillis) {
+    return new MovePlanner(view, nowMillis).planNextStep();
   }
 
   private Plan planNextStep() {
@@ -210,7 +212,9 @@ final class MovePlanner {
         Copies.isSealedFor(view.source(), epoch) && view.source().getState() != CopyState.SEALED;
     if (!isRetired && !move.getSourceLost()) {
       return source.planCommand(
-          command -> command.setRetire(Retire.newBuilder().setMoveEpoch(epoch)));
+          command ->
+              command.setRetire(
+                  Retire.newBuilder().setMoveEpoch(epoch).setCoordinatorTimeMillis(nowMillis)));
     }
     return Plan.updateDirectory(
         DirectoryCommand.newBuilder()

@@ -59,7 +59,7 @@ public final class MoveProcedure {
             permanentFailure,
             discardAttempted,
             getProgress());
-    Plan plan = MovePlanner.planMove(view);
+    Plan plan = MovePlanner.planMove(view, nowMillis);
     failure = "";
     if (!(plan instanceof Plan.Run run)) {
       caughtUp = false;

@@ -16,7 +16,6 @@ import dev.mover.protocol.NamespaceCommand.Reclaim;
 import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.Route;
-import dev.mover.protocol.directory.Redundancy;
 import dev.mover.protocol.directory.Resources;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.namespace.ReclaimRules;
@@ -152,6 +151,10 @@ record SweepPlanner(
 
   private Plan planOldCopy(CopyAddress address, CopyRecord copy) {
     Quarantine.Builder quarantine = Quarantine.newBuilder().setDigest(copy.getDigest());
+    if (!policy.oldCopyRetention().isZero()) {
+      quarantine.setNotBeforeMillis(
+          new ReclaimPreconditions(policy, health, nowMillis).getExpiryMillis(copy));
+    }
     return switch (copy.getState()) {
       case ABSENT, STAGING, ACTIVE, PAUSED, UNRECOGNIZED -> keepUnexplained("as moved", copy);
       case SEALED -> new Plan.Wait("its move has not retired it yet");
@@ -201,31 +204,16 @@ record SweepPlanner(
     if (dryRun && !Copies.isCurrent(current)) {
       return Optional.of(
           records.containsKey(route)
-              ? keepForCurrentCopy(route, current.getState().name())
+              ? new Plan.Wait(
+                  CurrentCopyCheck.describeDefect(route.getNamespace(), current.getState().name()))
               : address.planRead());
     }
     InspectResponse inspection = inspections.get(route);
     if (inspection == null) {
       return Optional.of(Plan.runStep(new Step.Inspect(address.namespace(), address.id())));
     }
-    List<ReplicaReport> reports = inspection.getReportsList();
-    Redundancy redundancy = new Redundancy(reports.size(), inspection.getConfiguredReplicaCount());
-    if (!redundancy.isFull()) {
-      return Optional.of(
-          new Plan.Wait(
-              ClusterHealth.describeShortage(route.getNamespace(), redundancy).formatLine()));
-    }
-    String defects = describeReports(reports, ReplicaReport.Condition.INTACT);
-    if (Copies.isCurrent(current) && !reports.isEmpty() && defects.isEmpty()) {
-      return Optional.empty();
-    }
-    String condition =
-        Copies.isCurrent(current) ? "not intact: " + defects : current.getState().name();
-    return Optional.of(keepForCurrentCopy(route, condition));
-  }
-
-  private static Plan keepForCurrentCopy(Route route, String condition) {
-    return new Plan.Wait("the current copy in %s is %s".formatted(route.getNamespace(), condition));
+    return CurrentCopyCheck.findDefect(route.getNamespace(), current, inspection)
+        .map(Plan.Wait::new);
   }
 
   /** A period of zero has always passed, whatever the skew between the two clocks. */
@@ -271,8 +259,7 @@ record SweepPlanner(
   }
 
   /** Describes the reports whose condition is not {@code expected}. */
-  private static String describeReports(
-      List<ReplicaReport> reports, ReplicaReport.Condition expected) {
+  static String describeReports(List<ReplicaReport> reports, ReplicaReport.Condition expected) {
     return describeReports(
         reports.stream().filter(report -> report.getCondition() != expected).toList());
   }

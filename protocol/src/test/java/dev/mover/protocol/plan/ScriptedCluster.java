@@ -111,7 +111,8 @@ final class ScriptedCluster {
   List<String> runMove(MoveProcedure procedure, int planCount) {
     List<String> names = new ArrayList<>();
     for (int index = 0;
-        index < planCount && procedure.planNext(nowMillis) instanceof Plan.Run run;
+        index < planCount
+            && procedure.planNext(nowMillis + coordinatorSkewMillis) instanceof Plan.Run run;
         index++) {
       for (Step step : run.steps()) {
         names.add(getName(step));

@@ -3,6 +3,7 @@ package dev.mover.protocol.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.ResourceRecord;
@@ -29,6 +30,44 @@ final class SweepProcedureTest {
         .containsExactly(
             "READ", "READ", "INSPECT", "QUARANTINE", "RECLAIM", "INSPECT", "RECORD_DELETED");
     assertThat(cluster.readMove(move).getState()).isEqualTo(MoveRecord.State.COMPLETED);
+  }
+
+  @Test
+  void retainsAnOldCopyWhenTheCoordinatorClockIsAhead() {
+    MoveRecord move = moveTo("ns-2");
+    cluster.coordinatorSkewMillis = Duration.ofHours(2).toMillis();
+
+    assertThat(runSweep().getKeptCopies())
+        .extracting(SweptCopy::getState)
+        .containsExactly(CopyState.RETIRED);
+
+    expireRetention();
+    assertThat(runSweep().getKeptCopies()).isEmpty();
+    assertThat(cluster.readMove(move).getState()).isEqualTo(MoveRecord.State.COMPLETED);
+  }
+
+  @Test
+  void retainsAnOldCopyWhenTheLeaderClockWasBehindAtTheMove() {
+    cluster.coordinatorSkewMillis = Duration.ofHours(2).toMillis();
+    moveTo("ns-2");
+    cluster.nowMillis += cluster.coordinatorSkewMillis;
+    cluster.coordinatorSkewMillis = 0;
+
+    assertThat(runSweep().getKeptCopies())
+        .extracting(SweptCopy::getState)
+        .containsExactly(CopyState.RETIRED);
+
+    expireRetention();
+    assertThat(runSweep().getKeptCopies()).isEmpty();
+  }
+
+  @Test
+  void groupWithAnEarlierReleaseIgnoresTheTimesThatItsMembersCannotRead() {
+    cluster.featureLevel = FeatureLevel.RELEASE_0_3 - 1;
+    cluster.coordinatorSkewMillis = Duration.ofHours(2).toMillis();
+    moveTo("ns-2");
+    assertThat(cluster.getCopy("ns-1", 1).getRetiredAtMillis()).isEqualTo(cluster.nowMillis);
+    assertThat(cluster.runSweep(createSweep())).contains("QUARANTINE", "RECLAIM");
   }
 
   @Test

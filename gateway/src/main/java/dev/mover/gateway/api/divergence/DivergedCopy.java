@@ -42,19 +42,21 @@ record DivergedCopy(MoveRecord move, InspectResponse inspection, NamespaceLocato
 
   static DivergedCopy inspectSource(MoveRecord move, NamespaceLocator namespaces)
       throws IOException {
-    InspectRequest request =
-        InspectRequest.newBuilder()
-            .setCopy(Copies.createId(move.getResourceId(), move.getSource().getEpoch()))
-            .setDepth(InspectRequest.Depth.DIGEST)
-            .build();
-    GroupClient source = namespaces.getClient(move.getSource().getNamespace());
+    InspectResponse inspection =
+        inspectCopy(
+            namespaces.getClient(move.getSource().getNamespace()),
+            Copies.createId(move.getResourceId(), move.getSource().getEpoch()),
+            InspectRequest.Depth.DIGEST);
+    return new DivergedCopy(move, inspection, namespaces);
+  }
+
+  static InspectResponse inspectCopy(GroupClient namespace, CopyId id, InspectRequest.Depth depth)
+      throws IOException {
     // Fails quickly if the namespace has no leader, which the bulk timeout would not.
-    source.call(
-        StorageMethods.GET_COPIES,
-        CopyIds.newBuilder().addIds(request.getCopy()).build(),
-        Duration.ofSeconds(15));
-    return new DivergedCopy(
-        move, source.call(StorageMethods.INSPECT, request, BULK_TIMEOUT), namespaces);
+    namespace.call(
+        StorageMethods.GET_COPIES, CopyIds.newBuilder().addIds(id).build(), Duration.ofSeconds(15));
+    InspectRequest request = InspectRequest.newBuilder().setCopy(id).setDepth(depth).build();
+    return namespace.call(StorageMethods.INSPECT, request, BULK_TIMEOUT);
   }
 
   CopyId getId() {

@@ -80,6 +80,7 @@ public final class DivergenceRoutes {
     List<ReplicaRecovery.SavedView> saved =
         action == Action.SAVE ? saveReplicas(copy, request) : List.of();
     MoveRecord move = copy.move();
+    new CurrentCopyGuard(directory, namespaces).checkCurrentCopy(move.getResourceId());
     String detail =
         "%s move %s with fingerprint %s; saved as %s"
             .formatted(action, move.getId(), fingerprint, listSavedNames(saved));

@@ -21,8 +21,6 @@ final class NbdConnection {
   /** How long a client may hold reserved memory without sending or receiving. */
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
 
-  private static final int LONG_PAYLOAD_BYTES = 256 << 10;
-
   /** How long replies may wait for their client before they yield scarce memory. */
   private static final Duration MAX_REPLY_DELAY = Duration.ofMillis(500);
 
@@ -32,7 +30,7 @@ final class NbdConnection {
   private final ExportAuthenticator authenticator;
   private final SessionRegistry sessions;
   private final RefusalLog refusals;
-  private final Duration contendedStallTimeout;
+  private final StalledPayloads stalledPayloads;
   private final WriteBarrier barrier;
   private final ReplyQueue replies;
   private final long startNanos = System.nanoTime();
@@ -49,8 +47,8 @@ final class NbdConnection {
       SessionRegistry sessions,
       MemoryBudget budget,
       RefusalLog refusals,
-      Duration contendedStallTimeout) {
-    this.contendedStallTimeout = contendedStallTimeout;
+      StalledPayloads stalledPayloads) {
+    this.stalledPayloads = stalledPayloads;
     this.transport = transport;
     this.access = access;
     this.authenticator = authenticator;
@@ -121,12 +119,19 @@ final class NbdConnection {
   }
 
   private void monitorConnection() {
+    long stalledBytes = 0;
     while (!Uninterruptibles.awaitUninterruptibly(finished, CHECK_INTERVAL)
         && !transport.isClosed()) {
       if (PayloadMemory.isScarce(budget)) {
         replies.dropRepliesIfDelayed(MAX_REPLY_DELAY);
       }
-      Duration stallTimeout = getStallTimeout();
+      long previousBytes = stalledBytes;
+      stalledBytes = getStalledBytes();
+      stalledPayloads.addBytes(stalledBytes - previousBytes);
+      Duration stallTimeout =
+          stalledBytes > 0 && stalledPayloads.areBlockingRequests()
+              ? StalledPayloads.TIMEOUT
+              : STALL_TIMEOUT;
       SessionRegistry.Writer currentWriter = writer;
       if (openedExport == null
           && System.nanoTime() - startNanos > AUTHENTICATION_TIMEOUT.toNanos()) {
@@ -134,7 +139,7 @@ final class NbdConnection {
             RefusalReason.HANDSHAKE_TIMEOUT,
             "no export was opened within %d s; %d bytes were received"
                 .formatted(AUTHENTICATION_TIMEOUT.toSeconds(), transport.getDeliveredPosition()));
-      } else if (barrier.isRequestStalled(stallTimeout) || replies.isSendStalled(stallTimeout)) {
+      } else if (isStalled(stallTimeout)) {
         disconnectClient(
             RefusalReason.STALLED,
             "a request or a reply made no progress for " + stallTimeout.toSeconds() + " s");
@@ -145,15 +150,19 @@ final class NbdConnection {
         transport.shutdownInput();
       }
     }
+    stalledPayloads.addBytes(-stalledBytes);
   }
 
-  private Duration getStallTimeout() {
+  private long getStalledBytes() {
     NbdTransmission current = transmission;
-    return current != null
-            && current.getReceivingBytes() + replies.getSendingBytes() > LONG_PAYLOAD_BYTES
-            && PayloadMemory.isExhausted(budget)
-        ? contendedStallTimeout
-        : STALL_TIMEOUT;
+    long sizeBytes = current == null ? 0 : current.getReceivingBytes() + replies.getSendingBytes();
+    return sizeBytes >= StalledPayloads.MIN_PAYLOAD_BYTES && isStalled(StalledPayloads.TIMEOUT)
+        ? sizeBytes
+        : 0;
+  }
+
+  private boolean isStalled(Duration timeout) {
+    return barrier.isRequestStalled(timeout) || replies.isSendStalled(timeout);
   }
 
   private void disconnectClient(RefusalReason reason, String message) {

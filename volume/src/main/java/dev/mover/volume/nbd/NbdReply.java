@@ -22,6 +22,8 @@ import java.util.List;
 
 /** An encoded reply in the transmission phase. A structured reply always has a single chunk. */
 record NbdReply(ByteString header, ByteString payload) {
+  private static final int PART_BYTES = 128 << 10;
+
   static NbdReply ofSuccess(NbdRequest request) {
     return new NbdReply(encodeSimpleHeader(request, 0), ByteString.EMPTY);
   }
@@ -58,9 +60,14 @@ record NbdReply(ByteString header, ByteString payload) {
     return encodeChunk(request, REPLY_TYPE_BLOCK_STATUS, fields, ByteString.EMPTY);
   }
 
-  void writeTo(OutputStream output) throws IOException {
+  /** Runs {@code progressListener} after each part of the payload. */
+  void writeTo(OutputStream output, Runnable progressListener) throws IOException {
     ByteStrings.writeWithoutCopy(header, output);
-    ByteStrings.writeWithoutCopy(payload, output);
+    for (int start = 0; start < payload.size(); start += PART_BYTES) {
+      int end = Math.min(start + PART_BYTES, payload.size());
+      ByteStrings.writeWithoutCopy(payload.substring(start, end), output);
+      progressListener.run();
+    }
   }
 
   private static ByteString encodeSimpleHeader(NbdRequest request, int error) {

@@ -1,6 +1,5 @@
 package dev.mover.volume.nbd;
 
-import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.runtime.failure.ThreadFailures;
 import dev.mover.runtime.memory.MemoryBudget;
@@ -37,7 +36,7 @@ public final class NbdServer implements Closeable {
   private final Set<NbdTransport> transports = ConcurrentHashMap.newKeySet();
 
   /** How long a client may stall inside a long payload while other requests wait for memory. */
-  private volatile Duration contendedStallTimeout = Duration.ofSeconds(5);
+  private final StalledPayloads stalledPayloads;
 
   private NbdServer(
       ServerSocket listener,
@@ -50,6 +49,7 @@ public final class NbdServer implements Closeable {
     this.access = access;
     this.authenticator = authenticator;
     this.budget = budget;
+    stalledPayloads = new StalledPayloads(budget);
     sessions = new SessionRegistry(access);
   }
 
@@ -81,12 +81,6 @@ public final class NbdServer implements Closeable {
 
   public InetSocketAddress getAddress() {
     return (InetSocketAddress) listener.getLocalSocketAddress();
-  }
-
-  /** Applies to later connections. */
-  @VisibleForTesting
-  void setContendedStallTimeout(Duration timeout) {
-    contendedStallTimeout = timeout;
   }
 
   public int getConnectionCount() {
@@ -136,13 +130,7 @@ public final class NbdServer implements Closeable {
               "the heap size permits " + maxCount + " connections");
         } else if (!listener.isClosed()) {
           new NbdConnection(
-                  transport,
-                  access,
-                  authenticator,
-                  sessions,
-                  budget,
-                  refusals,
-                  contendedStallTimeout)
+                  transport, access, authenticator, sessions, budget, refusals, stalledPayloads)
               .serveClient();
         }
       } finally {

@@ -48,7 +48,7 @@ final class ReplyQueue {
   /** The latest reply that the sender took, if it has taken any. */
   private @Nullable Entry current;
 
-  private long currentStartNanos;
+  private volatile long lastProgressNanos;
 
   ReplyQueue(NbdTransport transport) {
     this.transport = transport;
@@ -83,9 +83,11 @@ final class ReplyQueue {
     }
   }
 
-  /** Returns whether the client has not accepted one reply within {@code timeout}. */
+  /**
+   * Returns whether the client has accepted no part of the current reply within {@code timeout}.
+   */
   synchronized boolean isSendStalled(Duration timeout) {
-    return current != null && System.nanoTime() - currentStartNanos > timeout.toNanos();
+    return current != null && System.nanoTime() - lastProgressNanos > timeout.toNanos();
   }
 
   /** Returns the payload size of the reply that is being written. */
@@ -135,7 +137,7 @@ final class ReplyQueue {
   private void writeReply(@Nullable NbdReply reply) {
     try {
       if (reply != null) {
-        reply.writeTo(transport.getOutput());
+        reply.writeTo(transport.getOutput(), this::recordProgress);
       }
       if (isQueueEmpty()) {
         transport.getOutput().flush();
@@ -168,6 +170,10 @@ final class ReplyQueue {
 
   private void setCurrent(@Nullable Entry entry) {
     current = entry;
-    currentStartNanos = System.nanoTime();
+    recordProgress();
+  }
+
+  private void recordProgress() {
+    lastProgressNanos = System.nanoTime();
   }
 }

@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mover.storage.spi.AccessException;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -74,8 +76,11 @@ class NbdFencingTest extends AbstractNbdTest {
     for (int index = 0; index < WriteBatcher.MAX_BATCHES_IN_FLIGHT; index++) {
       holds.add(sendHeldWrite(abandoned, OLD_DATA));
     }
+    // With a TLS record for each field, the requests would not fit the gateway's receive buffer.
+    OutputStream output = new BufferedOutputStream(abandoned.getOutputStream());
     for (int index = 0; index < 1000; index++) {
-      sendRequest(abandoned.getOutputStream(), CMD_WRITE, 0, 16, OLD_DATA);
+      sendRequest(output, CMD_WRITE, 0, 16, OLD_DATA);
+      output.flush();
     }
     try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
       Future<NbdClient> reconnect = executor.submit(() -> connectClient(server));

@@ -6,7 +6,6 @@ import static dev.mover.volume.nbd.NbdProtocol.CMD_WRITE;
 import static dev.mover.volume.nbd.NbdProtocol.MAX_PAYLOAD_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.runtime.time.Conditions;
 import dev.mover.volume.TestVolume;
@@ -40,25 +39,44 @@ class NbdMemoryTest extends AbstractNbdTest {
 
   @Test
   void pausedReadersYieldTheirMemoryAndGetEveryReplyWhenTheyResume() throws IOException {
-    for (int index = 0; index < READ_COUNT; index++) {
-      volume.write(TestVolume.createWrite((long) index * READ_BYTES, READ_BYTES, index + 1));
+    writeReadBlocks();
+    List<Socket> clients = startReaders();
+    access.namespaceRecovery.complete(null);
+
+    transferLongestPayload(FakeResourceAccess.UNAVAILABLE_NAMESPACE);
+
+    for (Socket client : clients) {
+      receiveAllReplies(client);
     }
-    // On a slow host, the transfers outlast the default.
-    server.setContendedStallTimeout(Duration.ofMinutes(10));
-    List<Socket> clients = startReaders("i", READ_COUNT);
+  }
 
-    transferLongestPayload();
+  @Test
+  void pausedReaderThatHasYieldedIsKeptWhileOthersWait() throws Exception {
+    writeReadBlocks();
+    Socket paused = connectLegacyClient(READ_ONLY_EXPORT_NAME);
+    sendReads(paused, READ_COUNT);
+    var _ = startReaders();
 
-    ParallelTasks.runAll(clients, CLIENT_COUNT, NbdMemoryTest::receiveAllReplies);
+    Thread.sleep(StalledPayloads.TIMEOUT.plusSeconds(3));
+
+    assertThat(PayloadMemory.isExhausted(budget)).isTrue();
+    receiveAllReplies(paused);
   }
 
   @Test
   void pausedReadersYieldTheirMemoryBeforeTheDefaultStallTimeout() throws IOException {
-    var _ = startReaders("i", /* readCount= */ 20);
+    var _ = startReaders();
+    access.namespaceRecovery.complete(null);
 
     waitUntil(() -> !PayloadMemory.isScarce(budget));
 
     assertThat(server.getRefusalCount(RefusalReason.STALLED)).isZero();
+  }
+
+  private void writeReadBlocks() throws IOException {
+    for (int index = 0; index < READ_COUNT; index++) {
+      volume.write(TestVolume.createWrite((long) index * READ_BYTES, READ_BYTES, index + 1));
+    }
   }
 
   private static void receiveAllReplies(Socket client) throws IOException {
@@ -76,11 +94,11 @@ class NbdMemoryTest extends AbstractNbdTest {
 
   @Test
   void unavailableNamespaceHoldsOnlyItsShare() throws IOException {
-    var _ = startReaders(FakeResourceAccess.UNAVAILABLE_NAMESPACE, READ_COUNT);
+    var _ = startReaders();
     // Two connections can fill their windows before the namespace's share is exhausted.
     waitUntil(() -> budget.getWaiterCount(MemoryPool.NBD_PAYLOADS) >= CLIENT_COUNT - 2);
 
-    transferLongestPayload();
+    transferLongestPayload("i");
 
     assertThat(PayloadMemory.isExhausted(budget)).isTrue();
   }
@@ -98,7 +116,7 @@ class NbdMemoryTest extends AbstractNbdTest {
     }
     waitUntil(() -> budget.getUsedBytes(MemoryPool.NBD_PAYLOADS) >= 2L * MAX_PAYLOAD_BYTES);
 
-    transferLongestPayload();
+    transferLongestPayload("i");
 
     assertThat(server.getRefusalCount(RefusalReason.STALLED)).isPositive();
   }
@@ -116,15 +134,19 @@ class NbdMemoryTest extends AbstractNbdTest {
     assertThat(client.read(0, 16)).containsOnly(0);
   }
 
-  /** Returns clients of different volumes in {@code namespace}, once they exhaust its share. */
-  private List<Socket> startReaders(String namespace, int readCount) throws IOException {
+  /**
+   * Returns clients of different volumes in the unavailable namespace, once they exhaust its share.
+   * That state lasts until the namespace recovers.
+   */
+  private List<Socket> startReaders() throws IOException {
+    String namespace = FakeResourceAccess.UNAVAILABLE_NAMESPACE;
     List<Socket> clients = new ArrayList<>();
     for (int index = 0; index < CLIENT_COUNT; index++) {
       exports.put("reader" + index, new NbdExport(namespace + index, 0, SIZE_BYTES, true));
       clients.add(connectLegacyClient("reader" + index));
     }
     for (Socket client : clients) {
-      sendReads(client, readCount);
+      sendReads(client, READ_COUNT);
     }
     waitUntil(() -> PayloadMemory.isExhausted(budget));
     return clients;
@@ -137,8 +159,9 @@ class NbdMemoryTest extends AbstractNbdTest {
     }
   }
 
-  private void transferLongestPayload() throws IOException {
-    NbdClient client = connectClient(server);
+  private void transferLongestPayload(String namespace) throws IOException {
+    exports.put("transfer", new NbdExport(namespace + "d", 1, SIZE_BYTES, false));
+    NbdClient client = closer.register(NbdClient.connect(getUri(server, "transfer")));
     byte[] data = createBytes(MAX_PAYLOAD_BYTES, 7);
     client.write(1 << 30, data);
     assertThat(client.read(1 << 30, data.length)).isEqualTo(data);

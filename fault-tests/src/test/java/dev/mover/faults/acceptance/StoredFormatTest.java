@@ -2,7 +2,9 @@ package dev.mover.faults.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.cli.cluster.ClusterSpec;
 import dev.mover.cli.cluster.LocalCluster;
 import dev.mover.cli.cluster.LocalNode;
@@ -11,6 +13,7 @@ import dev.mover.faults.fixture.GitClient;
 import dev.mover.faults.fixture.Polling;
 import dev.mover.faults.fixture.Processes;
 import dev.mover.faults.fixture.QemuIo;
+import dev.mover.faults.fixture.TestCluster;
 import dev.mover.runtime.config.NodeConfig;
 import dev.mover.runtime.config.NodeRole;
 import dev.mover.runtime.config.Settings;
@@ -69,6 +72,9 @@ final class StoredFormatTest {
       Polling.waitUntil(
           "the namespaces hold every name and revocation",
           () -> gateway.getJson("/directory").get("rebuildable").asBoolean());
+      if (Files.exists(directory.resolve("import-state"))) {
+        continueImportsAndExports(TestCluster.attach(cluster.getDirectory()), gateway);
+      }
       completeMoves(gateway);
       assertVolumeContent(volume);
     } finally {
@@ -104,6 +110,64 @@ final class StoredFormatTest {
     assertThat(gateway.getJson("/repositories/show?name=acme/deleted").get("closed").asBoolean())
         .isTrue();
     gateway.postJson("/repositories/restore", Map.of("name", "acme/deleted"));
+  }
+
+  /** Only the stored baseline tells a deletion in the source from a ref that mover has gained. */
+  private void continueImportsAndExports(TestCluster cluster, GatewayClient gateway)
+      throws IOException {
+    Path sources = directory.resolve("sources").toRealPath();
+    Path state = directory.resolve("import-state");
+    for (Path file : MoreFiles.listFiles(state)) {
+      Files.writeString(
+          file, Files.readString(file).replace(readValue("sources.path"), sources.toString()));
+    }
+    String source = sources.resolve("imported.git").toString();
+    assertExportsRestore(cluster, gateway, "stored", listRefs(source));
+
+    runGit("-C", source, "tag", "--delete", "first");
+    runGit("-C", source, "tag", "third", "main");
+    assertThat(
+            cluster
+                .runMover(
+                    "repo", "import", sources.toString(), "--name=acme", "--state-dir=" + state)
+                .findValuesAsText("status"))
+        .containsExactlyInAnyOrder("FINALIZED", "IMPORTED");
+    assertThat(listRefs(gateway.getRepositoryUrl("acme/imported"))).isEqualTo(listRefs(source));
+
+    for (String format : List.of("bare", "bundle")) {
+      Path export = directory.resolve(format + "-export");
+      cluster.runMover("repo", "export", "--format=" + format, "--to=" + export);
+    }
+    assertThat(directory.resolve("bundle-export/acme/imported@bundles/000003.bundle")).exists();
+    assertExportsRestore(cluster, gateway, "updated", listRefs(source));
+  }
+
+  private void assertExportsRestore(
+      TestCluster cluster, GatewayClient gateway, String prefix, String expectedRefs) {
+    Path unbundled = directory.resolve(prefix + "-unbundled");
+    cluster.runMover(
+        "repo", "unbundle", directory.resolve("bundle-export").toString(), "--to=" + unbundled);
+    for (Path export : List.of(directory.resolve("bare-export"), unbundled)) {
+      String name = prefix + "/" + export.getFileName();
+      cluster.runMover(
+          "repo",
+          "import",
+          export.toString(),
+          "--name=" + name,
+          "--state-dir=" + directory.resolve("restore-state"));
+      assertThat(listRefs(gateway.getRepositoryUrl(name + "/acme/imported")))
+          .isEqualTo(expectedRefs);
+    }
+  }
+
+  private static String listRefs(String url) {
+    return runGit("ls-remote", "--symref", url);
+  }
+
+  @CanIgnoreReturnValue
+  private static String runGit(String... arguments) {
+    return Processes.runCommand(Lists.asList("git", arguments), Map.of("no_proxy", "127.0.0.1"))
+        .assertSuccess();
   }
 
   private static void assertVolumeContent(QemuIo volume) {

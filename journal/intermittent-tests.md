@@ -7,3 +7,7 @@ Each failure of a CI run, or race found by reading, with its cause and its fix.
 | `MultiplexedCallTest.requestIsNotResentAfterItsConnectionCloses`, failed once | By reading: the proxy was still iterating its live queue of sockets when the client reconnected, and closed the new connection too | The proxy closes a copy of the queue |
 | `RpcCallTest`, failed once | [A pause was blamed on the peer](bug-pause-blamed-on-peer.md) | In the product |
 | `RpcFaultTest`, `MultiplexedCallTest`, by reading | They released an ephemeral port and bound it again, which another process could take | A proxy keeps the address across the restart |
+| `NbdMemoryTest` | [A reader that had yielded was disconnected](bug-yielded-reader-disconnected.md), and the test polled for a passing state | In the product; the test holds the reads until that state |
+| `NbdTlsFencingTest.reconnectToSameGatewayWaitsForHeldQueuedAndUnreadWrites`, failed once at a load average of 77 | By reading: each field of 1,000 requests became a TLS record, about 200 KB in all. That exceeds the receive buffer, so the last requests had not reached the gateway, which rightly fenced them | One record for each request |
+| `InterruptedCopyTest`, `BulkTransferTest`, by reading | The copy could finish between the poll that sees it partly sent and the kills | The proxy holds the bytes beyond seven eighths of the copy until the kills are done |
+| `CoordinatorOutageTest`, failed once with 20.12 s | A pause of at most 20 s expired after 19 s, which left 1 s for `Resume` and the held write | None yet. A margin of 2 s was tried and withdrawn: the same test requires the pause to last 19 s, and a margin is no bound |

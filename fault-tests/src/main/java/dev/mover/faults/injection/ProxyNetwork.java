@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,10 +29,13 @@ public final class ProxyNetwork implements Closeable {
 
   private record Link(String senderId, String receiverId) {}
 
+  private record ByteLimit(List<String> senderIds, List<String> receiverIds, long maxByteCount) {}
+
   private final Map<Link, ServerSocket> listeners = new ConcurrentHashMap<>();
   private final Map<Link, LinkCondition> conditions = new ConcurrentHashMap<>();
   private final Map<Link, AtomicLong> byteCounts = new ConcurrentHashMap<>();
   private final Map<ProxyConnection, Link> connections = new ConcurrentHashMap<>();
+  private volatile @Nullable ByteLimit byteLimit;
 
   /** Routes the connections between {@code nodes} through proxies, from each node's next start. */
   public synchronized void connectNodes(List<LocalNode> nodes) throws IOException {
@@ -61,6 +65,15 @@ public final class ProxyNetwork implements Closeable {
   /** Creates a one-way partition. The held bytes arrive when the link is healed. */
   public void holdTraffic(Collection<String> senderIds, Collection<String> receiverIds) {
     setCondition(senderIds, receiverIds, LinkCondition.HELD);
+  }
+
+  /** Holds the traffic while {@link #countBytes} of these links exceeds {@code maxByteCount}. */
+  public void setByteLimit(List<String> senderIds, List<String> receiverIds, long maxByteCount) {
+    byteLimit = new ByteLimit(senderIds, receiverIds, maxByteCount);
+  }
+
+  public void clearByteLimit() {
+    byteLimit = null;
   }
 
   /** Creates a two-way partition. */
@@ -107,6 +120,7 @@ public final class ProxyNetwork implements Closeable {
 
   public void healAllLinks() {
     conditions.clear();
+    clearByteLimit();
   }
 
   @Override
@@ -166,6 +180,12 @@ public final class ProxyNetwork implements Closeable {
   }
 
   private LinkCondition getCondition(Link link) {
-    return conditions.getOrDefault(link, LinkCondition.HEALTHY);
+    ByteLimit limit = byteLimit;
+    boolean isOverLimit =
+        limit != null
+            && limit.senderIds().contains(link.senderId())
+            && limit.receiverIds().contains(link.receiverId())
+            && countBytes(limit.senderIds(), limit.receiverIds()) > limit.maxByteCount();
+    return isOverLimit ? LinkCondition.HELD : conditions.getOrDefault(link, LinkCondition.HEALTHY);
   }
 }

@@ -45,6 +45,8 @@ final class BulkTransferTest extends RecoveryTestBase {
       String senderId = source.awaitFollower();
       long relayStartBytes = network.countBytes(List.of(relayId), destination.getMemberIds());
       long senderStartBytes = network.countBytes(List.of(senderId), destination.getMemberIds());
+      network.setByteLimit(
+          source.getMemberIds(), destination.getMemberIds(), startBytes + RESOURCE_BYTES * 7L / 8);
       movePath = startMove(resource, destination);
       waitUntil(
           "two thirds of the copy are sent",
@@ -54,6 +56,7 @@ final class BulkTransferTest extends RecoveryTestBase {
       cluster.killNode(senderId);
 
       assertThat(countSentBytes() - startBytes).isLessThan(RESOURCE_BYTES);
+      network.clearByteLimit();
       assertThat(network.countBytes(List.of(relayId), destination.getMemberIds()))
           .isGreaterThan(relayStartBytes + 8 * MEBIBYTE);
       assertThat(network.countBytes(List.of(senderId), destination.getMemberIds()))

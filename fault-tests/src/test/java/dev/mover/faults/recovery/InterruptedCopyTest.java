@@ -142,6 +142,8 @@ final class InterruptedCopyTest extends RecoveryTestBase {
         sender.getMemberIds(),
         receiver.getMemberIds(),
         LinkCondition.createSlow(Duration.ZERO, 3L * MEBIBYTE));
+    network.setByteLimit(
+        sender.getMemberIds(), receiver.getMemberIds(), startBytes + COPY_BYTES * 7 / 8);
     String movePath = startMove(resource, receiver);
     waitUntil(
         "the copy is partly sent", () -> byteCounter.getAsLong() - startBytes > COPY_BYTES * 3 / 4);

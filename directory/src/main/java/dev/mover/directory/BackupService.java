@@ -35,7 +35,10 @@ final class BackupService implements Closeable {
             "name-backfill", INTERVAL, INTERVAL, new NameBackfill(directory)::backfillNames);
   }
 
-  /** Call before a committed batch is acknowledged. Returns when its revocations have a backup. */
+  /**
+   * Call before a committed batch is acknowledged. Returns when its revocations have a backup, and
+   * the available namespaces list the gateways that it registers.
+   */
   void recordBatch(DirectoryBatch batch, DirectoryResults results) throws IOException {
     List<String> revokedTokenIds = new ArrayList<>();
     for (int index = 0; index < batch.getCommandsCount(); index++) {
@@ -48,6 +51,9 @@ final class BackupService implements Closeable {
     }
     if (!revokedTokenIds.isEmpty()) {
       replicator.storeRevocations(revokedTokenIds);
+    }
+    if (batch.getCommandsList().stream().anyMatch(DirectoryCommand::hasRegisterGateway)) {
+      replicator.updateBackups();
     }
   }
 

@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -65,6 +66,7 @@ final class BackupSurvey {
   DirectoryConfiguration getConfiguration() {
     return DirectoryConfiguration.newBuilder()
         .addAllNamespaces(namespaces.values())
+        .addAllGatewayIds(latest.getGatewayIdsList())
         .addAllDrains(
             latest.getDrainsList().stream()
                 .filter(
@@ -167,6 +169,13 @@ final class BackupSurvey {
       if (responses.containsKey(name)) {
         throw new IOException("namespace " + name + " answers, so it is not lost");
       }
+      Optional<String> refusal =
+          new MemberProbe(directory.client(), namespace)
+              .findRunningMember(
+                  () -> directory.heartbeats().getStatus(namespace).getReportsList());
+      if (refusal.isPresent()) {
+        throw new IOException(refusal.get());
+      }
       namespaces.put(
           name, Namespaces.fenceIncarnation(namespace, NamespaceRecord.Condition.DECLARED_LOST));
     }
@@ -176,17 +185,22 @@ final class BackupSurvey {
     List<String> problems = new ArrayList<>();
     for (NamespaceRecord namespace : namespaces.values()) {
       if (LocalDirectory.isInUse(namespace) && failures.containsKey(namespace.getName())) {
+        if (BackupReplicator.findStatus(directory.heartbeats().getStatus(namespace))
+            .filter(status -> !BackupReplicator.isUpgraded(status))
+            .isPresent()) {
+          throw createUpgradeRefusal(namespace.getName());
+        }
         problems.add(failures.get(namespace.getName()));
       }
     }
     if (!problems.isEmpty()) {
       throw new IOException(
           String.join("; ", problems)
-              + ". A rebuild needs every namespace: start it, or pass --lost-namespace if its data is permanently lost");
+              + ". A rebuild needs every namespace: start it, run `node rebuild-group` if one member survives, or pass --lost-namespace if its data is permanently lost");
     }
     for (Map.Entry<String, ReadBackupResponse> entry : responses.entrySet()) {
       if (entry.getValue().getFeatureLevel() <= FeatureLevel.BASELINE) {
-        throw new IOException("upgrade every member of namespace " + entry.getKey() + " first");
+        throw createUpgradeRefusal(entry.getKey());
       }
     }
     if (listConfigurations().isEmpty()) {
@@ -195,6 +209,10 @@ final class BackupSurvey {
               ? "no namespace has reported to the directory; start the storage nodes"
               : "no namespace has a backup of the directory, so the revoked tokens are unknown");
     }
+  }
+
+  private static IOException createUpgradeRefusal(String namespace) {
+    return new IOException("upgrade every member of namespace " + namespace + " first");
   }
 
   private List<Configuration> listConfigurations() {

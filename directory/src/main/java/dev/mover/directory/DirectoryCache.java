@@ -11,6 +11,7 @@ import dev.mover.protocol.RouteChanges;
 import dev.mover.protocol.directory.Resources;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.concurrent.PeriodicTask;
+import dev.mover.runtime.time.Deadline;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -36,15 +37,27 @@ public final class DirectoryCache implements Closeable {
   private static final Duration POLL_DELAY = Duration.ofMillis(20);
 
   private static final Duration LOSS_POLL_DELAY = Duration.ofMillis(250);
+
+  /** The directory answers a watch within one second. */
+  private static final Duration STALENESS_THRESHOLD = Duration.ofMillis(1500);
+
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
+  /** Runs once the directory serves, and again after each failure. */
+  @FunctionalInterface
+  public interface Prerequisite {
+    void run() throws IOException;
+  }
+
   private final DirectoryClient directory;
+  private final Prerequisite prerequisite;
   private final RouteIndex routes = new RouteIndex();
   private final Set<String> revokedTokenIds = ConcurrentHashMap.newKeySet();
   private final PeriodicTask updateTask;
   private volatile boolean loaded;
   private volatile boolean complete;
   private volatile boolean closed;
+  private volatile Deadline freshUntil = Deadline.after(Duration.ZERO);
   private volatile @Nullable String directoryLoss;
 
   // Only the update task uses these two.
@@ -53,14 +66,20 @@ public final class DirectoryCache implements Closeable {
   /** The next page of the full load in progress, or null. */
   private @Nullable String loadCursor;
 
-  private DirectoryCache(DirectoryClient directory) {
+  private DirectoryCache(DirectoryClient directory, Prerequisite prerequisite) {
+    this.prerequisite = prerequisite;
     this.directory = directory.withTimeout(CALL_TIMEOUT);
     this.updateTask = PeriodicTask.start("directory-cache", POLL_DELAY, this::update);
   }
 
   /** Returns without waiting for the directory. */
   public static DirectoryCache start(DirectoryClient directory) {
-    return new DirectoryCache(directory);
+    return start(directory, () -> {});
+  }
+
+  /** Starts a cache that becomes loaded only after {@code prerequisite} has succeeded. */
+  public static DirectoryCache start(DirectoryClient directory, Prerequisite prerequisite) {
+    return new DirectoryCache(directory, prerequisite);
   }
 
   /** Returns the LIVE resource with {@code name} in any letter case. Throws only on a miss. */
@@ -118,6 +137,11 @@ public final class DirectoryCache implements Closeable {
     return loaded;
   }
 
+  /** Returns whether the gateway serves, although the change stream is overdue. */
+  boolean isStale() {
+    return loaded && freshUntil.isExpired();
+  }
+
   /** Returns the message for operators if the directory has last answered that it is lost. */
   public Optional<String> findDirectoryLoss() {
     return Optional.ofNullable(directoryLoss);
@@ -167,6 +191,7 @@ public final class DirectoryCache implements Closeable {
     changes.getRevocationsList().forEach(revocation -> addRevocation(revocation.getTokenId()));
     changes.getRoutesList().forEach(routes::applyChange);
     position = changes.getPosition();
+    freshUntil = Deadline.after(STALENESS_THRESHOLD);
   }
 
   private RouteChanges watchRoutes() throws RpcException {
@@ -185,6 +210,9 @@ public final class DirectoryCache implements Closeable {
 
   /** The pages are read after {@code start}, and the stream supplies every change since then. */
   private void beginLoad(ChangePosition start) throws IOException {
+    if (!loaded) {
+      prerequisite.run();
+    }
     directory.forEachPage(
         DirectoryQuery.newBuilder().setTable(DirectoryQuery.Table.REVOCATIONS).build(),
         page ->

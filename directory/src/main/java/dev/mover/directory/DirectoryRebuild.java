@@ -17,6 +17,7 @@ import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.RebuildReport;
 import dev.mover.protocol.RebuildRequest;
 import dev.mover.protocol.ResourceRecord;
+import dev.mover.protocol.directory.DirectoryCommands;
 import dev.mover.protocol.directory.DirectoryStateMachine;
 import dev.mover.protocol.directory.Moves;
 import dev.mover.protocol.directory.ResourceNames;
@@ -119,6 +120,9 @@ final class DirectoryRebuild {
             .addAllPreviousDirectoryIds(survey.listDirectoryIds())
             .addAllNamespaces(content.getNamespacesList());
     directory.executeAll(List.of(createCommand().setBeginRebuild(begin).build()));
+    for (String nodeId : content.getGatewayIdsList()) {
+      directory.executeAll(List.of(DirectoryCommands.createGatewayRegistration(nodeId)));
+    }
     // Log index 0 lets no delayed copy replace a configuration that follows the rebuild.
     Configuration fence =
         directory.readConfiguration().toBuilder()

@@ -139,6 +139,11 @@ final class DirectoryService implements Closeable {
             Status.INVALID,
             command.getOperationCase() + " needs every member of the directory to be upgraded");
       }
+      if (command.hasSuspendNamespace()
+          && log.getStatus().featureLevel() < FeatureLevel.RELEASE_0_3) {
+        throw new RpcException(
+            Status.INVALID, "declaring a loss needs every member of the directory to be upgraded");
+      }
       if (isUpgraded()
           && command.getSetNamespaceState().getState() == NamespaceRecord.State.REMOVED) {
         throw new RpcException(

@@ -9,6 +9,7 @@ import dev.mover.protocol.HeartbeatResponse;
 import dev.mover.protocol.IncarnationVerdict;
 import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.protocol.StorageReport;
+import dev.mover.protocol.directory.DirectoryCommands;
 import dev.mover.protocol.directory.DirectoryStateMachine;
 import dev.mover.replication.ReplicatedLog;
 import dev.mover.rpc.RpcException;
@@ -106,9 +107,7 @@ final class IncarnationService {
     if (log.getStatus().featureLevel() > FeatureLevel.BASELINE
         && isServing()
         && !store.read(state -> state.isGatewayRegistered(nodeId))) {
-      executor.executeCommand(
-          DirectoryCommand.newBuilder()
-              .setRegisterGateway(DirectoryCommand.Gateway.newBuilder().setNodeId(nodeId)));
+      executor.executeCommand(DirectoryCommands.createGatewayRegistration(nodeId).toBuilder());
     }
   }
 

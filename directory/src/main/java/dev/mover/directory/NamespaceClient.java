@@ -39,9 +39,17 @@ final class NamespaceClient {
   private final GroupClient group;
 
   NamespaceClient(RpcClient client, NamespaceRecord namespace) {
-    this.addresses = namespace.getMembersList().stream().map(NodeAddress::getAddress).toList();
+    this(namespace, new GroupClient(client, () -> listAddresses(namespace)));
+  }
+
+  NamespaceClient(NamespaceRecord namespace, GroupClient group) {
+    this.addresses = listAddresses(namespace);
     this.name = namespace.getName();
-    this.group = new GroupClient(client, () -> addresses);
+    this.group = group;
+  }
+
+  private static List<String> listAddresses(NamespaceRecord namespace) {
+    return namespace.getMembersList().stream().map(NodeAddress::getAddress).toList();
   }
 
   String getName() {

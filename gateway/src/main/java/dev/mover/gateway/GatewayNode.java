@@ -21,8 +21,10 @@ import dev.mover.gateway.routing.Router;
 import dev.mover.gateway.smarthttp.GitService;
 import dev.mover.gateway.smarthttp.PushHandler;
 import dev.mover.gateway.smarthttp.SpoolFactory;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.NodeHeartbeat;
+import dev.mover.protocol.directory.DirectoryCommands;
 import dev.mover.rpc.ClusterSecret;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.runtime.concurrent.PeriodicTask;
@@ -45,6 +47,7 @@ import javax.net.ssl.SSLContext;
 /** A gateway: git, NBD and the JSON API in front of the namespaces. It stores nothing durable. */
 public final class GatewayNode implements Closeable {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration SUSPENSION_INTERVAL = Duration.ofMillis(500);
   private static final Duration RENAME_INTERVAL = Duration.ofSeconds(5);
 
   private final NodeConfig config;
@@ -85,7 +88,10 @@ public final class GatewayNode implements Closeable {
             new RpcClient(secret, config.loadTlsContext(), config.addressOverrides()));
     DirectoryClient directory = new DirectoryClient(client, config.directoryAddresses());
     Topology topology = components.register(Topology.start(client, directory));
-    DirectoryCache cache = components.register(DirectoryCache.start(directory));
+    SuspendingLocator locator = new SuspendingLocator(topology);
+    DirectoryCache cache =
+        components.register(
+            DirectoryCache.start(directory, () -> registerGateway(directory, locator)));
     CachedDirectory catalog = new CachedDirectory(cache);
 
     InstantSource clock = InstantSource.system();
@@ -96,14 +102,14 @@ public final class GatewayNode implements Closeable {
     Router router =
         new Router(
             catalog,
-            topology,
+            locator,
             credentials,
             settings.get(Settings.GATEWAY_HOLD_TIMEOUT),
             metrics.createWriteObserver("repository"));
     Router volumeRouter =
         new Router(
             catalog,
-            topology,
+            locator,
             credentials,
             settings.get(Settings.GATEWAY_VOLUME_HOLD_TIMEOUT),
             metrics.createWriteObserver("volume"));
@@ -140,17 +146,22 @@ public final class GatewayNode implements Closeable {
             new ConsoleService(),
             new HealthService(() -> !stopping && cache.isLoaded() && warmup.hasEnded()),
             metrics.instrumentService(
-                "api", new ApiService(authenticator, api.createRoutes(metrics))));
+                "api",
+                new ApiService(authenticator, api.createRoutes(metrics))));
     String httpAddress = Objects.requireNonNull(config.httpAddress());
     HttpListener listener =
-        components.register(HttpListener.start(Addresses.parse(httpAddress), tlsContext, services));
+        components.register(
+            HttpListener.start(
+                Addresses.parse(httpAddress), tlsContext, services));
     components.register(
         () ->
             listener.finishRequests(
                 settings.get(Settings.GATEWAY_SHUTDOWN_DELAY),
                 settings.get(Settings.GATEWAY_SHUTDOWN_TIMEOUT)));
     startWarmup(warmup, httpAddress);
-    startHeartbeats(directory, topology, httpAddress);
+    startHeartbeats(directory, topology, locator, httpAddress);
+    components.register(
+        PeriodicTask.start("suspension-refresh", SUSPENSION_INTERVAL, locator::refreshIfSuspended));
     RepositoryRenamer renamer = new RepositoryRenamer(directory, router);
     PeriodicTask renames =
         PeriodicTask.start(
@@ -159,6 +170,18 @@ public final class GatewayNode implements Closeable {
             () -> renamer.finishPendingRenames(topology.getClusterView()));
     // A rename survives an interruption, so a shutdown does not wait for one.
     components.register(() -> Thread.startVirtualThread(renames::close));
+  }
+
+  /**
+   * Precedes the first client request, so a declaration of loss either waits for this gateway or is
+   * in its topology. A directory of feature level 1 registers it from a heartbeat, once upgraded.
+   */
+  private void registerGateway(DirectoryClient directory, SuspendingLocator locator)
+      throws IOException {
+    if (directory.getClusterView().getDirectoryFeatureLevel() > FeatureLevel.BASELINE) {
+      directory.execute(DirectoryCommands.createGatewayRegistration(config.id()));
+    }
+    locator.refreshSuspensions();
   }
 
   private void startWarmup(TlsWarmup warmup, String httpAddress) throws IOException {
@@ -190,7 +213,8 @@ public final class GatewayNode implements Closeable {
         settings.get(Settings.GATEWAY_MAX_REQUESTS));
   }
 
-  private void startHeartbeats(DirectoryClient directory, Topology topology, String httpAddress) {
+  private void startHeartbeats(
+      DirectoryClient directory, Topology topology, SuspendingLocator locator, String httpAddress) {
     NodeHeartbeat heartbeat =
         NodeHeartbeat.newBuilder()
             .setNode(
@@ -209,6 +233,7 @@ public final class GatewayNode implements Closeable {
                     directory.sendHeartbeat(
                         heartbeat.toBuilder()
                             .addAllDeclaredLostNamespaces(topology.listDeclaredLostNamespaces())
+                            .addAllSuspensionIds(locator.getSuspensionIds())
                             .build())))
         .trigger();
   }

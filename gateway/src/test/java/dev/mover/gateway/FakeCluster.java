@@ -31,6 +31,7 @@ final class FakeCluster implements Catalog, RouteTable, NamespaceLocator, AutoCl
   final ScriptedNamespace destination;
   final Set<String> revokedTokenIds = ConcurrentHashMap.newKeySet();
   final Map<String, ResourceRoute> resourcesById = new ConcurrentHashMap<>();
+  final Set<String> lostNamespaces = ConcurrentHashMap.newKeySet();
   volatile boolean loaded = true;
 
   /** Applies the directory's changes that the cache lacks. */
@@ -125,6 +126,15 @@ final class FakeCluster implements Catalog, RouteTable, NamespaceLocator, AutoCl
     return groupClients.computeIfAbsent(
         namespace,
         _ -> new GroupClient(client, () -> List.of(getMembers(namespace).getFirst().getAddress())));
+  }
+
+  @Override
+  public boolean isDeclaredLost(String namespace) {
+    return lostNamespaces.contains(namespace);
+  }
+
+  void replaceIncarnation(String namespace) {
+    groupClients.remove(namespace);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.faults.fixture.GatewayClient;
 import dev.mover.faults.injection.FaultCluster;
+import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
 import dev.mover.runtime.config.NodeRole;
 import dev.mover.runtime.config.Settings;
@@ -11,9 +12,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 
 /** A namespace is declared lost while its members keep running behind a partition. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class PartitionedNamespaceTest extends RecoveryTestBase {
   private static final String DECLARATION_PATH = "/namespaces/ns-1/declare-lost";
   private static final Map<String, Boolean> CONSENT = Map.of("acceptDataLoss", true);
@@ -29,6 +35,37 @@ final class PartitionedNamespaceTest extends RecoveryTestBase {
   }
 
   @Test
+  @Order(1)
+  void namespaceIsNotLostWhileTheHeartbeatOfACutOffGatewayIsFresh() throws IOException {
+    TestResource repository = createResource(Kind.REPOSITORY, source, 4096);
+    String gatewayId = cluster.getNodeIds(NodeRole.GATEWAY).getFirst();
+    GatewayClient connected =
+        new GatewayClient(
+            cluster.getCluster().getGatewayUrls().getLast().toString(), gateway.token());
+    List<String> directoryIds = cluster.getMemberIds(FaultCluster.DIRECTORY_GROUP);
+    String connectedId = cluster.getNodeIds(NodeRole.GATEWAY).getLast();
+    network.partitionNodes(source.getMemberIds(), directoryIds);
+    network.partitionNodes(source.getMemberIds(), List.of(connectedId));
+    String failpoint = "gateway.before-loss-declaration";
+    cluster.getFailpoints(connectedId).setAction(failpoint, Action.BLOCK);
+
+    CompletableFuture<String> response =
+        CompletableFuture.supplyAsync(
+            () -> connected.tryPostJson(DECLARATION_PATH, CONSENT).body(),
+            Thread::startVirtualThread);
+    awaitFailpoint(connectedId, failpoint);
+    network.partitionNodes(List.of(gatewayId), directoryIds);
+    cluster.getFailpoints(connectedId).clearAction(failpoint);
+
+    assertThat(response.join()).contains(gatewayId);
+    repository.completeWrite();
+    network.healAllLinks();
+    awaitMove(startMove(repository, destination), "SWITCHED");
+    repository.assertContent();
+  }
+
+  @Test
+  @Order(2)
   void noGatewayAcknowledgesAWriteToTheMembersAfterTheDeclaration() throws IOException {
     TestResource repository = createResource(Kind.REPOSITORY, destination, 4096);
     awaitMove(startMove(repository, source), "SWITCHED");

@@ -43,6 +43,7 @@ final class RoutedRequest {
 
   private boolean needsStream;
   private int attemptCount;
+  private @Nullable GroupClient attemptGroup;
 
   /** The next attempt follows a failure or a redirect, so it does not queue a second time. */
   private boolean hasPriority;
@@ -210,6 +211,7 @@ final class RoutedRequest {
           RpcException.Status.LOST, "namespace " + namespace + " is declared lost");
     }
     GroupClient group = getGroupClient();
+    attemptGroup = group;
     String address = group.getLeaderAddress();
     long storageTimeMillis = System.currentTimeMillis() + clockOffsetMillis;
     attemptCount++;
@@ -224,12 +226,38 @@ final class RoutedRequest {
       answer = CompletableFuture.failedFuture(e);
     }
     timer.recordAttempt(System.nanoTime() - startNanos);
-    return answer.whenComplete(
-        (_, failure) -> {
-          if (unwrapFailure(failure) instanceof RpcException error) {
-            group.reportFailure(address, error);
-          }
-        });
+    return answer
+        .whenComplete(
+            (_, failure) -> {
+              if (unwrapFailure(failure) instanceof RpcException error) {
+                group.reportFailure(address, error);
+              }
+            })
+        .thenApply(
+            received -> {
+              try {
+                checkNamespaceInUse();
+                return received;
+              } catch (RpcException e) {
+                received.close();
+                throw new CompletionException(e);
+              }
+            });
+  }
+
+  /**
+   * Throws, with an unknown outcome, if the namespace of the last attempt is declared lost or has
+   * another incarnation by now. The gateway confirms a loss without waiting for its attempts, so
+   * nothing that it receives afterwards may reach a client.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  void checkNamespaceInUse() throws RpcException {
+    String namespace = procedure.getRoute().getNamespace();
+    if (context.namespaces().isDeclaredLost(namespace) || getGroupClient() != attemptGroup) {
+      throw new RpcException(
+          RpcException.Status.DISCONNECTED,
+          "namespace " + namespace + " was declared lost during the request");
+    }
   }
 
   private static @Nullable Throwable unwrapFailure(@Nullable Throwable failure) {

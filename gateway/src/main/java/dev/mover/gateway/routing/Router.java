@@ -14,7 +14,6 @@ import dev.mover.protocol.Route;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.WriterFence;
 import dev.mover.protocol.routing.ReplayProcedure;
-import dev.mover.rpc.client.RpcCall;
 import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.failure.Failpoints;
@@ -22,10 +21,8 @@ import dev.mover.storage.WriteCredentials;
 import dev.mover.storage.spi.AccessException;
 import dev.mover.storage.spi.ResourceAccess;
 import dev.mover.storage.spi.ResourceAccess.RequestBody;
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -203,11 +200,11 @@ public final class Router implements ResourceAccess {
 
   private InputStream openStream(RequestClass requestClass, String resourceId, AttemptSender sender)
       throws IOException {
-    Answer answer =
-        createRead(requestClass, resourceId, new HoldTimer(holdTimeout, Duration.ZERO))
-            .sendUntilAnswered(sender);
+    RoutedRequest routed =
+        createRead(requestClass, resourceId, new HoldTimer(holdTimeout, Duration.ZERO));
+    Answer answer = routed.sendUntilAnswered(sender);
     recordVersion(resourceId, answer.response());
-    return new ResponseStream(Objects.requireNonNull(answer.call()));
+    return new ResponseStream(Objects.requireNonNull(answer.call()), routed);
   }
 
   /**
@@ -388,24 +385,5 @@ public final class Router implements ResourceAccess {
             .putLong(requestIdPrefix)
             .putLong(requestIdSuffix.incrementAndGet())
             .array());
-  }
-
-  private static final class ResponseStream extends FilterInputStream {
-    private final RpcCall<AccessResponse> call;
-
-    ResponseStream(RpcCall<AccessResponse> call) {
-      super(call.getResponseBody());
-      this.call = call;
-    }
-
-    @Override
-    public long transferTo(OutputStream output) throws IOException {
-      return in.transferTo(output);
-    }
-
-    @Override
-    public void close() {
-      call.close();
-    }
   }
 }

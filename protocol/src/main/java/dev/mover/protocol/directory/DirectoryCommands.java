@@ -2,7 +2,7 @@ package dev.mover.protocol.directory;
 
 import dev.mover.protocol.DirectoryCommand;
 
-/** Classifies directory commands. */
+/** Functions on directory commands. */
 public final class DirectoryCommands {
   public static final int MAX_BATCH_SIZE = 10_000;
 
@@ -22,6 +22,7 @@ public final class DirectoryCommands {
           SET_NAMESPACE_STATE,
           CONFIRM_DRAIN,
           BEGIN_REMOVAL,
+          SUSPEND_NAMESPACE,
           DECLARE_LOST,
           FINISH_REMOVAL,
           REMOVE_GATEWAY,
@@ -53,6 +54,12 @@ public final class DirectoryCommands {
           OPERATION_NOT_SET ->
           false;
     };
+  }
+
+  public static DirectoryCommand createGatewayRegistration(String nodeId) {
+    return DirectoryCommand.newBuilder()
+        .setRegisterGateway(DirectoryCommand.Gateway.newBuilder().setNodeId(nodeId))
+        .build();
   }
 
   /** Returns whether a member of feature level 1 can apply {@code command}. */

@@ -179,6 +179,7 @@ public final class DirectoryStateMachine {
       case SET_NAMESPACE_STATE -> namespaces.setState(command);
       case CONFIRM_DRAIN -> drains.confirmDrain(command.getConfirmDrain(), command.getTimeMillis());
       case BEGIN_REMOVAL -> removals.beginRemoval(command);
+      case SUSPEND_NAMESPACE -> removals.suspendNamespace(command.getSuspendNamespace());
       case DECLARE_LOST -> removals.declareLost(command);
       case RECOVER_RESOURCE -> removals.recoverResource(command);
       case DROP_LOST_COPIES -> removals.dropLostCopies(command);

@@ -165,9 +165,11 @@ final class IncarnationTransitions {
             .setName(report.getNamespace())
             .setState(state)
             .setIncarnationId(report.getIncarnationId())
+            .clearSuspensionId()
             .clearCondition();
       }
       case RECORDED -> {
+        namespace.clearSuspensionId();
         if (report.getMembershipIndex() > namespace.getMembershipIndex()) {
           setMembers(namespace, report);
         }

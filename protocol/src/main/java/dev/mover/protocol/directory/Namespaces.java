@@ -29,7 +29,8 @@ public final class Namespaces {
 
   /** Returns the record with {@code condition}, which is DECLARED_LOST or REMOVING. */
   public static NamespaceRecord fenceIncarnation(NamespaceRecord namespace, Condition condition) {
-    NamespaceRecord.Builder fenced = namespace.toBuilder().setCondition(condition);
+    NamespaceRecord.Builder fenced =
+        namespace.toBuilder().setCondition(condition).clearSuspensionId();
     if (!namespace.getIncarnationId().isEmpty() && !isFenced(namespace)) {
       fenced.addFencedIncarnationIds(namespace.getIncarnationId());
     }
@@ -46,6 +47,15 @@ public final class Namespaces {
     return (namespace.getIncarnationId().isEmpty() || report.getIncarnationId().isEmpty())
         ? report.getVerdict() != IncarnationVerdict.REFUSED
         : namespace.getIncarnationId().equals(report.getIncarnationId());
+  }
+
+  /** Returns whether {@code report} comes from a member that runs with the recorded data. */
+  public static boolean runsWithData(NamespaceRecord namespace, StorageReport report) {
+    // A node with an empty disk that has found no group reports no member.
+    return report.getNamespace().equals(namespace.getName())
+        && report.getMembersCount() > 0
+        && report.getVerdict() != IncarnationVerdict.REFUSED
+        && isFromMember(namespace, report);
   }
 
   /** Returns the message for operators about a namespace whose disks are not the recorded ones. */

@@ -61,7 +61,7 @@ final class RebuildTransitions {
             .setStartedAtMillis(drain.getStartedAtMillis());
       }
     }
-    return configuration.build();
+    return configuration.addAllGatewayIds(tables.gateways.listAll("")).build();
   }
 
   boolean hasBegun() {

@@ -56,10 +56,29 @@ final class RemovalTransitions {
     fenceNamespace(command, namespace, Condition.REMOVING, "namespace.remove");
   }
 
+  void suspendNamespace(DirectoryCommand.SuspendNamespace suspension) throws GuardException {
+    String name = suspension.getNamespace();
+    NamespaceRecord.Builder namespace =
+        requireFound(tables.namespaces.find(name), "namespace", name).toBuilder();
+    if (!suspension.getCancel()) {
+      namespace.setSuspensionId(suspension.getSuspensionId());
+    } else if (namespace.getSuspensionId().equals(suspension.getSuspensionId())) {
+      namespace.clearSuspensionId();
+    }
+    tables.namespaces.put(name, namespace.build());
+  }
+
   /** A repeat also covers the moves and the drain that a directory rebuild has restored. */
   void declareLost(DirectoryCommand command) throws GuardException {
     NamespaceRecord namespace = requireIncarnation(command.getDeclareLost());
     String name = namespace.getName();
+    String suspensionId = command.getDeclareLost().getSuspensionId();
+    require(
+        suspensionId.isEmpty()
+            || suspensionId.equals(namespace.getSuspensionId())
+            || Namespaces.isFenced(namespace),
+        "namespace %s is not declared lost: a member has reported, or another declaration has begun",
+        name);
     fenceNamespace(command, namespace, Condition.DECLARED_LOST, "namespace.declare-lost");
     for (String moveId : tables.moveIndex.listAll(IndexKeys.UNFINISHED_MOVES)) {
       MoveRecord move = tables.moves.get(moveId);

@@ -40,6 +40,7 @@ final class ResultBuilder {
       case REGISTER_NAMESPACE -> addNamespace(command.getRegisterNamespace().getNamespace());
       case CONFIRM_DRAIN -> addNamespace(command.getConfirmDrain().getNamespace());
       case BEGIN_REMOVAL -> addNamespace(command.getBeginRemoval().getNamespace());
+      case SUSPEND_NAMESPACE -> addNamespace(command.getSuspendNamespace().getNamespace());
       case DECLARE_LOST -> addNamespace(command.getDeclareLost().getNamespace());
       case FINISH_REMOVAL -> addNamespace(command.getFinishRemoval().getNamespace());
       case RECOVER_RESOURCE -> addMove(command.getRecoverResource().getMoveId());

@@ -110,6 +110,32 @@ class RemovalTransitionsTest {
     return FenceNamespace.newBuilder().setNamespace("ns-1").setIncarnationId("first");
   }
 
+  @Test
+  void declarationNeedsItsSuspensionToBeInForce() {
+    DirectoryCommand.Builder declaration = declareLost();
+    declaration.getDeclareLostBuilder().setSuspensionId("second");
+    directory.assertAccepted(suspendNamespace("first", /* cancel= */ false));
+    directory.assertRejected(declaration, "another declaration has begun");
+
+    directory.assertAccepted(suspendNamespace("second", /* cancel= */ false));
+    var _ = directory.reportEstablished("ns-1", declaration.getDeclareLost().getIncarnationId());
+    directory.assertRejected(declaration, "a member has reported");
+
+    directory.assertAccepted(suspendNamespace("second", /* cancel= */ false));
+    directory.assertAccepted(suspendNamespace("first", /* cancel= */ true));
+    directory.assertAccepted(declaration);
+    assertThat(directory.getNamespace("ns-1").getSuspensionId()).isEmpty();
+  }
+
+  private static DirectoryCommand.Builder suspendNamespace(String suspensionId, boolean cancel) {
+    return DirectoryCommand.newBuilder()
+        .setSuspendNamespace(
+            DirectoryCommand.SuspendNamespace.newBuilder()
+                .setNamespace("ns-1")
+                .setSuspensionId(suspensionId)
+                .setCancel(cancel));
+  }
+
   private static DirectoryCommand.Builder declareLost() {
     return DirectoryCommand.newBuilder().setDeclareLost(createFence());
   }

@@ -1,32 +1,27 @@
 package dev.mover.gateway.api.cluster;
 
-import com.google.protobuf.Empty;
 import dev.mover.directory.DirectoryClient;
+import dev.mover.directory.MemberProbe;
 import dev.mover.directory.Topology;
 import dev.mover.gateway.api.client.Coordinators;
 import dev.mover.gateway.api.client.DirectoryCalls;
 import dev.mover.gateway.api.cluster.LossView.Outcome;
 import dev.mover.gateway.api.cluster.LossView.ResourceLoss;
 import dev.mover.gateway.api.request.ApiRequest;
-import dev.mover.gateway.api.request.LongPoll;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.FeatureLevel;
-import dev.mover.protocol.IncarnationVerdict;
 import dev.mover.protocol.NamespaceRecord;
-import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.protocol.ResourceRecord;
-import dev.mover.protocol.StorageReport;
 import dev.mover.protocol.directory.Moves;
 import dev.mover.protocol.directory.Namespaces;
 import dev.mover.protocol.directory.Resources;
 import dev.mover.rpc.RpcException;
-import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.concurrent.ParallelTasks;
+import dev.mover.runtime.failure.Failpoints;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,11 +39,6 @@ record LossDeclaration(
     Coordinators coordinators,
     ApiRequest request,
     NamespaceRecord namespace) {
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
-
-  /** Longer than the directory keeps the last heartbeat of a stopped node. */
-  private static final Duration HEARTBEAT_EXPIRY_TIMEOUT = Duration.ofSeconds(8);
-
   private static final int CONCURRENCY = 64;
 
   @FunctionalInterface
@@ -64,19 +54,12 @@ record LossDeclaration(
   LossView declareLoss(boolean skipUnreadableCopies) throws IOException {
     checkGone();
     checkCoordinators();
-    GatewayFence gateways = new GatewayFence(directory, namespace.getName());
+    GatewayFence gateways = new GatewayFence(directory, request, namespace);
     gateways.checkGateways();
     // A move that the fence aborts takes its resource out of the second listing.
     Map<String, ResourceRecord> resources = listResources();
-    DirectoryCalls.executeOrThrow(
-        directory,
-        request
-            .createCommand()
-            .setDeclareLost(
-                DirectoryCommand.FenceNamespace.newBuilder()
-                    .setNamespace(namespace.getName())
-                    .setIncarnationId(namespace.getIncarnationId())));
-    gateways.awaitConfirmations();
+    Failpoints.reach("gateway.before-loss-declaration");
+    gateways.fenceNamespace();
     resources.putAll(listResources());
     LostResourceSettler settler = createSettler();
     LossView report =
@@ -151,58 +134,20 @@ record LossDeclaration(
     return resources;
   }
 
-  /** Asks each member and the directory, since either it or this gateway may be cut off. */
   private void checkGone() throws IOException {
     if (Namespaces.isFenced(namespace)) {
       return;
     }
-    ParallelTasks.runAll(namespace.getMembersList(), CONCURRENCY, this::checkMemberGone);
-    Optional<StorageReport> heartbeat =
-        LongPoll.waitUntil(HEARTBEAT_EXPIRY_TIMEOUT, this::findMemberHeartbeat, Optional::isEmpty);
-    if (heartbeat.isPresent()) {
-      throw createRefusal(heartbeat.get());
+    Optional<String> refusal =
+        new MemberProbe(topology.getClient(namespace.getName()).getRpcClient(), namespace)
+            .findRunningMember(
+                () ->
+                    directory.getClusterView().getNamespacesList().stream()
+                        .flatMap(status -> status.getReportsList().stream())
+                        .toList());
+    if (refusal.isPresent()) {
+      throw HttpError.refused(refusal.get());
     }
-  }
-
-  private Optional<StorageReport> findMemberHeartbeat() throws IOException {
-    return directory.getClusterView().getNamespacesList().stream()
-        .flatMap(status -> status.getReportsList().stream())
-        .filter(this::runsWithData)
-        .findAny();
-  }
-
-  private void checkMemberGone(NodeAddress member) throws HttpError {
-    StorageReport report;
-    try {
-      report =
-          topology
-              .getClient(namespace.getName())
-              .getRpcClient()
-              .call(
-                  member.getAddress(),
-                  StorageMethods.GET_STATUS,
-                  Empty.getDefaultInstance(),
-                  PROBE_TIMEOUT);
-    } catch (RpcException e) {
-      return;
-    }
-    if (runsWithData(report)) {
-      throw createRefusal(report);
-    }
-  }
-
-  private boolean runsWithData(StorageReport report) {
-    // A node with an empty disk that has found no group reports no member.
-    return report.getNamespace().equals(namespace.getName())
-        && report.getMembersCount() > 0
-        && report.getVerdict() != IncarnationVerdict.REFUSED
-        && Namespaces.isFromMember(namespace, report);
-  }
-
-  private HttpError createRefusal(StorageReport report) {
-    return HttpError.refused(
-        "namespace %s is not lost: node %s runs with its data. If the other members are gone, use `node rebuild-group`"
-            .formatted(namespace.getName(), report.getNodeId()));
   }
 
   private void checkCoordinators() throws IOException {

@@ -3,6 +3,7 @@ package dev.mover.gateway;
 import com.google.common.io.Closer;
 import dev.mover.directory.DirectoryCache;
 import dev.mover.directory.DirectoryClient;
+import dev.mover.directory.RevocationPoller;
 import dev.mover.directory.Topology;
 import dev.mover.gateway.api.ApiRoutes;
 import dev.mover.gateway.api.ApiService;
@@ -92,6 +93,7 @@ public final class GatewayNode implements Closeable {
     DirectoryCache cache =
         components.register(
             DirectoryCache.start(directory, () -> registerGateway(directory, locator)));
+    components.register(RevocationPoller.start(client, topology, cache));
     CachedDirectory catalog = new CachedDirectory(cache);
 
     InstantSource clock = InstantSource.system();
@@ -147,12 +149,12 @@ public final class GatewayNode implements Closeable {
             new HealthService(() -> !stopping && cache.isLoaded() && warmup.hasEnded()),
             metrics.instrumentService(
                 "api",
-                new ApiService(authenticator, api.createRoutes(metrics))));
+                new ApiService(authenticator, api.createRoutes(metrics), MemoryBudget.PROCESS)));
     String httpAddress = Objects.requireNonNull(config.httpAddress());
     HttpListener listener =
         components.register(
             HttpListener.start(
-                Addresses.parse(httpAddress), tlsContext, services));
+                Addresses.parse(httpAddress), tlsContext, services, MemoryBudget.PROCESS));
     components.register(
         () ->
             listener.finishRequests(

@@ -77,7 +77,11 @@ abstract class GitServiceFixture {
     port =
         closer
             .register(
-                HttpListener.start(HostAndPort.fromParts("127.0.0.1", 0), null, List.of(service)))
+                HttpListener.start(
+                    HostAndPort.fromParts("127.0.0.1", 0),
+                    null,
+                    List.of(service),
+                    MemoryBudget.PROCESS))
             .getPort();
   }
 

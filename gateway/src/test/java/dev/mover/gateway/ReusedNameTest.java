@@ -18,6 +18,8 @@ import dev.mover.gateway.auth.Scope;
 import dev.mover.protocol.AccessResponse.Status;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.Route;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.http.HttpRequest;
@@ -55,7 +57,16 @@ class ReusedNameTest extends GitServiceFixture {
         new Parameters(json.createObjectNode().put("name", NAME), false, route.fieldNames());
     Claims admin = Claims.create(Scope.ADMIN, Claims.ALL_RESOURCES, Claims.NO_EXPIRY);
 
-    Object export = route.handler().handleRequest(new ApiRequest(admin, "", parameters, "host"));
+    Object export =
+        route
+            .handler()
+            .handleRequest(
+                new ApiRequest(
+                    admin,
+                    "",
+                    parameters,
+                    "host",
+                    MemoryBudget.PROCESS.getAccount(MemoryPool.RESPONSES)));
 
     String exportName = json.valueToTree(export).get("exportName").asText();
     assertThat(tokens.decodeExportName(exportName).orElseThrow().resourceId()).isEqualTo(NEW_ID);

@@ -2,12 +2,11 @@ package dev.mover.gateway.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableList;
 import dev.mover.gateway.api.cluster.DirectoryRoutes;
 import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.api.request.ApiRoute;
@@ -17,17 +16,19 @@ import dev.mover.gateway.api.request.TextResponse;
 import dev.mover.gateway.auth.Authenticator;
 import dev.mover.gateway.auth.Authorizer;
 import dev.mover.gateway.auth.Claims;
+import dev.mover.gateway.auth.Scope;
+import dev.mover.gateway.auth.SharedLimit;
 import dev.mover.gateway.http.Exchange;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.http.HttpService;
-import dev.mover.runtime.text.Sizes;
-import java.io.CharConversionException;
+import dev.mover.runtime.memory.MemoryAccount;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.runtime.memory.MemoryReservation;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.eclipse.jetty.http.HttpHeader;
 import org.slf4j.Logger;
@@ -37,7 +38,8 @@ import org.slf4j.LoggerFactory;
 public final class ApiService implements HttpService {
   private static final Logger LOGGER = LoggerFactory.getLogger(ApiService.class);
   private static final String PREFIX = "/api/v1";
-  private static final int MAX_BODY_BYTES = 4 << 20;
+  private static final int UNRESERVED_RESPONSE_BYTES = 8 << 10;
+  private static final String UNPRIVILEGED_OWNER = "unprivileged-tokens";
   private static final int MAX_CONCURRENT_REQUESTS = 1024;
   private static final JsonMapper JSON =
       JsonMapper.builder()
@@ -52,9 +54,11 @@ public final class ApiService implements HttpService {
 
   private final Authenticator authenticator;
   private final List<ApiRoute> routes;
-  private final Semaphore permits = new Semaphore(MAX_CONCURRENT_REQUESTS);
+  private final MemoryBudget budget;
+  private final SharedLimit permits = new SharedLimit(MAX_CONCURRENT_REQUESTS);
 
-  public ApiService(Authenticator authenticator, List<ApiRoute> routes) {
+  public ApiService(Authenticator authenticator, List<ApiRoute> routes, MemoryBudget budget) {
+    this.budget = budget;
     this.authenticator = authenticator;
     this.routes =
         Stream.concat(
@@ -90,29 +94,65 @@ public final class ApiService implements HttpService {
       throw new HttpError(
           HttpError.Code.PERMISSION_DENIED, "the operation needs a token for all resources ('*')");
     }
-    if (!permits.tryAcquire()) {
-      throw HttpError.unavailable(
-          MAX_CONCURRENT_REQUESTS + " API requests are in progress, please retry");
-    }
-    try {
+    exchange.setTokenCheck(() -> authenticator.checkValid(claims));
+    MemoryAccount account = new MemoryAccount(budget, MemoryPool.HTTP_BODIES, getOwnerPath(claims));
+    try (SharedLimit.Usage permit = permits.createUsage(account.ownerPath());
+        JsonBody body = new JsonBody(account)) {
+      // A revocation needs no permit, since it may be the only way to free one.
+      if (!route.path().equals(TokenRoutes.REVOCATION_PATH) && !permit.tryAdd(1)) {
+        throw HttpError.unavailable(
+            "too many API requests are in progress (the limit is %d, of which each token has a share), please retry"
+                .formatted(MAX_CONCURRENT_REQUESTS));
+      }
       ApiRequest request =
           new ApiRequest(
               claims,
               route.matchPath(segments).orElseThrow(),
-              parseParameters(exchange, route),
-              exchange.getServerName());
+              parseParameters(exchange, route, body),
+              exchange.getServerName(),
+              account.withPool(MemoryPool.RESPONSES));
       if (route.method().equals("POST")) {
         LOGGER.info("{} token_id={} started", exchange.describeForLog(), claims.tokenId());
       }
-      sendResult(exchange, route.handler().handleRequest(request));
-    } finally {
-      permits.release();
+      sendResponse(
+          exchange, route, request, encodeResult(exchange, route.handler().handleRequest(request)));
+    }
+  }
+
+  /** Other tokens, however many, leave a share of the permits and the memory to administrators. */
+  private static ImmutableList<String> getOwnerPath(Claims claims) {
+    if (!claims.coversAllResources()) {
+      return ImmutableList.of(UNPRIVILEGED_OWNER, claims.resourceId(), claims.tokenId());
+    }
+    return claims.scope() == Scope.ADMIN
+        ? ImmutableList.of(claims.tokenId())
+        : ImmutableList.of(UNPRIVILEGED_OWNER, claims.tokenId());
+  }
+
+  /** An action that has taken effect is never refused here; its body's reservation covers it. */
+  private void sendResponse(Exchange exchange, ApiRoute route, ApiRequest request, byte[] content)
+      throws IOException {
+    if (!route.isQuery()) {
+      exchange.finishResponse(content);
+      return;
+    }
+    // A long poll may return what happened after a revocation.
+    authenticator.checkValid(request.claims());
+    long sizeBytes = content.length > UNRESERVED_RESPONSE_BYTES ? content.length : 0;
+    try (MemoryReservation memory = request.responseMemory().tryReserve(sizeBytes)) {
+      if (memory == null) {
+        throw HttpError.unavailable(
+            "responses in progress fill the gateway's memory, please retry");
+      }
+      exchange.finishResponse(content);
     }
   }
 
   @Override
   public void sendError(Exchange exchange, HttpError error) throws IOException {
-    sendJson(exchange, Map.of("error", new ErrorView(error.getCode(), error.getMessage())));
+    exchange.finishResponse(
+        encodeResult(
+            exchange, Map.of("error", new ErrorView(error.getCode(), error.getMessage()))));
   }
 
   private Page<RouteView> listRoutes() {
@@ -146,7 +186,8 @@ public final class ApiService implements HttpService {
         HttpError.Code.METHOD_NOT_ALLOWED, exchange.getPath() + " accepts " + allowedMethods);
   }
 
-  private static Parameters parseParameters(Exchange exchange, ApiRoute route) throws IOException {
+  private static Parameters parseParameters(Exchange exchange, ApiRoute route, JsonBody body)
+      throws IOException {
     Map<String, String> query = exchange.parseQuery();
     if (route.method().equals("GET")) {
       return new Parameters(JSON.valueToTree(query), /* isQuery= */ true, route.fieldNames());
@@ -155,36 +196,16 @@ public final class ApiService implements HttpService {
       throw HttpError.invalidArgument(
           "a POST takes its fields in the body, not the query: " + query.keySet());
     }
-    return new Parameters(readBody(exchange), /* isQuery= */ false, route.fieldNames());
+    return new Parameters(body.readTree(exchange, JSON), /* isQuery= */ false, route.fieldNames());
   }
 
-  private static JsonNode readBody(Exchange exchange) throws IOException {
-    try (InputStream input = exchange.openRequestBody()) {
-      byte[] body = input.readNBytes(MAX_BODY_BYTES + 1);
-      if (body.length > MAX_BODY_BYTES) {
-        throw new HttpError(
-            HttpError.Code.TOO_LARGE, "the body exceeds " + Sizes.format(MAX_BODY_BYTES));
-      }
-      JsonNode value = JSON.readTree(body);
-      return value.isMissingNode() ? JSON.createObjectNode() : value;
-    } catch (JsonProcessingException e) {
-      throw HttpError.invalidArgument("the body is not valid JSON: " + e.getOriginalMessage());
-    } catch (CharConversionException e) {
-      throw HttpError.invalidArgument("the body is not UTF-8");
-    }
-  }
-
-  private static void sendResult(Exchange exchange, Object result) throws IOException {
+  /** Sets the content type, and returns the response body. */
+  private static byte[] encodeResult(Exchange exchange, Object result) throws IOException {
     if (result instanceof TextResponse(String contentType, String text)) {
       exchange.setContentType(contentType);
-      exchange.finishResponse(text.getBytes(UTF_8));
-    } else {
-      sendJson(exchange, result);
+      return text.getBytes(UTF_8);
     }
-  }
-
-  private static void sendJson(Exchange exchange, Object value) throws IOException {
     exchange.setContentType("application/json");
-    exchange.finishResponse(JSON.writeValueAsBytes(value));
+    return JSON.writeValueAsBytes(result);
   }
 }

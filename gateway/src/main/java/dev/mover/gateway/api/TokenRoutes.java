@@ -21,6 +21,7 @@ import java.util.Map;
 
 /** Issuing and revoking tokens. The audit log records token ids, never tokens. */
 final class TokenRoutes {
+  static final String REVOCATION_PATH = "/tokens/revoke";
   private static final long DEFAULT_TTL_MILLIS = Duration.ofDays(90).toMillis();
   private static final long MAX_TTL_MILLIS = Duration.ofDays(3650).toMillis();
 
@@ -41,7 +42,7 @@ final class TokenRoutes {
   List<ApiRoute> getRoutes() {
     return List.of(
         ApiRoute.forPost("/tokens", this::createToken, "scope", "resource", "ttlMillis"),
-        ApiRoute.forPost("/tokens/revoke", this::revokeToken, "id", "token"));
+        ApiRoute.forPost(REVOCATION_PATH, this::revokeToken, "id", "token"));
   }
 
   private TokenView createToken(ApiRequest request) throws IOException {

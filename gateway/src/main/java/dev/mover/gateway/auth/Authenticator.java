@@ -43,7 +43,8 @@ public final class Authenticator {
     return claims;
   }
 
-  private void checkValid(Claims claims) throws HttpError {
+  /** Throws if the token of {@code claims} has expired or is revoked by now. */
+  public void checkValid(Claims claims) throws HttpError {
     Optional<String> violation = findViolation(claims);
     if (violation.isPresent()) {
       throw createRefusal(violation.get());

@@ -1,13 +1,17 @@
 package dev.mover.gateway.http;
 
 import dev.mover.runtime.failure.ThreadFailures;
+import dev.mover.runtime.memory.MemoryBudget;
 import java.io.IOException;
+import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.eclipse.jetty.io.ManagedSelector;
 import org.eclipse.jetty.io.SelectorManager;
+import org.eclipse.jetty.io.SocketChannelEndPoint;
 import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
@@ -22,11 +26,26 @@ final class BatchingConnector extends ServerConnector {
   private static final long SELECT_INTERVAL_NANOS = 500_000;
 
   private final BooleanSupplier isBusy;
+  private final ConnectionMemory memory;
 
   BatchingConnector(
-      Server server, int selectorCount, BooleanSupplier isBusy, ConnectionFactory... factories) {
+      Server server,
+      int selectorCount,
+      BooleanSupplier isBusy,
+      MemoryBudget budget,
+      ConnectionFactory... factories) {
     super(server, /* acceptors= */ 1, selectorCount, factories);
     this.isBusy = isBusy;
+    this.memory = new ConnectionMemory(budget, this);
+  }
+
+  @Override
+  protected SocketChannelEndPoint newEndPoint(
+      SocketChannel channel, ManagedSelector selector, SelectionKey key) {
+    SocketChannelEndPoint endPoint =
+        new ChargedEndPoint(channel, selector, key, getScheduler(), memory);
+    endPoint.setIdleTimeout(getIdleTimeout());
+    return endPoint;
   }
 
   /** Leaves new connections in the listen backlog, at no CPU cost, while TLS handshakes queue. */

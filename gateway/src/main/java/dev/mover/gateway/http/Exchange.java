@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.GZIPInputStream;
 import org.eclipse.jetty.http.HttpException;
@@ -28,14 +29,40 @@ import org.jspecify.annotations.Nullable;
 public final class Exchange {
   private static final int GZIP_BUFFER_BYTES = 8192;
 
+  /** Throws if the request's token is no longer valid. Never blocks. */
+  @FunctionalInterface
+  public interface TokenCheck {
+    void checkToken() throws HttpError;
+  }
+
   private final Request request;
   private final Response response;
   private @Nullable String requestId;
   private @Nullable ByteString bufferedBody;
+  private volatile @Nullable TokenCheck tokenCheck;
 
   Exchange(Request request, Response response) {
     this.request = request;
     this.response = response;
+  }
+
+  /**
+   * Marks the request as authenticated. The client decides when its body ends, so {@code check}
+   * runs again after each read of the body, the last one included.
+   */
+  public void setTokenCheck(TokenCheck check) {
+    tokenCheck = check;
+  }
+
+  boolean isAuthenticated() {
+    return tokenCheck != null;
+  }
+
+  private void checkToken() throws HttpError {
+    TokenCheck check = tokenCheck;
+    if (check != null) {
+      check.checkToken();
+    }
   }
 
   public String getMethod() {
@@ -95,7 +122,17 @@ public final class Exchange {
    * #getRequestBodyLength}. Afterwards {@link #openRequestBody} returns the same bytes.
    */
   public CompletableFuture<ByteString> bufferRequestBody() {
-    return BodyCollector.collectBody(request).thenApply(body -> bufferedBody = body);
+    return BodyCollector.collectBody(request)
+        .thenApply(
+            body -> {
+              try {
+                checkToken();
+              } catch (HttpError e) {
+                throw new CompletionException(e);
+              }
+              bufferedBody = body;
+              return body;
+            });
   }
 
   /** Opens the decompressed request body. A truncated or corrupt body throws {@link HttpError}. */
@@ -173,7 +210,7 @@ public final class Exchange {
   }
 
   /** Distinguishes the client's failures from those of the gateway's disk and of other nodes. */
-  private static final class ClientInputStream extends FilterInputStream {
+  private final class ClientInputStream extends FilterInputStream {
     ClientInputStream(InputStream input) {
       super(input);
     }
@@ -186,11 +223,14 @@ public final class Exchange {
 
     @Override
     public int read(byte[] target, int offset, int length) throws IOException {
+      int byteCount;
       try {
-        return length == 0 ? 0 : in.read(target, offset, length);
+        byteCount = length == 0 ? 0 : in.read(target, offset, length);
       } catch (IOException | RuntimeException e) {
         throw createBodyError(e);
       }
+      checkToken();
+      return byteCount;
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.mover.gateway.http;
 
 import dev.mover.rpc.RpcException;
+import dev.mover.runtime.memory.MemoryUnavailableException;
 import dev.mover.storage.spi.AccessException;
 import dev.mover.storage.spi.InvalidRequestException;
 import java.io.IOException;
@@ -62,6 +63,7 @@ public final class HttpError extends IOException {
       case CompletionException wrapper when wrapper.getCause() instanceof Exception cause ->
           from(cause);
       case InvalidRequestException _ -> invalidArgument(message);
+      case MemoryUnavailableException _ -> unavailable(message);
       case AccessException error ->
           switch (error.getReason()) {
             case NOT_FOUND -> notFound(message);

@@ -3,6 +3,7 @@ package dev.mover.gateway.http;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.runtime.concurrent.PeriodicTask;
+import dev.mover.runtime.memory.MemoryBudget;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -55,7 +56,10 @@ public final class HttpListener implements Closeable {
    * services} that matches a request serves it.
    */
   public static HttpListener start(
-      HostAndPort address, @Nullable SSLContext tlsContext, List<HttpService> services)
+      HostAndPort address,
+      @Nullable SSLContext tlsContext,
+      List<HttpService> services,
+      MemoryBudget budget)
       throws IOException {
     int selectorCount =
         Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_SELECTOR);
@@ -76,6 +80,7 @@ public final class HttpListener implements Closeable {
             () ->
                 requests.getCurrentRequestCount()
                     >= (long) BUSY_REQUESTS_PER_SELECTOR * selectorCount,
+            budget,
             createConnectionFactories(configuration, tlsContext));
     connector.setHost(address.getHost());
     connector.setPort(address.getPort());

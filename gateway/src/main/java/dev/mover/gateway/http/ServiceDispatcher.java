@@ -41,6 +41,7 @@ final class ServiceDispatcher extends Handler.Abstract {
   @Override
   public boolean handle(Request request, Response response, Callback callback) {
     Exchange exchange = new Exchange(request, response);
+    ChargedEndPoint.beginRequest(request, exchange);
     for (HttpService service : services) {
       if (service.matchesRequest(exchange)) {
         // The idle timeout applies to blocked reads and writes, not to a request that is held.

@@ -109,12 +109,12 @@ public final class GitService implements HttpService {
             case IMPORT_RECORD, IMPORT -> HttpService.declineAsync();
           };
     } catch (RuntimeException e) {
-      limiter.releasePermit(repository);
+      limiter.releasePermit(repository, request.claims().tokenId());
       throw e;
     }
     return result.handle(
         (body, failure) -> {
-          limiter.releasePermit(repository);
+          limiter.releasePermit(repository, request.claims().tokenId());
           if (failure == null) {
             return body;
           }
@@ -152,6 +152,7 @@ public final class GitService implements HttpService {
     Claims claims = authenticator.authenticateHeader(exchange.getHeader(HttpHeader.AUTHORIZATION));
     String service = parseService(exchange, path.endpoint());
     Authorizer.checkScope(claims, service.equals(RECEIVE_PACK) ? Scope.WRITE : Scope.READ);
+    exchange.setTokenCheck(() -> authenticator.checkValid(claims));
     return new GitRequest(path, service, claims);
   }
 
@@ -170,7 +171,7 @@ public final class GitService implements HttpService {
     if (request.path().endpoint().hasRequestBody()) {
       checkContentType(exchange, request.service());
     }
-    limiter.acquirePermit(repository, request.getPriority());
+    limiter.acquirePermit(repository, request.claims().tokenId(), request.getPriority());
   }
 
   private void serveEndpoint(Exchange exchange, GitRequest request, ResourceRoute repository)
@@ -179,13 +180,13 @@ public final class GitService implements HttpService {
     try {
       switch (request.path().endpoint()) {
         case ADVERTISEMENT -> serveAdvertisement(exchange, request.service(), repository);
-        case UPLOAD_PACK -> serveFetch(exchange, repository);
-        case RECEIVE_PACK -> pushes.servePush(exchange, repository);
+        case UPLOAD_PACK -> serveFetch(exchange, repository, request.claims());
+        case RECEIVE_PACK -> pushes.servePush(exchange, repository, request.claims());
         case IMPORT_RECORD -> imports.serveRecord(exchange, repository);
-        case IMPORT -> imports.serveWrite(exchange, repository);
+        case IMPORT -> imports.serveWrite(exchange, repository, request.claims());
       }
     } finally {
-      limiter.releasePermit(repository);
+      limiter.releasePermit(repository, request.claims().tokenId());
     }
   }
 
@@ -250,9 +251,10 @@ public final class GitService implements HttpService {
     }
   }
 
-  private void serveFetch(Exchange exchange, ResourceRoute repository) throws IOException {
+  private void serveFetch(Exchange exchange, ResourceRoute repository, Claims claims)
+      throws IOException {
     exchange.setContentType(UPLOAD_PACK_RESULT_TYPE);
-    try (Spool spool = spools.createSpool(repository)) {
+    try (Spool spool = spools.createSpool(repository, claims)) {
       try (InputStream body = exchange.openRequestBody()) {
         spool.readFrom(body, exchange.getRequestBodyLength(), MAX_FETCH_REQUEST_BYTES);
       }

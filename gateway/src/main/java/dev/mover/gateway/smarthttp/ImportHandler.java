@@ -1,6 +1,7 @@
 package dev.mover.gateway.smarthttp;
 
 import com.google.protobuf.ByteString;
+import dev.mover.gateway.auth.Claims;
 import dev.mover.gateway.http.Exchange;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.routing.Router;
@@ -29,9 +30,9 @@ record ImportHandler(Router router, SpoolFactory spools, PushHandler pushes) {
             .toByteArray());
   }
 
-  void serveWrite(Exchange exchange, ResourceRoute repository) throws IOException {
+  void serveWrite(Exchange exchange, ResourceRoute repository, Claims claims) throws IOException {
     ImportRequest request = ImportRequest.parse(exchange.getHeader(ImportRequest.HEADER_NAME));
-    try (Spool spool = spools.createSpool(repository)) {
+    try (Spool spool = spools.createSpool(repository, claims)) {
       Optional<HttpError> refusal = pushes.receiveBody(exchange, spool);
       if (refusal.isPresent()) {
         throw refusal.get();

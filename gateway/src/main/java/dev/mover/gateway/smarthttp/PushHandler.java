@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.common.io.ByteStreams;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
+import dev.mover.gateway.auth.Claims;
 import dev.mover.gateway.http.Exchange;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.http.HttpService;
@@ -64,10 +65,10 @@ public final class PushHandler implements Closeable {
     this.maxPushBytes = maxPushBytes;
   }
 
-  void servePush(Exchange exchange, ResourceRoute repository) throws IOException {
+  void servePush(Exchange exchange, ResourceRoute repository, Claims claims) throws IOException {
     exchange.setContentType(RESULT_TYPE);
     ReportStream report = new ReportStream(exchange);
-    try (Spool spool = spools.createSpool(repository)) {
+    try (Spool spool = spools.createSpool(repository, claims)) {
       Optional<HttpError> refusal = receiveBody(exchange, spool);
       if (refusal.isPresent()) {
         reportRefusal(spool, refusal.get(), report);
@@ -112,6 +113,7 @@ public final class PushHandler implements Closeable {
         return Optional.empty();
       } catch (HttpError e) {
         if (e.getCode() == HttpError.Code.INVALID_ARGUMENT
+            || e.getCode() == HttpError.Code.UNAUTHENTICATED
             || declaredBytes - spool.getSizeBytes() > MAX_DISCARDED_BYTES
             || ByteStreams.exhaust(ByteStreams.limit(body, MAX_DISCARDED_BYTES))
                 == MAX_DISCARDED_BYTES) {

@@ -9,7 +9,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * Bounds the git requests in progress. One repository may use a quarter of the limit, and one
  * namespace half of what the other namespaces leave. A hot repository or several unavailable
- * namespaces therefore leave capacity for the others.
+ * namespaces therefore leave capacity for the others. So does one token, which may use seven
+ * eighths of what the other tokens leave.
  */
 final class RequestLimiter {
   /**
@@ -37,6 +38,7 @@ final class RequestLimiter {
   private final AtomicInteger totalCount = new AtomicInteger();
   private final Multiset<String> namespaces = ConcurrentHashMultiset.create();
   private final Multiset<String> resourceIds = ConcurrentHashMultiset.create();
+  private final Multiset<String> tokenIds = ConcurrentHashMultiset.create();
 
   RequestLimiter(int maxCount) {
     this.maxCount = maxCount;
@@ -44,20 +46,25 @@ final class RequestLimiter {
   }
 
   /** Takes a permit, which the caller releases, or throws without waiting. */
-  void acquirePermit(ResourceRoute repository, Priority priority) throws HttpError {
+  void acquirePermit(ResourceRoute repository, String tokenId, Priority priority) throws HttpError {
     int repositoryCount = resourceIds.add(repository.getId(), 1) + 1;
     int namespaceCount = namespaces.add(repository.getRoute().getNamespace(), 1) + 1;
-    int otherNamespacesCount = totalCount.incrementAndGet() - namespaceCount;
+    int tokenCount = tokenIds.add(tokenId, 1) + 1;
+    int count = totalCount.incrementAndGet();
+    int otherNamespacesCount = count - namespaceCount;
+    long tokenRemainder = (long) priority.scaleLimit(maxCount) - (count - tokenCount);
     if (namespaceCount > Math.ceilDiv(priority.scaleLimit(maxCount) - otherNamespacesCount, 2)
-        || repositoryCount > priority.scaleLimit(maxCountPerRepository)) {
-      releasePermit(repository);
+        || repositoryCount > priority.scaleLimit(maxCountPerRepository)
+        || tokenCount > Math.ceilDiv(7 * tokenRemainder, 8)) {
+      releasePermit(repository, tokenId);
       throw HttpError.unavailable(
-          "too many requests in progress (the limit is %d, %d for one repository, and for one namespace half of what the others leave), please retry"
+          "too many requests in progress (the limit is %d, %d for one repository, for one namespace half of what the others leave, and for one token seven eighths), please retry"
               .formatted(maxCount, maxCountPerRepository));
     }
   }
 
-  void releasePermit(ResourceRoute repository) {
+  void releasePermit(ResourceRoute repository, String tokenId) {
+    tokenIds.remove(tokenId);
     totalCount.decrementAndGet();
     namespaces.remove(repository.getRoute().getNamespace());
     resourceIds.remove(repository.getId());

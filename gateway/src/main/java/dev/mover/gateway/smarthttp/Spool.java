@@ -1,6 +1,7 @@
 package dev.mover.gateway.smarthttp;
 
 import com.google.common.primitives.Bytes;
+import dev.mover.gateway.auth.SharedLimit;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryReservation;
@@ -35,16 +36,17 @@ final class Spool implements ResourceAccess.RequestBody, Closeable {
   private static final int MAX_HEAD_BYTES = 1 << 20;
   private static final int FIRST_READ_BYTES = 16 << 10;
   private static final int BUFFER_BYTES = 64 << 10;
+  private static final int UNRESERVED_BUFFER_BYTES = 4 << 10;
 
   private final Path directory;
   private final MemoryAccount account;
-  private final SpoolFactory.DiskUsage disk;
+  private final SharedLimit.Usage disk;
   private @Nullable MemoryReservation memory;
   private byte[] head = new byte[0];
   private @Nullable FileChannel tail;
   private long sizeBytes;
 
-  Spool(Path directory, MemoryAccount account, SpoolFactory.DiskUsage disk) {
+  Spool(Path directory, MemoryAccount account, SharedLimit.Usage disk) {
     this.directory = directory;
     this.account = account;
     this.disk = disk;
@@ -73,11 +75,13 @@ final class Spool implements ResourceAccess.RequestBody, Closeable {
       }
       limit = Math.min(4 * limit, headBytes);
     }
-    byte[] buffer = new byte[Math.min(headBytes, BUFFER_BYTES)];
-    for (int length; (length = input.readNBytes(buffer, 0, buffer.length)) > 0; ) {
-      appendToTail(ByteBuffer.wrap(buffer, 0, length));
-      sizeBytes += length;
-      checkSize(sizeBytes, maxBytes);
+    try (MemoryReservation bufferMemory = account.tryReserve(BUFFER_BYTES)) {
+      byte[] buffer = new byte[bufferMemory == null ? UNRESERVED_BUFFER_BYTES : BUFFER_BYTES];
+      for (int length; (length = input.readNBytes(buffer, 0, buffer.length)) > 0; ) {
+        appendToTail(ByteBuffer.wrap(buffer, 0, length));
+        sizeBytes += length;
+        checkSize(sizeBytes, maxBytes);
+      }
     }
   }
 
@@ -138,8 +142,9 @@ final class Spool implements ResourceAccess.RequestBody, Closeable {
   }
 
   private void appendToTail(ByteBuffer content) throws HttpError {
-    if (!disk.tryAddBytes(content.remaining())) {
-      throw HttpError.unavailable("requests in progress exceed gateway.maxSpoolSize, please retry");
+    if (!disk.tryAdd(content.remaining())) {
+      throw HttpError.unavailable(
+          "requests in progress exceed gateway.maxSpoolSize, or the share of this token or repository, please retry");
     }
     try {
       if (tail == null) {

@@ -1,22 +1,24 @@
 package dev.mover.gateway.smarthttp;
 
+import dev.mover.gateway.auth.Claims;
+import dev.mover.gateway.auth.SharedLimit;
 import dev.mover.protocol.ResourceRoute;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.List;
 
 /** Creates spools, which use memory while their repository's share lasts and then the disk. */
 public final class SpoolFactory {
   private final Path directory;
   private final MemoryBudget budget;
-  private final AtomicLong availableDiskBytes;
+  private final SharedLimit diskBytes;
 
   public SpoolFactory(Path directory, MemoryBudget budget, long maxDiskBytes) {
     this.directory = directory;
     this.budget = budget;
-    this.availableDiskBytes = new AtomicLong(maxDiskBytes);
+    this.diskBytes = new SharedLimit(maxDiskBytes);
   }
 
   MemoryAccount getMemoryAccount(ResourceRoute repository) {
@@ -24,28 +26,15 @@ public final class SpoolFactory {
         MemoryPool.HTTP_BODIES, repository.getRoute().getNamespace(), repository.getId());
   }
 
-  Spool createSpool(ResourceRoute repository) {
-    return new Spool(directory, getMemoryAccount(repository), new DiskUsage());
-  }
-
-  /** One spool's part of the disk limit. Not thread-safe. */
-  final class DiskUsage implements AutoCloseable {
-    private long usedBytes;
-
-    boolean tryAddBytes(long byteCount) {
-      long previousBytes =
-          availableDiskBytes.getAndUpdate(bytes -> bytes >= byteCount ? bytes - byteCount : bytes);
-      if (previousBytes < byteCount) {
-        return false;
-      }
-      usedBytes += byteCount;
-      return true;
-    }
-
-    @Override
-    public void close() {
-      availableDiskBytes.addAndGet(usedBytes);
-      usedBytes = 0;
-    }
+  /**
+   * The disk is shared first by what {@code claims} cover, so that neither many tokens for one
+   * repository nor one token for all repositories can fill it.
+   */
+  Spool createSpool(ResourceRoute repository, Claims claims) {
+    List<String> ownerPath =
+        claims.coversAllResources()
+            ? List.of(claims.tokenId(), repository.getId())
+            : List.of(repository.getId(), claims.tokenId());
+    return new Spool(directory, getMemoryAccount(repository), diskBytes.createUsage(ownerPath));
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
+import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.time.Conditions;
 import dev.mover.runtime.tls.CertificateAuthority;
 import dev.mover.runtime.tls.TlsDirectory;
@@ -54,7 +55,10 @@ final class TlsListenerTest {
 
     HttpListener listener =
         HttpListener.start(
-            HostAndPort.fromParts("127.0.0.1", 0), serverContext, List.of(new CountingService()));
+            HostAndPort.fromParts("127.0.0.1", 0),
+            serverContext,
+            List.of(new CountingService()),
+            MemoryBudget.PROCESS);
     port = closer.register(listener).getPort();
   }
 

@@ -6,6 +6,7 @@ import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.smarthttp.RequestLimiter.Priority;
 import dev.mover.protocol.ResourceRoute;
 import dev.mover.protocol.Route;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +32,21 @@ class RequestLimiterTest {
         .containsExactly(8, 4, 2, 1, 1, 0);
   }
 
+  @Test
+  void oneTokenLeavesPermitsToTheOthers() {
+    for (String id : List.of("a", "b", "c", "d", "e", "f", "g", "h")) {
+      var _ = countAdmitted(id, "ns-" + id, "greedy", Priority.STARTED_OPERATION);
+    }
+
+    assertThat(countAdmitted("z", "ns-z", Priority.STARTED_OPERATION)).isPositive();
+  }
+
   private int countAdmitted(String resourceId, String namespace, Priority priority) {
+    return countAdmitted(resourceId, namespace, "token-" + resourceId, priority);
+  }
+
+  private int countAdmitted(
+      String resourceId, String namespace, String tokenId, Priority priority) {
     ResourceRoute repository =
         ResourceRoute.newBuilder()
             .setId(resourceId)
@@ -39,7 +54,7 @@ class RequestLimiterTest {
             .build();
     for (int admittedCount = 0; ; admittedCount++) {
       try {
-        limiter.acquirePermit(repository, priority);
+        limiter.acquirePermit(repository, tokenId, priority);
       } catch (HttpError e) {
         assertThat(e.getCode()).isEqualTo(HttpError.Code.UNAVAILABLE);
         return admittedCount;

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.eclipse.jgit.lib.ObjectId;
 
 /**
@@ -19,6 +20,10 @@ import org.eclipse.jgit.lib.ObjectId;
  * but parsed from {@code source} again.
  */
 public record PushRequest(int commandCount, Set<String> capabilities, Source source) {
+  /** No other is retained, since a client may send thousands. */
+  private static final Set<String> USED_CAPABILITIES =
+      Set.of("atomic", "push-options", "report-status", "report-status-v2", "side-band-64k");
+
   public static final int MAX_COMMAND_COUNT = 1_000_000;
 
   private static final int MAX_SECTION_BYTES = 160 << 20;
@@ -70,7 +75,11 @@ public record PushRequest(int commandCount, Set<String> capabilities, Source sou
       }
       int separator = line.indexOf('\0');
       if (separator >= 0) {
-        capabilities = Set.copyOf(Splitter.on(' ').splitToList(line.substring(separator + 1)));
+        capabilities =
+            Splitter.on(' ')
+                .splitToStream(line.substring(separator + 1))
+                .filter(USED_CAPABILITIES::contains)
+                .collect(Collectors.toUnmodifiableSet());
       }
       if (commandCount == MAX_COMMAND_COUNT) {
         throw new InvalidRequestException("push updates more than " + MAX_COMMAND_COUNT + " refs");

@@ -11,7 +11,8 @@ import java.util.Arrays;
  * <p>A thread that holds a reservation may wait only for a pool that is declared later.
  */
 public enum MemoryPool {
-  HTTP_BODIES(1, 25, "request bodies of git clients"),
+  HTTP_CONNECTIONS(0, 40, "HTTP connections and the heads of their requests"),
+  HTTP_BODIES(1, 25, "request bodies of git and API clients"),
   NBD_CONNECTIONS(0, 25, "stream buffers of NBD connections"),
   /** With a heap of 512 MiB, the longest request fits beside one unavailable namespace. */
   NBD_PAYLOADS(1, 32, "payloads of NBD requests and replies"),

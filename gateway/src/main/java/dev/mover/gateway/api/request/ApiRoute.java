@@ -39,6 +39,11 @@ public record ApiRoute(
     return new ApiRoute(method, path, fieldNames, resourceScope, true, handler);
   }
 
+  /** Returns whether the route only reads. The feed is the one such POST. */
+  public boolean isQuery() {
+    return method.equals("GET") || (scope == Scope.READ && !isPerResource);
+  }
+
   /** Returns the value of the path variable ("" if there is none) if {@code segments} match. */
   public Optional<String> matchPath(List<String> segments) {
     List<String> pattern = Splitter.on('/').splitToList(path);

@@ -1,0 +1,89 @@
+package dev.mover.directory;
+
+import com.google.protobuf.Empty;
+import dev.mover.protocol.NamespaceRecord;
+import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.NodeAddress;
+import dev.mover.rpc.client.RpcClient;
+import dev.mover.rpc.service.StorageMethods;
+import dev.mover.runtime.concurrent.PeriodicTask;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads revocations from the namespaces' backups while a gateway's cache gets none from the
+ * directory. Each member is asked by itself, so a silent or lagging one hides nothing.
+ */
+public final class RevocationPoller implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(RevocationPoller.class);
+  private static final Duration INTERVAL = Duration.ofMillis(500);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+
+  private final RpcClient client;
+  private final Topology topology;
+  private final DirectoryCache cache;
+  private final Set<String> pendingAddresses = ConcurrentHashMap.newKeySet();
+
+  /** By member address, the fingerprint of revocations that the cache has. */
+  private final Map<String, Long> fingerprints = new ConcurrentHashMap<>();
+
+  private final PeriodicTask task;
+
+  private RevocationPoller(RpcClient client, Topology topology, DirectoryCache cache) {
+    this.client = client;
+    this.topology = topology;
+    this.cache = cache;
+    task = PeriodicTask.start("revocation-poll", INTERVAL, this::pollMembers);
+  }
+
+  public static RevocationPoller start(RpcClient client, Topology topology, DirectoryCache cache) {
+    return new RevocationPoller(client, topology, cache);
+  }
+
+  @Override
+  public void close() {
+    task.close();
+  }
+
+  private void pollMembers() {
+    if (!cache.isStale()) {
+      return;
+    }
+    for (NamespaceStatus status : topology.getNamespaces()) {
+      for (NodeAddress member : status.getRecord().getMembersList()) {
+        if (pendingAddresses.add(member.getAddress())) {
+          Thread.startVirtualThread(() -> pollMember(status.getRecord(), member.getAddress()));
+        }
+      }
+    }
+  }
+
+  private void pollMember(NamespaceRecord namespace, String address) {
+    try {
+      long fingerprint =
+          client
+              .call(address, StorageMethods.GET_STATUS, Empty.getDefaultInstance(), CALL_TIMEOUT)
+              .getBackup()
+              .getRevocationFingerprint();
+      if (fingerprint != fingerprints.getOrDefault(address, 0L)) {
+        // The leader has at least what this member has applied.
+        new NamespaceClient(namespace, topology.getClient(namespace.getName()))
+            .readBackup()
+            .getBackup()
+            .getRevokedTokenIdsList()
+            .forEach(cache::addRevocation);
+        fingerprints.put(address, fingerprint);
+      }
+    } catch (IOException e) {
+      LOG.debug("Cannot read the revocations through {}: {}", address, e.getMessage());
+    } finally {
+      pendingAddresses.remove(address);
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package dev.mover.gateway.http;
+
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import java.util.concurrent.TimeoutException;
+import org.eclipse.jetty.http.HttpField;
+import org.eclipse.jetty.io.Connection;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.io.ManagedSelector;
+import org.eclipse.jetty.io.SocketChannelEndPoint;
+import org.eclipse.jetty.io.ssl.SslConnection;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.internal.HttpConnection;
+import org.eclipse.jetty.util.thread.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's socket, which charges what Jetty retains for it to {@link ConnectionMemory}. Jetty's
+ * buffers keep their largest size, so a head that has ended stays charged.
+ */
+final class ChargedEndPoint extends SocketChannelEndPoint {
+  private static final int PLAIN_CONNECTION_BYTES = 4 << 10;
+
+  /** Includes the buffer of an incomplete record. */
+  private static final int TLS_CONNECTION_BYTES = 32 << 10;
+
+  /** An incomplete handshake message, and the buffers that reassemble it. */
+  private static final int TLS_HANDSHAKE_BYTES = 64 << 10;
+
+  private static final int HEAP_BYTES_PER_FIELD = 160;
+  private static final int HEAP_BYTES_PER_CHARACTER = 3;
+
+  /** The shortest field, "a:" and a line feed, has three bytes. */
+  private static final int HEAP_BYTES_PER_UNFINISHED_BYTE =
+      HEAP_BYTES_PER_FIELD / 3 + HEAP_BYTES_PER_CHARACTER;
+
+  /** More than 8 KiB of head need in up to 50 fields. */
+  private static final int MAX_PROTECTED_HEAD_BYTES = 32 << 10;
+
+  private final ConnectionMemory memory;
+  private volatile long requestStartNanos = System.nanoTime();
+  private volatile @Nullable Exchange exchange;
+  private volatile long largestHeadBytes;
+  private volatile long chargedBytes;
+
+  ChargedEndPoint(
+      SocketChannel channel,
+      ManagedSelector selector,
+      SelectionKey key,
+      Scheduler scheduler,
+      ConnectionMemory memory) {
+    super(channel, selector, key, scheduler);
+    this.memory = memory;
+  }
+
+  /** Charges the complete head of {@code request}, which is in progress until its completion. */
+  static void beginRequest(Request request, Exchange exchange) {
+    EndPoint endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
+    if (endPoint instanceof EndPoint.Wrapper tls) {
+      endPoint = tls.unwrap();
+    }
+    if (endPoint instanceof ChargedEndPoint charged) {
+      charged.exchange = exchange;
+      charged.requestStartNanos = System.nanoTime();
+      Request.addCompletionListener(request, _ -> charged.exchange = null);
+      charged.largestHeadBytes = Math.max(charged.largestHeadBytes, estimateHeadBytes(request));
+      charged.updateCharge();
+    }
+  }
+
+  /** Returns when the latest request, or else the connection, began. */
+  long getRequestStartNanos() {
+    return requestStartNanos;
+  }
+
+  /** Returns whether an authenticated request with an ordinary head is in progress. */
+  boolean isProtected() {
+    Exchange current = exchange;
+    return current != null
+        && current.isAuthenticated()
+        && largestHeadBytes <= MAX_PROTECTED_HEAD_BYTES;
+  }
+
+  /** Jetty has parsed all that has arrived, and retains it until more does. */
+  @Override
+  protected void needsFillInterest() {
+    super.needsFillInterest();
+    updateCharge();
+  }
+
+  @Override
+  public void onClose(@Nullable Throwable cause) {
+    try {
+      super.onClose(cause);
+    } finally {
+      updateCharge();
+    }
+  }
+
+  /** Jetty would only shut down the output, and keep the socket for a second timeout. */
+  @Override
+  protected void onIdleExpired(TimeoutException timeout) {
+    boolean hadRequest = exchange != null;
+    super.onIdleExpired(timeout);
+    if (!hadRequest && isOutputShutdown()) {
+      close();
+    }
+  }
+
+  private static long estimateHeadBytes(Request request) {
+    long characterCount = request.getHttpURI().asString().length();
+    for (HttpField field : request.getHeaders()) {
+      characterCount += field.getName().length() + field.getValue().length();
+    }
+    return HEAP_BYTES_PER_CHARACTER * characterCount
+        + (long) HEAP_BYTES_PER_FIELD * request.getHeaders().size();
+  }
+
+  private void updateCharge() {
+    long addedBytes;
+    synchronized (this) {
+      addedBytes = (isOpen() ? estimateRetainedBytes() : 0) - chargedBytes;
+      chargedBytes = chargedBytes + addedBytes;
+    }
+    if (addedBytes != 0) {
+      memory.addUsage(addedBytes);
+    }
+  }
+
+  private long estimateRetainedBytes() {
+    long sizeBytes = largestHeadBytes;
+    Connection connection = getConnection();
+    if (connection instanceof SslConnection tls) {
+      sizeBytes += TLS_CONNECTION_BYTES + (largestHeadBytes == 0 ? TLS_HANDSHAKE_BYTES : 0);
+      connection = tls.getSslEndPoint().getConnection();
+    } else {
+      sizeBytes += PLAIN_CONNECTION_BYTES;
+    }
+    if (connection instanceof HttpConnection http && http.getParser().inHeaderState()) {
+      sizeBytes += (long) HEAP_BYTES_PER_UNFINISHED_BYTE * http.getParser().getHeaderLength();
+    }
+    return sizeBytes;
+  }
+}

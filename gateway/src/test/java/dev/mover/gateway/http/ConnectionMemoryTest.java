@@ -1,0 +1,119 @@
+package dev.mover.gateway.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.Closer;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.runtime.time.Conditions;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import org.eclipse.jetty.io.ConnectionStatistics;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class ConnectionMemoryTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final String HEALTH_HEAD = "GET /healthz HTTP/1.1\r\nHost: localhost\r\n";
+  private static final String UPLOAD_HEAD =
+      "POST /upload HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\n";
+
+  /** Jetty retains more than 200 KiB for these, so the pool has space for 16 at most. */
+  private static final String FIELDS = "a:b\r\n".repeat(1600);
+
+  private static final int CONNECTION_COUNT = 100;
+
+  private final Closer closer = Closer.create();
+  private final MemoryBudget budget = new MemoryBudget(8 << 20);
+  private final CountDownLatch uploadStarted = new CountDownLatch(1);
+  private final ConnectionStatistics statistics = new ConnectionStatistics();
+  private final Server server = new Server();
+  private final ServerConnector connector =
+      new BatchingConnector(server, 1, () -> false, budget, new HttpConnectionFactory());
+
+  @BeforeEach
+  void startServer() throws Exception {
+    connector.setHost("127.0.0.1");
+    connector.setIdleTimeout(Duration.ofHours(1).toMillis());
+    connector.addBean(statistics);
+    server.addConnector(connector);
+    server.setHandler(
+        new ServiceDispatcher(List.of(new HealthService(() -> true), new UploadService())));
+    server.start();
+  }
+
+  @AfterEach
+  void stopServer() throws Exception {
+    closer.close();
+    server.stop();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"unfinished", "pipelined", "authenticated"})
+  void closesConnectionsWithCostlyHeadsAndKeepsOrdinaryRequests(String kind) throws Exception {
+    Socket upload = sendText(UPLOAD_HEAD + "\r\n");
+    uploadStarted.await();
+
+    for (int index = 0; index < CONNECTION_COUNT; index++) {
+      var _ =
+          sendText(
+              switch (kind) {
+                case "unfinished" -> HEALTH_HEAD + FIELDS;
+                case "pipelined" -> HEALTH_HEAD + "\r\n" + HEALTH_HEAD + FIELDS;
+                default -> UPLOAD_HEAD + FIELDS + "\r\n";
+              });
+    }
+    Conditions.waitUntil(() -> statistics.getConnectionsTotal() > CONNECTION_COUNT, TIMEOUT);
+    awaitConnectionCount(17);
+
+    upload.getOutputStream().write('x');
+    assertThat(readStatusLine(upload)).isEqualTo("HTTP/1.1 200 OK");
+    closer.close();
+    Conditions.waitUntil(() -> budget.getUsedBytes(MemoryPool.HTTP_CONNECTIONS) == 0, TIMEOUT);
+    assertThat(budget.getUsedBytes(MemoryPool.HTTP_CONNECTIONS)).isZero();
+  }
+
+  private void awaitConnectionCount(int maxCount) {
+    Conditions.waitUntil(() -> connector.getConnectedEndPoints().size() <= maxCount, TIMEOUT);
+    assertThat(connector.getConnectedEndPoints()).hasSizeLessThanOrEqualTo(maxCount);
+  }
+
+  private Socket sendText(String text) throws IOException {
+    Socket socket = closer.register(new Socket(connector.getHost(), connector.getLocalPort()));
+    socket.setSoTimeout((int) TIMEOUT.toMillis());
+    socket.getOutputStream().write(text.getBytes(US_ASCII));
+    return socket;
+  }
+
+  private static String readStatusLine(Socket socket) throws IOException {
+    return new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII)).readLine();
+  }
+
+  private final class UploadService implements HttpService {
+    @Override
+    public boolean matchesRequest(Exchange exchange) {
+      return true;
+    }
+
+    @Override
+    public void serveRequest(Exchange exchange) throws IOException {
+      exchange.setTokenCheck(() -> {});
+      uploadStarted.countDown();
+      try (InputStream body = exchange.openRequestBody()) {
+        exchange.finishResponse(body.readAllBytes());
+      }
+    }
+  }
+}

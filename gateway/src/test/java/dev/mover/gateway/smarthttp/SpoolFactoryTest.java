@@ -1,0 +1,94 @@
+package dev.mover.gateway.smarthttp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.Closer;
+import dev.mover.gateway.auth.Claims;
+import dev.mover.gateway.auth.Scope;
+import dev.mover.gateway.http.HttpError;
+import dev.mover.protocol.ResourceRoute;
+import dev.mover.runtime.memory.MemoryBudget;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class SpoolFactoryTest {
+  private static final int DISK_BYTES = 1 << 20;
+  private static final int BODY_BYTES = DISK_BYTES / 64;
+
+  private final Closer closer = Closer.create();
+  private SpoolFactory spools;
+
+  @BeforeEach
+  void createFactory(@TempDir Path directory) {
+    spools = new SpoolFactory(directory, new MemoryBudget(0), DISK_BYTES);
+  }
+
+  @AfterEach
+  void closeSpools() throws IOException {
+    closer.close();
+  }
+
+  @Test
+  void theTokensOfOneRepositoryLeaveSpaceToOtherRepositories() throws IOException {
+    for (int index = 0; index < 10; index++) {
+      fillSpool("greedy", createClaims("greedy"));
+    }
+
+    assertThat(tryStoreBody("other", createClaims("other"), 8 * BODY_BYTES)).isTrue();
+  }
+
+  @Test
+  void aTokenForAllRepositoriesLeavesSpaceToOtherTokens() throws IOException {
+    Claims greedy = createClaims(Claims.ALL_RESOURCES);
+    for (int index = 0; index < 10; index++) {
+      fillSpool("repository-" + index, greedy);
+    }
+
+    assertThat(tryStoreBody("repository-0", createClaims("repository-0"), 8 * BODY_BYTES)).isTrue();
+  }
+
+  @Test
+  void oneRepositoryLeavesSpaceToOtherUsesOfItsToken() throws IOException {
+    Claims shared = createClaims(Claims.ALL_RESOURCES);
+    fillSpool("greedy", shared);
+
+    assertThat(tryStoreBody("other", shared, 8 * BODY_BYTES)).isTrue();
+  }
+
+  @Test
+  void aSingleRequestMayUseTheWholeSpoolOnceOthersHaveEnded() throws IOException {
+    fillSpool("web", createClaims("web"));
+    closer.close();
+
+    assertThat(tryStoreBody("web", createClaims("web"), DISK_BYTES)).isTrue();
+    assertThat(tryStoreBody("other", createClaims("other"), 1)).isFalse();
+  }
+
+  private void fillSpool(String resourceId, Claims claims) throws IOException {
+    for (int index = 0; index < DISK_BYTES / BODY_BYTES; index++) {
+      var _ = tryStoreBody(resourceId, claims, BODY_BYTES);
+    }
+  }
+
+  private boolean tryStoreBody(String resourceId, Claims claims, int sizeBytes) throws IOException {
+    ResourceRoute repository = ResourceRoute.newBuilder().setId(resourceId).build();
+    Spool spool = closer.register(spools.createSpool(repository, claims));
+    try {
+      spool.readFrom(new ByteArrayInputStream(new byte[sizeBytes]), sizeBytes, Long.MAX_VALUE);
+      return true;
+    } catch (HttpError e) {
+      assertThat(e).hasMessageContaining("gateway.maxSpoolSize");
+      spool.close();
+      return false;
+    }
+  }
+
+  private static Claims createClaims(String resourceId) {
+    return Claims.create(Scope.WRITE, resourceId, Claims.NO_EXPIRY);
+  }
+}

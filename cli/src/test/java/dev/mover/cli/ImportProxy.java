@@ -1,5 +1,6 @@
 package dev.mover.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -13,10 +14,13 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.UnaryOperator;
 
 /** Forwards an importer's requests to a gateway, and intercepts its first writes. */
 final class ImportProxy implements AutoCloseable {
@@ -31,6 +35,7 @@ final class ImportProxy implements AutoCloseable {
 
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final Map<String, UnaryOperator<String>> responseEditors = new ConcurrentHashMap<>();
   private final HttpServer server;
   private final String gatewayUrl;
   private final Queue<Interceptor> interceptors;
@@ -41,6 +46,11 @@ final class ImportProxy implements AutoCloseable {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/", this::forwardRequest);
     server.start();
+  }
+
+  /** Modifies the text of each later response for {@code path}. */
+  void replaceInResponses(String path, String target, String replacement) {
+    responseEditors.put(path, text -> text.replace(target, replacement));
   }
 
   String getUrl() {
@@ -74,7 +84,12 @@ final class ImportProxy implements AutoCloseable {
         return;
       }
       exchange.sendResponseHeaders(response.statusCode(), 0);
-      exchange.getResponseBody().write(response.body());
+      UnaryOperator<String> editor =
+          responseEditors.getOrDefault(
+              exchange.getRequestURI().getPath(), UnaryOperator.identity());
+      exchange
+          .getResponseBody()
+          .write(editor.apply(new String(response.body(), ISO_8859_1)).getBytes(ISO_8859_1));
     }
   }
 

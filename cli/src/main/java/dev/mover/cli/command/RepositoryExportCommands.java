@@ -151,11 +151,11 @@ final class RepositoryExportCommands {
         if (exportsAll) {
           PendingExports changed = PendingExports.read(client, output, this::printWarning);
           repositories = selectRepositories(client, filter);
-          results.addAll(exporter.reconcileExports(repositories, prune));
-          results.addAll(exporter.exportAll(repositories, full ? PendingExports.ALL : changed));
+          results.addAll(
+              exporter.exportAll(repositories, full ? PendingExports.ALL : changed, prune));
           changed.save(output, results);
         } else {
-          results.addAll(exporter.exportAll(repositories, PendingExports.ALL));
+          results.addAll(exporter.exportSelected(repositories));
         }
       }
       printResults(results);

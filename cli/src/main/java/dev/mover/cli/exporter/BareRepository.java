@@ -3,10 +3,13 @@ package dev.mover.cli.exporter;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.Maps;
+import com.google.common.io.MoreFiles;
 import dev.mover.cli.JGitEnvironment;
+import dev.mover.cli.output.ErrorMessages;
 import dev.mover.git.refs.ForeignRefFiles;
 import dev.mover.git.wire.PacketLines;
 import dev.mover.runtime.file.DurableFiles;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.DirectoryStream;
@@ -37,6 +40,8 @@ record BareRepository(Path directory, TemporaryFiles temporaryFiles) implements 
 
   /** The temporary files of JGit's pack parser. */
   private static final String INCOMPLETE_PACK_GLOB = "incoming_*.{pack,idx}";
+
+  private static final String UNINDEXED_EXTENSION = "unindexed";
 
   static {
     JGitEnvironment.configureForExport();
@@ -98,6 +103,35 @@ record BareRepository(Path directory, TemporaryFiles temporaryFiles) implements 
         Files.delete(file);
       }
     }
+    indexOrphanedPacks(objectDirectory.resolve("pack"));
+    parsePack(pack);
+  }
+
+  /**
+   * A crash between JGit's renames leaves a pack without its index. Given that pack again, JGit
+   * would keep the file and discard the new index, so the file is first renamed.
+   */
+  private void indexOrphanedPacks(Path packDirectory) throws IOException {
+    for (Path file : MoreFiles.listFiles(packDirectory)) {
+      String stem = MoreFiles.getNameWithoutExtension(file);
+      if (MoreFiles.getFileExtension(file).equals("pack")
+          && !DurableFiles.exists(file.resolveSibling(stem + ".idx"))) {
+        DurableFiles.rename(file, file.resolveSibling(stem + "." + UNINDEXED_EXTENSION));
+      }
+    }
+    for (Path file : MoreFiles.listFiles(packDirectory)) {
+      if (MoreFiles.getFileExtension(file).equals(UNINDEXED_EXTENSION)) {
+        try (InputStream pack = new BufferedInputStream(Files.newInputStream(file))) {
+          parsePack(pack);
+        } catch (IOException e) {
+          throw new IOException("cannot index " + file + ": " + ErrorMessages.describe(e), e);
+        }
+        Files.delete(file);
+      }
+    }
+  }
+
+  private void parsePack(InputStream pack) throws IOException {
     try (Repository repository = openRepository();
         ObjectInserter inserter = repository.newObjectInserter()) {
       PackParser parser = inserter.newPackParser(pack);
@@ -105,7 +139,7 @@ record BareRepository(Path directory, TemporaryFiles temporaryFiles) implements 
       parser.setCheckEofAfterPackFooter(true);
       parser.parse(NullProgressMonitor.INSTANCE);
     }
-    DurableFiles.syncDirectory(objectDirectory.resolve("pack"));
+    DurableFiles.syncDirectory(directory.resolve("objects/pack"));
   }
 
   void writeRefs(RefSnapshot previous, RefSnapshot next) throws IOException {

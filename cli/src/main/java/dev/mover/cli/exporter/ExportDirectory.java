@@ -3,22 +3,19 @@ package dev.mover.cli.exporter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.runtime.RandomIds;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.runtime.file.JsonFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -29,6 +26,9 @@ import java.util.function.Consumer;
 public final class ExportDirectory implements Closeable {
   /** Holds the lock, the temporary files and the archive. No repository can have this name. */
   public static final String STATE_DIRECTORY_NAME = "@mover-export";
+
+  /** The marker that an export has after its rename. */
+  private static final String NEXT_MARKER_FILE_NAME = "mover-export.next.json";
 
   /** Writes the files of one export. */
   @FunctionalInterface
@@ -53,7 +53,7 @@ public final class ExportDirectory implements Closeable {
     if (Files.exists(path) && !Files.isDirectory(path)) {
       throw new NotDirectoryException(path.toString());
     }
-    DurableFiles.createDirectories(path.resolve(STATE_DIRECTORY_NAME));
+    DurableFiles.createDirectories(path.resolve(STATE_DIRECTORY_NAME, "archive"));
     Path root = path.toRealPath();
     FileChannel lockChannel =
         FileChannel.open(
@@ -74,51 +74,27 @@ public final class ExportDirectory implements Closeable {
     }
   }
 
-  /**
-   * Returns the exports at or below {@code root} by path. It reports each directory that it cannot
-   * read to {@code failures}.
-   */
-  static SortedMap<Path, RepositoryIdentity> findExports(
-      Path root, ExportFormat format, Consumer<IOException> failures) throws IOException {
-    SortedMap<Path, RepositoryIdentity> exports = new TreeMap<>();
-    Files.walkFileTree(
-        root,
-        new SimpleFileVisitor<>() {
-          @Override
-          public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) {
-            if (!directory.toString().endsWith(format.getDirectorySuffix())
-                || !ExportMarker.isPresent(directory)) {
-              return directory.endsWith(STATE_DIRECTORY_NAME)
-                  ? FileVisitResult.SKIP_SUBTREE
-                  : FileVisitResult.CONTINUE;
-            }
-            try {
-              exports.put(directory, ExportMarker.readFrom(directory).repository());
-            } catch (IOException e) {
-              failures.accept(e);
-            }
-            return FileVisitResult.SKIP_SUBTREE;
-          }
-
-          @Override
-          public FileVisitResult visitFileFailed(Path file, IOException failure) {
-            failures.accept(failure);
-            return FileVisitResult.CONTINUE;
-          }
-        });
+  /** Leaves out an export that a user has copied, linked or moved to another path. */
+  List<RepositoryIdentity> listExports(Consumer<IOException> failures) throws IOException {
+    List<RepositoryIdentity> exports = new ArrayList<>();
+    for (Map.Entry<Path, RepositoryIdentity> export :
+        ExportFinder.findExports(root, format, failures).entrySet()) {
+      Path path = export.getKey();
+      try {
+        RepositoryIdentity owner =
+            path.equals(getPath(export.getValue())) ? export.getValue() : recoverOwner(path);
+        if (path.equals(getPath(owner)) && !Files.isSymbolicLink(path)) {
+          exports.add(owner);
+        }
+      } catch (IOException e) {
+        failures.accept(e);
+      }
+    }
     return exports;
   }
 
-  /** Leaves out an export that a user has copied or moved to another path. */
-  List<RepositoryIdentity> listExports(Consumer<IOException> failures) throws IOException {
-    return findExports(root, format, failures).entrySet().stream()
-        .filter(export -> export.getKey().equals(getPath(export.getValue())))
-        .map(Map.Entry::getValue)
-        .toList();
-  }
-
   Path getPath(RepositoryIdentity repository) {
-    return root.resolve(repository.name() + format.getDirectorySuffix());
+    return root.resolve(format.formatPath(repository.name()));
   }
 
   Path getPendingExportsFile() {
@@ -140,11 +116,11 @@ public final class ExportDirectory implements Closeable {
    */
   Optional<RepositoryIdentity> findPathOwner(RepositoryIdentity repository) throws IOException {
     Path path = getPath(repository);
-    if (!Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
+    if (!DurableFiles.exists(path, LinkOption.NOFOLLOW_LINKS)) {
       return Optional.empty();
     }
     if (ExportMarker.isPresent(path)) {
-      RepositoryIdentity owner = ExportMarker.readFrom(path).repository();
+      RepositoryIdentity owner = recoverOwner(path);
       if (owner.name().equals(repository.name())) {
         return Optional.of(owner);
       }
@@ -152,11 +128,34 @@ public final class ExportDirectory implements Closeable {
     throw new IOException(path + " exists and was not written by an export, so it is not modified");
   }
 
-  /** Moves an export to the archive, from which {@link #unarchiveExport} takes it back. */
+  /**
+   * Moves an export to the free path of {@code renamed}. A restore finds it at every moment. After
+   * a crash between the two renames, {@link #recoverOwner} repeats the second.
+   */
+  void renameExport(RepositoryIdentity exported, RepositoryIdentity renamed) throws IOException {
+    Path source = getPath(exported);
+    Path target = getPath(renamed);
+    // On a file system that ignores case, the target may be the source.
+    if (DurableFiles.exists(target, LinkOption.NOFOLLOW_LINKS)
+        && (Files.isSymbolicLink(target) || !Files.isSameFile(source, target))) {
+      throw new IOException(target + " exists, so the export stays in " + source);
+    }
+    temporaryFiles.replaceFile(
+        source.resolve(NEXT_MARKER_FILE_NAME),
+        ExportMarker.readFrom(source).withRepository(renamed).encodeJson());
+    moveDirectory(source, target);
+    DurableFiles.rename(
+        target.resolve(NEXT_MARKER_FILE_NAME), target.resolve(ExportMarker.FILE_NAME));
+  }
+
+  /**
+   * Moves an export to the archive, from which {@link #unarchiveExport} takes it back. One that was
+   * archived earlier gets a random suffix.
+   */
   ExportResult archiveExport(RepositoryIdentity repository) throws IOException {
     Path archivePath = getArchivePath(repository.id());
-    if (Files.exists(archivePath)) {
-      archivePath = getArchivePath(repository.id() + "-" + RandomIds.generateId());
+    if (DurableFiles.exists(archivePath)) {
+      moveDirectory(archivePath, getArchivePath(repository.id() + "-" + RandomIds.generateId()));
     }
     moveDirectory(getPath(repository), archivePath);
     return ExportResult.create(repository, archivePath, ExportResult.Status.ARCHIVED);
@@ -174,8 +173,8 @@ public final class ExportDirectory implements Closeable {
     if (Files.deleteIfExists(getPendingExportsFile())) {
       DurableFiles.syncDirectory(root.resolve(STATE_DIRECTORY_NAME));
     }
-    ExportMarker archived = ExportMarker.readFrom(archivePath);
-    new ExportMarker(archived.formatVersion(), repository, archived.refsHashes())
+    ExportMarker.readFrom(archivePath)
+        .withRepository(repository)
         .writeTo(archivePath, temporaryFiles);
     moveDirectory(archivePath, getPath(repository));
     return true;
@@ -201,6 +200,21 @@ public final class ExportDirectory implements Closeable {
     try (lockChannel) {
       DurableFiles.deleteRecursively(temporaryFiles.directory());
     }
+  }
+
+  /** Returns the repository in the marker of {@code path}, after completing a rename to it. */
+  private RepositoryIdentity recoverOwner(Path path) throws IOException {
+    RepositoryIdentity owner = ExportMarker.readFrom(path).repository();
+    Path nextFile = path.resolve(NEXT_MARKER_FILE_NAME);
+    if (path.equals(getPath(owner)) || !DurableFiles.exists(nextFile)) {
+      return owner;
+    }
+    RepositoryIdentity nextOwner = JsonFiles.read(nextFile, ExportMarker.class).repository();
+    if (!path.equals(getPath(nextOwner)) || Files.isSymbolicLink(path)) {
+      return owner;
+    }
+    DurableFiles.rename(nextFile, path.resolve(ExportMarker.FILE_NAME));
+    return nextOwner;
   }
 
   private Path getArchivePath(String key) {

@@ -2,6 +2,7 @@ package dev.mover.cli.exporter;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Preconditions;
+import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.file.JsonFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,15 +37,23 @@ public record ExportMarker(
     return new ExportMarker(FORMAT_VERSION, repository, List.of(refsHashes));
   }
 
-  static boolean isPresent(Path directory) {
-    return !Files.isSymbolicLink(directory) && Files.exists(directory.resolve(FILE_NAME));
+  static boolean isPresent(Path directory) throws IOException {
+    return !Files.isSymbolicLink(directory) && DurableFiles.exists(directory.resolve(FILE_NAME));
   }
 
   static ExportMarker readFrom(Path directory) throws IOException {
     return JsonFiles.read(directory.resolve(FILE_NAME), ExportMarker.class);
   }
 
+  ExportMarker withRepository(RepositoryIdentity newRepository) {
+    return new ExportMarker(formatVersion, newRepository, refsHashes);
+  }
+
+  byte[] encodeJson() throws IOException {
+    return MAPPER.writeValueAsBytes(this);
+  }
+
   void writeTo(Path directory, TemporaryFiles temporaryFiles) throws IOException {
-    temporaryFiles.replaceFile(directory.resolve(FILE_NAME), MAPPER.writeValueAsBytes(this));
+    temporaryFiles.replaceFile(directory.resolve(FILE_NAME), encodeJson());
   }
 }

@@ -1,11 +1,13 @@
 package dev.mover.cli.exporter;
 
-import com.google.common.collect.Maps;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.cli.api.ApiClient;
+import dev.mover.cli.api.ApiException;
 import dev.mover.cli.exporter.ExportResult.Status;
-import dev.mover.cli.output.ErrorMessages;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.storage.spi.InvalidRequestException;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -14,11 +16,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Brings the exports in an output directory up to date with the cluster. */
 public final class RepositoryExporter {
   private static final int MAX_ATTEMPT_COUNT = 3;
+  private static final int LOOKUP_CONCURRENCY = 16;
 
   private final ApiClient client;
   private final ExportDirectory output;
@@ -49,57 +54,113 @@ public final class RepositoryExporter {
       throws IOException {
     // A repository that is renamed between two pages may be listed twice.
     Map<String, RepositoryIdentity> repositoriesById = new LinkedHashMap<>();
+    List<RepositoryIdentity> listedAsDeleted = new ArrayList<>();
     client.forEachItem(
         "/repositories",
         filter,
         item -> {
-          if (!item.path("closed").asBoolean()) {
-            RepositoryIdentity repository = RepositoryIdentity.fromJson(item);
-            repositoriesById.put(repository.id(), repository);
+          RepositoryIdentity repository = RepositoryIdentity.fromJson(item);
+          repositoriesById.put(repository.id(), repository);
+          if (item.path("closed").asBoolean()) {
+            listedAsDeleted.add(repository);
           }
         });
-    return List.copyOf(repositoriesById.values());
+    Set<RepositoryIdentity> deleted = ConcurrentHashMap.newKeySet();
+    ParallelTasks.runAll(
+        listedAsDeleted,
+        LOOKUP_CONCURRENCY,
+        repository -> {
+          if (isConfirmedDeleted(client, repository)) {
+            deleted.add(repository);
+          }
+        });
+    return repositoriesById.values().stream()
+        .filter(repository -> !deleted.contains(repository))
+        .toList();
   }
 
   /**
-   * Moves the exports of renamed repositories to their new paths, and returns a result for each
-   * export whose repository is not in {@code allRepositories}.
+   * Exports {@code repositories}, which must be all, and returns a result for each obsolete export
+   * too. Sends no request for an existing export that is not {@code pending}.
    */
-  public List<ExportResult> reconcileExports(
-      List<RepositoryIdentity> allRepositories, boolean archivesObsolete) throws IOException {
-    Map<String, RepositoryIdentity> repositoriesById =
-        Maps.uniqueIndex(allRepositories, RepositoryIdentity::id);
-    List<ExportResult> results = new ArrayList<>();
-    List<RepositoryIdentity> renamed = new ArrayList<>();
-    for (RepositoryIdentity exported :
-        output.listExports(failure -> warnings.accept(ErrorMessages.describe(failure)))) {
-      RepositoryIdentity current = repositoriesById.get(exported.id());
-      if (current == null) {
-        results.add(
-            archivesObsolete
-                ? output.archiveExport(exported)
-                : ExportResult.create(exported, output.getPath(exported), Status.OBSOLETE));
-      } else if (!current.equals(exported)) {
-        // Passing through the archive lets two repositories exchange their names.
-        var _ = output.archiveExport(exported);
-        renamed.add(current);
-      }
+  public List<ExportResult> exportAll(
+      List<RepositoryIdentity> repositories, PendingExports pending, boolean archivesObsolete)
+      throws IOException {
+    return exportReconciled(
+        repositories, pending, reconcileExports(repositories, archivesObsolete));
+  }
+
+  /**
+   * Searches the output directory only if one of {@code repositories} has no export at its path.
+   */
+  public List<ExportResult> exportSelected(List<RepositoryIdentity> repositories)
+      throws IOException {
+    List<ExportResult> failures =
+        repositories.stream().allMatch(this::hasExport)
+            ? List.of()
+            : reconcileExports(repositories, /* archivesObsolete= */ false).stream()
+                .filter(result -> result.status() == Status.FAILED)
+                .toList();
+    return exportReconciled(repositories, PendingExports.ALL, failures);
+  }
+
+  /**
+   * A listing's "closed" is a hint, and so is that of "show" if the current copy does not answer.
+   * If the deletion is not confirmed, the export is attempted, and succeeds or reports the failure.
+   */
+  private static boolean isConfirmedDeleted(ApiClient client, RepositoryIdentity repository)
+      throws IOException {
+    JsonNode shown;
+    try {
+      shown =
+          client.get("/repositories/show", Map.of("name", repository.name(), "replicas", false));
+    } catch (ApiException e) {
+      return e.getStatus() == HttpURLConnection.HTTP_NOT_FOUND;
     }
-    for (RepositoryIdentity repository : renamed) {
-      output.unarchiveExport(repository);
-      renamedIds.add(repository.id());
-    }
+    List<String> states = shown.path("copies").findValuesAsText("state");
+    return !shown.path("id").asText().equals(repository.id())
+        || (shown.path("closed").asBoolean()
+            && (states.contains("ACTIVE") || !states.contains("UNKNOWN")));
+  }
+
+  private List<ExportResult> reconcileExports(
+      List<RepositoryIdentity> repositories, boolean archivesObsolete) throws IOException {
+    ExportReconciler reconciler = new ExportReconciler(output, warnings);
+    List<ExportResult> results =
+        reconciler.reconcileExports(
+            repositories, () -> listRepositories(client, Map.of()), archivesObsolete);
+    renamedIds.addAll(reconciler.getRenamedIds());
     return results;
   }
 
-  /** Sends no request for an existing export that is not {@code pending}. */
-  public List<ExportResult> exportAll(List<RepositoryIdentity> repositories, PendingExports pending)
+  /** Skips a repository whose export could not be moved, which would otherwise get a second one. */
+  private List<ExportResult> exportReconciled(
+      List<RepositoryIdentity> repositories, PendingExports pending, List<ExportResult> reconciled)
       throws IOException {
-    return tasks.runAll(
-        repositories,
-        repository ->
-            exportRepository(
-                repository, pending.includes(repository) || renamedIds.contains(repository.id())));
+    Set<String> failedIds =
+        reconciled.stream()
+            .filter(result -> result.status() == Status.FAILED)
+            .map(ExportResult::id)
+            .collect(Collectors.toSet());
+    List<ExportResult> results = new ArrayList<>(reconciled);
+    results.addAll(
+        tasks.runAll(
+            repositories.stream()
+                .filter(repository -> !failedIds.contains(repository.id()))
+                .toList(),
+            repository ->
+                exportRepository(
+                    repository,
+                    pending.includes(repository) || renamedIds.contains(repository.id()))));
+    return results;
+  }
+
+  private boolean hasExport(RepositoryIdentity repository) {
+    try {
+      return output.findPathOwner(repository).filter(repository::equals).isPresent();
+    } catch (IOException e) {
+      return false; // Its export reports the error.
+    }
   }
 
   private ExportResult exportRepository(RepositoryIdentity repository, boolean isPending) {
@@ -114,9 +175,9 @@ public final class RepositoryExporter {
         }
       }
       if (owner != null && !owner.equals(repository)) {
-        warnings.accept(
-            "%s now names another repository; the previous export is kept in %s"
-                .formatted(repository.name(), output.archiveExport(owner).path()));
+        throw new IOException(
+            "%s still has the export of the name's previous owner; repeat the command"
+                .formatted(output.getPath(repository)));
       }
       return repository.equals(owner) || output.unarchiveExport(repository)
           ? updateExport(repository, output.getPath(repository))

@@ -37,7 +37,8 @@ final class LfsPointers {
     if (!mayHavePointer(repository)) {
       return Optional.empty();
     }
-    try (ObjectWalk walk = new ObjectWalk(repository)) {
+    try (ObjectReader treeReader = new CanonicalTreeReader(repository.newObjectReader());
+        ObjectWalk walk = new ObjectWalk(treeReader)) {
       for (ObjectId root : roots) {
         walk.markStart(walk.parseAny(root));
       }

@@ -18,7 +18,9 @@ import org.eclipse.jgit.internal.storage.pack.PackWriter;
 import org.eclipse.jgit.lib.CoreConfig;
 import org.eclipse.jgit.lib.NullProgressMonitor;
 import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.lib.Repository;
+import org.eclipse.jgit.revwalk.ObjectWalk;
 import org.eclipse.jgit.storage.pack.PackConfig;
 import org.eclipse.jgit.transport.ReceiveCommand;
 
@@ -47,7 +49,9 @@ final class PushSender {
             .filter(command -> command.getType() != ReceiveCommand.Type.DELETE)
             .map(ReceiveCommand::getNewId)
             .collect(Collectors.toSet());
-    try (PackWriter pack = new PackWriter(new PackConfig(), source.newObjectReader())) {
+    try (PackWriter pack = new PackWriter(new PackConfig(), source.newObjectReader());
+        ObjectReader treeReader = new CanonicalTreeReader(source.newObjectReader());
+        ObjectWalk walk = new ObjectWalk(treeReader)) {
       pack.setIndexDisabled(true);
       pack.setUseBitmaps(true);
       // JGit would concatenate the packs of a multi-pack index, with the objects that they share.
@@ -55,7 +59,7 @@ final class PushSender {
       pack.setDeltaBaseAsOffset(true);
       // The receiver hashes every object and checks connectivity.
       pack.setReuseValidatingObjects(false);
-      pack.preparePack(NullProgressMonitor.INSTANCE, newIds, remoteIds);
+      pack.preparePack(NullProgressMonitor.INSTANCE, walk, newIds, remoteIds, Set.of());
 
       RequestBody request =
           output -> {

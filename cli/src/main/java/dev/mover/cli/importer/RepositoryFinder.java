@@ -3,6 +3,9 @@ package dev.mover.cli.importer;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.io.MoreFiles;
 import dev.mover.cli.exporter.ExportDirectory;
+import dev.mover.cli.exporter.ExportFinder;
+import dev.mover.cli.exporter.ExportFormat;
+import dev.mover.cli.exporter.ExportMarker;
 import dev.mover.cli.output.ErrorMessages;
 import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
@@ -17,14 +20,16 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.eclipse.jgit.lib.Constants;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the repositories at or below a path. It never descends into a symbolic link, and reports
- * every repository that it sees and leaves out.
+ * Finds the repositories at or below a path. Outside a backup it never descends into a symbolic
+ * link. It reports every repository that it sees and leaves out.
  */
 public final class RepositoryFinder {
   /** These hold git's own data, which may look like repositories: submodules, or refs/x.git/. */
@@ -109,7 +114,10 @@ public final class RepositoryFinder {
   }
 
   static boolean isGitDirectory(Path directory) throws IOException {
-    return DurableFiles.exists(directory.resolve(Constants.HEAD), LinkOption.NOFOLLOW_LINKS)
+    // A backup of the repositories HEAD/x and objects/y has two directories with these names.
+    return DurableFiles.findAttributes(directory.resolve(Constants.HEAD), LinkOption.NOFOLLOW_LINKS)
+            .filter(head -> !head.isDirectory())
+            .isPresent()
         && DurableFiles.isDirectory(directory.resolve(Constants.OBJECTS));
   }
 
@@ -196,9 +204,27 @@ public final class RepositoryFinder {
       // A dangling *.git link may point to a disk that is not mounted.
       if (child.toString().endsWith(Constants.DOT_GIT) || isGitDirectory(child)) {
         addSource(child);
+      } else if (!inBareRepository && isInBackup(child)) {
+        addLinkedExports(child);
       } else if (!inBareRepository) {
         notices.accept(child + " is a symbolic link and is not searched");
       }
+    }
+  }
+
+  private static boolean isInBackup(Path path) {
+    return Stream.iterate(path.getParent(), Objects::nonNull, Path::getParent)
+        .anyMatch(parent -> Files.exists(parent.resolve(ExportDirectory.STATE_DIRECTORY_NAME)));
+  }
+
+  private void addLinkedExports(Path link) throws IOException {
+    List<IOException> failures = new ArrayList<>();
+    for (Path export : ExportFinder.findExports(link, ExportFormat.BARE, failures::add).keySet()) {
+      addSource(export);
+    }
+    if (!failures.isEmpty()) {
+      notices.accept(ErrorMessages.describe(failures.getFirst()));
+      addSource(link); // Its inspection fails.
     }
   }
 
@@ -220,6 +246,9 @@ public final class RepositoryFinder {
 
   private void addSource(Path gitDirectory) {
     String name = removeSuffixes(root.relativize(gitDirectory).toString());
+    if (Files.exists(gitDirectory.resolve(ExportMarker.FILE_NAME))) {
+      name = name.replace(ExportFormat.SEGMENT_CONTINUATION, "");
+    }
     sources.add(new ImportSource(namePrefix + name, gitDirectory));
   }
 

@@ -1,8 +1,5 @@
 package dev.mover.cli.importer;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import com.google.common.base.Utf8;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.mover.git.refs.RefNames;
@@ -120,9 +117,6 @@ record SourceRefs(SortedMap<String, ObjectId> values, String headTarget) {
     }
     if (target == null || RefNames.findProblem(target) != null) {
       throw new IOException("HEAD is corrupt");
-    }
-    if (!Utf8.isWellFormed(target.getBytes(ISO_8859_1))) {
-      throw new IOException("HEAD points to a ref whose name is not UTF-8");
     }
     return new SourceRefs(values, target);
   }

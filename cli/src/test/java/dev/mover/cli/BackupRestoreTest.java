@@ -1,0 +1,235 @@
+package dev.mover.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restore finds and accepts the export of every live repository. */
+final class BackupRestoreTest extends ImportTestBase {
+  private String prefix = "";
+  private Path backup = Path.of("");
+
+  @BeforeEach
+  void selectPaths() {
+    prefix = directory.getFileName() + "/";
+    backup = directory.resolve("backup");
+  }
+
+  @Test
+  void keepsARenamedExportThatCannotBeMoved() throws Exception {
+    Path blocked = importRepository("blocked");
+    Path moved = importRepository("moved");
+    exportAll("");
+    renameRepository("blocked", "file/blocked");
+    renameRepository("moved", "new/moved");
+    Files.createFile(backup.resolve(prefix + "file"));
+
+    assertThat(runner.runCommand("repo export --to " + backup).exitStatus()).isOne();
+
+    assertExportMatches("blocked", blocked);
+    assertExportMatches("new/moved", moved);
+  }
+
+  @Test
+  void exchangesTheNamesOfTwoExports() throws Exception {
+    Path left = importRepository("left");
+    Path right = importRepository("right");
+    exportAll("");
+    renameRepository("left", "spare");
+    renameRepository("right", "left");
+    renameRepository("spare", "right");
+
+    runner.runJson("repo export %sleft --to %s".formatted(prefix, backup));
+
+    assertExportMatches("right", left);
+    assertExportMatches("left", right);
+    assertThat(backup.resolve("@mover-export/archive")).isEmptyDirectory();
+  }
+
+  @Test
+  void completesARenameThatWasInterruptedBeforeItsMarker() throws Exception {
+    Path source = importRepository("before");
+    exportAll("");
+    renameRepository("before", "after");
+    runScript(
+        backup.resolve(prefix),
+        "mv before.git after.git; cd after.git; sed s/before/after/ mover-export.json >mover-export.next.json");
+
+    exportAll("");
+
+    assertExportMatches("after", source);
+  }
+
+  @Test
+  void keepsEveryBundleAcrossTwoRenames() throws Exception {
+    Path source = importRepository("first");
+    exportAll("--format bundle");
+    renameRepository("first", "second");
+    exportAll(prefix + "second --format bundle");
+    exportAll("--format bundle");
+    pushCommit(source, "second");
+    exportAll("--format bundle");
+    renameRepository("second", "third");
+
+    exportAll("--format bundle");
+
+    assertThat(runScript(backup.resolve(prefix + "third@bundles"), "ls *.bundle"))
+        .isEqualTo("000001.bundle\n000002.bundle\n");
+    assertThat(backup.resolve("@mover-export/archive")).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void archivesTheExportOfAFormerOwnerInAnotherCase(boolean selectsByName) throws Exception {
+    importRepository("Web");
+    exportAll("");
+    renameRepository("Web", "deleted");
+    runner.runJson("repo delete " + prefix + "deleted");
+    Path source = importRepository("web");
+
+    exportAll(selectsByName ? prefix + "web" : "");
+
+    assertThat(restoreBackup(backup.resolve(prefix))).containsExactly("web");
+    assertExportMatches("web", source);
+  }
+
+  @Test
+  void exportsARepositoryThatOnlyTheListingCallsDeleted() throws Exception {
+    Path source = importRepository("restored");
+    exportAll("");
+    pushCommit(source, "restored");
+
+    try (ImportProxy proxy = new ImportProxy(getGatewayUrl())) {
+      proxy.replaceInResponses("/api/v1/repositories", "\"closed\":false", "\"closed\":true");
+      exportAll("--prune --url " + proxy.getUrl());
+    }
+
+    assertExportMatches("restored", source);
+  }
+
+  @Test
+  void indexesAPackThatAKilledExportHasLeft() throws Exception {
+    Path source = importRepository("killed");
+    exportAll("");
+    pushCommit(source, "killed");
+    runScript(directory, "cp -a backup completed");
+    runner.runJson("repo export %skilled --to %s/completed".formatted(prefix, directory));
+    String packDirectory = prefix + "killed.git/objects/pack";
+    runScript(
+        directory, "cp -f completed/%s/*.pack backup/%s".formatted(packDirectory, packDirectory));
+
+    exportAll("");
+
+    assertExportMatches("killed", source);
+  }
+
+  @Test
+  void restoresExportsBelowASymbolicLink() throws Exception {
+    importRepository("direct");
+    importRepository("linked/web");
+    Files.createSymbolicLink(
+        Files.createDirectories(backup.resolve(prefix)).resolve("linked"),
+        Files.createDirectory(directory.resolve("elsewhere")));
+    exportAll("--prefix " + prefix);
+    exportAll("--format bundle --prefix " + prefix);
+    String unbundle = "repo unbundle %s --to %s/unbundled".formatted(backup, directory);
+
+    assertThat(runner.runJson(unbundle)).hasSize(2);
+    assertThat(restoreBackup(backup.resolve(prefix))).containsExactly("direct", "linked/web");
+
+    Files.delete(backup.resolve(prefix + "direct@bundles/mover-export.json"));
+    CommandRunner.Result result = runner.runCommand(unbundle);
+    assertThat(result.exitStatus()).isOne();
+    assertThat(result.standardError()).contains("direct@bundles lacks");
+  }
+
+  @Test
+  void restoresAHeadThatIsNotUtf8AndAnUnknownTreeMode() throws Exception {
+    runner.runJson("repo create " + prefix + "unusual");
+    runScript(
+        createRepository("work"),
+        """
+        blob=$(git rev-parse HEAD:work | sed 's/../\\\\x&/g')
+        tree=$(printf "644 a\\0${blob}0000100664 b\\0$blob" | git hash-object -w --literally -t tree --stdin)
+        git push URL $(git commit-tree -m unusual $tree):refs/heads/$(printf 'caf\\351')
+        """
+            .replace("URL", formatAuthorizedUrl(prefix + "unusual")));
+    exportAll("");
+
+    assertThat(restoreBackup(backup.resolve(prefix))).containsExactly("unusual");
+
+    String listRefs = "git ls-remote --symref %s | od -c";
+    assertThat(
+            runScript(
+                directory, listRefs.formatted(formatAuthorizedUrl("copy-" + prefix + "unusual"))))
+        .isEqualTo(
+            runScript(directory, listRefs.formatted(formatAuthorizedUrl(prefix + "unusual"))));
+  }
+
+  @Test
+  void restoresNamesThatResembleAGitDirectory() throws Exception {
+    importRepository("HEAD/x");
+    importRepository("objects/y");
+    exportAll("");
+
+    assertThat(restoreBackup(backup.resolve(prefix))).containsExactly("HEAD/x", "objects/y");
+  }
+
+  @Test
+  void restoresANameOfTheMaximumLength() throws Exception {
+    String name = "n".repeat(255);
+    Path source = createRepository("work");
+    runner.runJson("repo import " + source + " --name " + name);
+    exportAll(name + " --format bundle");
+    runner.runJson("repo rename %s %slong".formatted(name, prefix));
+    runner.runJson("repo unbundle %s --to %s/unbundled".formatted(backup, directory));
+
+    runner.runJson("repo import " + directory.resolve("unbundled"));
+
+    assertReplicaMatches(name, source);
+  }
+
+  private Path importRepository(String name) throws Exception {
+    Path source = createRepository("sources/" + name);
+    runner.runJson("repo import %s --name %s%s".formatted(source, prefix, name));
+    return source;
+  }
+
+  private void pushCommit(Path source, String name) throws Exception {
+    commitRandomFile(source, "pushed", 10);
+    runGit(source, "push " + formatAuthorizedUrl(prefix + name) + " trunk");
+  }
+
+  private void renameRepository(String name, String newName) throws IOException {
+    runner.runJson("repo rename %s%s %s%s".formatted(prefix, name, prefix, newName));
+  }
+
+  private void exportAll(String options) throws IOException {
+    runner.runJson("repo export --to " + backup + " " + options);
+  }
+
+  /** Returns the names of the restored repositories, without their prefix. */
+  private List<String> restoreBackup(Path path) throws IOException {
+    String copyPrefix = "copy-" + directory.getFileName();
+    return runner
+        .runJson("repo import " + path + " --name " + copyPrefix)
+        .findValuesAsText("name")
+        .stream()
+        .map(name -> name.substring(copyPrefix.length() + 1))
+        .toList();
+  }
+
+  private void assertExportMatches(String name, Path source) throws Exception {
+    Path export = backup.resolve(prefix + name + ".git");
+    assertThat(export).isDirectory();
+    assertThat(runGit(export, "for-each-ref")).isEqualTo(runGit(source, "for-each-ref"));
+    runGit(export, "fsck --full");
+  }
+}

@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
+import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.mover.git.proto.RepositoryChange;
 import dev.mover.protocol.Change;
+import dev.mover.runtime.file.DurableFiles;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.VersionedDigest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -152,8 +155,38 @@ class RestoreTest extends RepositoryFixture {
         .isInstanceOf(CorruptCopyException.class)
         .hasMessageContaining("is missing");
     assertThatThrownBy(repository.store::verifyStructure).isInstanceOf(CorruptCopyException.class);
-    assertThatThrownBy(() -> repository.store.verify(true))
-        .isInstanceOf(CorruptCopyException.class);
+    repository.restartStore();
+    assertThatThrownBy(repository.store::verifyInFull).isInstanceOf(CorruptCopyException.class);
+  }
+
+  @Test
+  void repairDoesNotTrustTheProofOfItsSource() throws IOException {
+    pushChange();
+    assertThat(restoreAndVerify(false).walkCount).isZero();
+    assertThat(restoreAndVerify(true).walkCount).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreSavesTheReplicaOnlyIfAnotherProgramChangedARef(boolean recheckExisting)
+      throws IOException {
+    pushChange();
+    restoreAndVerify(false);
+    pushChange();
+    restoreAndVerify(recheckExisting);
+    Path parent = DurableFiles.getParent(destination);
+    assertThat(MoreFiles.listFiles(parent)).containsExactly(destination);
+    client.runScript("git commit --allow-empty -m direct");
+    client.runScript("git push " + destination + " main:refs/heads/direct");
+    var foreignRefs = client.listRefs(destination);
+
+    restoreAndVerify(recheckExisting);
+
+    List<Path> saved =
+        MoreFiles.listFiles(parent).stream().filter(path -> !path.equals(destination)).toList();
+    assertThat(saved).hasSize(1);
+    assertThat(client.listRefs(saved.getFirst())).isEqualTo(foreignRefs);
+    new GitClient(saved.getFirst()).runScript("git fsck --full");
   }
 
   @Test

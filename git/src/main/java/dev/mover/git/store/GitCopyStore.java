@@ -47,9 +47,6 @@ final class GitCopyStore implements BufferingCopyStore {
   private final AppliedState applied;
   private final Flusher flusher;
 
-  /** Matching checksums then do not show that the replica is intact. */
-  private volatile boolean hasFailedStructureCheck;
-
   /**
    * How the ref files differed from the flushed digest at open, or null. Such a replica follows the
    * log and keeps the difference on disk, but serves nothing.
@@ -196,9 +193,6 @@ final class GitCopyStore implements BufferingCopyStore {
   public void verify(boolean checkContent) throws IOException {
     try {
       flusher.verifyFiles(checkContent, mismatch == null);
-      if (checkContent && hasFailedStructureCheck) {
-        verifyStructure();
-      }
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
@@ -207,13 +201,7 @@ final class GitCopyStore implements BufferingCopyStore {
   @Override
   public void verifyStructure() throws IOException {
     checkIntact();
-    try {
-      flusher.verifyConnectivity();
-      hasFailedStructureCheck = false;
-    } catch (CorruptCopyException e) {
-      hasFailedStructureCheck = true;
-      throw e;
-    }
+    flusher.verifyConnectivity();
   }
 
   @Override

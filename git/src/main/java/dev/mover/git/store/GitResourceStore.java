@@ -77,6 +77,11 @@ public final class GitResourceStore implements ResourceStore {
   }
 
   @Override
+  public void saveForeignData(Path directory, ResourceSpec spec) throws IOException {
+    RepositoryRestore.saveForeignRefs(directory);
+  }
+
+  @Override
   public void rebaseReplica(Path damagedDirectory, Path baseDirectory, ResourceSpec spec)
       throws IOException {
     new RepositoryRebase(new RepositoryFiles(damagedDirectory), new RepositoryFiles(baseDirectory))

@@ -11,6 +11,7 @@ import dev.mover.git.proto.Manifest;
 import dev.mover.git.proto.PackRecord;
 import dev.mover.git.proto.SnapshotHeader;
 import dev.mover.git.refs.Ref;
+import dev.mover.git.refs.RefFiles;
 import dev.mover.git.refs.RefTable;
 import dev.mover.git.refs.RefUpdate;
 import dev.mover.git.refs.SpoolingRefPager;
@@ -19,6 +20,7 @@ import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.background.ProcessorMeter;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.SavedReplicas;
 import dev.mover.storage.spi.SnapshotSource;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
@@ -78,6 +80,18 @@ final class RepositoryRestore {
     }
   }
 
+  /** Saves the closed replica in {@code directory} if its refs differ from its state file. */
+  static void saveForeignRefs(Path directory) throws IOException {
+    Manifest manifest = new RepositoryFiles(directory).readManifest();
+    try {
+      if (manifest != null) {
+        new RefVerifier(new RefFiles(directory), manifest).verifyRefs(null);
+      }
+    } catch (CorruptCopyException e) {
+      SavedReplicas.saveByLinks(directory, String.valueOf(e.getMessage()));
+    }
+  }
+
   private void discardSpool(Exception failure) {
     try {
       if (refPager != null) {
@@ -97,10 +111,11 @@ final class RepositoryRestore {
     new PackDownload(packs, source)
         .fetchPacks(selectPacks(state.packs(), id -> !completePackIds.contains(id)), heldPackIds);
     packs.verifySizes(state.packs());
-    state = proveConnectivity(state);
+    state = proveConnectivity(state, recheckExisting);
     Failpoints.reach("git.restore.packsReceived");
     Path spooledRefs = refPager == null ? null : refPager.getPath();
     if (directoryExisted) {
+      saveForeignRefs(files.getDirectory());
       files.deleteMetadataExcept(spooledRefs);
       packs.deletePacksExcept(state.packs());
     }
@@ -187,8 +202,9 @@ final class RepositoryRestore {
   }
 
   /** The packs match their checksums, and {@link RepositoryFiles#initialize} checks the digest. */
-  private RepositoryState proveConnectivity(RepositoryState state) throws IOException {
-    if (!state.isProven()) {
+  private RepositoryState proveConnectivity(RepositoryState state, boolean ignoresProof)
+      throws IOException {
+    if (ignoresProof || !state.isProven()) {
       source.runSharedCheck(
           ConnectivityProof.hashManifest(state.toManifest()), () -> checkConnectivity(state));
     }

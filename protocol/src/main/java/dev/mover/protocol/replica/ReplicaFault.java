@@ -5,8 +5,8 @@ import dev.mover.protocol.CopyRecord;
 /**
  * What is wrong with a replica.
  *
- * @param foundBeforeSeal a ready member found it while the copy was not sealed. During redo or
- *     catch-up, the record that a member has reached does not show whether the copy is sealed
+ * @param foundBeforeSeal it is known to precede Seal. The record that a member has reached does not
+ *     show that, because the member may be cut off or behind
  */
 public record ReplicaFault(Kind kind, String detail, boolean foundBeforeSeal) {
   /** In order of severity. */

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * INCOMPLETE | UNREADABLE ─redo→ no fault | DAMAGED
  * </pre>
  *
- * <p>Corruption that is first found after Seal is divergence: no repair follows it, so the evidence
- * stays on disk.
+ * <p>Corruption in a sealed copy is divergence unless it is known to precede Seal: no repair
+ * follows it, so the evidence stays on disk.
  *
  * <p>The <i>redo base</i> is the lowest version from which the changes that the member still has,
  * in memory or in its log, lead to the record's version.
@@ -112,23 +112,35 @@ public record ReplicaState(
   /**
    * Raises the fault, unless it is as severe already.
    *
-   * @param isMemberReady false during redo or catch-up, when the copy may be sealed although {@code
-   *     record} is not
+   * @param trustsRecord whether {@code record} is taken to show if the copy is sealed. Otherwise
+   *     corruption awaits {@link #confirmBeforeSeal}
    */
-  public ReplicaState recordFault(ReplicaFault.Kind kind, String detail, boolean isMemberReady) {
+  public ReplicaState recordFault(ReplicaFault.Kind kind, String detail, boolean trustsRecord) {
     if (fault != null && kind.compareTo(fault.kind()) <= 0) {
       return this;
     }
     boolean isBeforeSeal =
         (fault != null && fault.isCorruption())
             ? fault.foundBeforeSeal()
-            : (isMemberReady && !record.hasSuccessor());
+            : (trustsRecord && !record.hasSuccessor());
     return withFault(new ReplicaFault(fault == null ? kind : UNREADABLE, detail, isBeforeSeal));
   }
 
   /** Records corruption in a sealed copy, whose Seal this member may not have applied yet. */
   public ReplicaState recordDivergence(String detail) {
-    return recordFault(UNREADABLE, detail, /* isMemberReady= */ false);
+    return recordFault(UNREADABLE, detail, /* trustsRecord= */ false);
+  }
+
+  /** Returns whether a repair must wait for {@link #confirmBeforeSeal}. */
+  public boolean needsSealCheck() {
+    return fault != null && fault.isCorruption() && !fault.foundBeforeSeal();
+  }
+
+  /** Follows a linearizable read, begun after {@code observed} was found, that shows no Seal. */
+  public ReplicaState confirmBeforeSeal(ReplicaFault observed) {
+    return observed.equals(fault)
+        ? withFault(new ReplicaFault(observed.kind(), observed.detail(), true))
+        : this;
   }
 
   /** Precedes the first modification of the files by a restore, or their discarding. */

@@ -98,8 +98,21 @@ final class ReplicaStateTest {
         .isEqualTo(Condition.MODIFIED);
   }
 
+  @Test
+  void corruptionIsDivergenceUnlessTheLeaderDatesItBeforeSeal() {
+    ReplicaState undated = flushed.recordFault(DAMAGED, "first", /* trustsRecord= */ false);
+    assertThat(undated.needsSealCheck()).isTrue();
+    assertThat(undated.isDiverged(RETIRED)).isTrue();
+
+    ReplicaFault observed = new ReplicaFault(DAMAGED, "first", false);
+    assertThat(undated.confirmBeforeSeal(observed).needsSealCheck()).isFalse();
+    assertThat(undated.confirmBeforeSeal(observed).isDiverged(RETIRED)).isFalse();
+    assertThat(undated.recordDivergence("later").confirmBeforeSeal(observed).isDiverged(RETIRED))
+        .isTrue();
+  }
+
   private ReplicaState addFault(ReplicaFault.Kind kind) {
-    return flushed.recordFault(kind, "", /* isMemberReady= */ true);
+    return flushed.recordFault(kind, "", /* trustsRecord= */ true);
   }
 
   private static ReplicaReport createReport(Condition condition, long version) {

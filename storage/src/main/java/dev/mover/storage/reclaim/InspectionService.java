@@ -7,6 +7,7 @@ import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.runtime.failure.Failpoints;
+import dev.mover.runtime.file.DurableFiles;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaHandle;
 import dev.mover.storage.replica.ReplicaSet;
@@ -113,7 +114,7 @@ public final class InspectionService {
     }
     if (replica.getRecord().getState() == CopyState.DIVERGED
         && depth != InspectRequest.Depth.LOCATION
-        && Files.isDirectory(replica.getPath())) {
+        && DurableFiles.isDirectory(replica.getPath())) {
       report.setFingerprint(DivergenceService.computeFingerprint(replica));
     }
     return report.setPath(replica.getPath().toAbsolutePath().toString()).build();
@@ -137,6 +138,9 @@ public final class InspectionService {
         store.verify(depth == InspectRequest.Depth.CONTENT);
         if (replica.getRecord().hasSuccessor()) {
           store.verifyOverwrittenData();
+        } else if (depth == InspectRequest.Depth.CONTENT) {
+          // The sweep deletes an old copy, and a repair overwrites a replica, on this report.
+          store.verifyStructure();
         }
       }
       report.setCondition(ReplicaReport.Condition.INTACT);

@@ -165,6 +165,9 @@ final class ChangeApplier {
     }
     files.closeStore();
     long redoBaseVersion = findRedoBaseVersion(0);
+    if (state.getState().mayCreate(redoBaseVersion)) {
+      files.saveDirectoryIfUnopenable();
+    }
     CopyStore store = files.openOrCreateStore(redoBaseVersion);
     if (store.getVersionedDigest().version() < redoBaseVersion) {
       throw state.createUnavailable("the log has no change up to version " + redoBaseVersion);
@@ -179,7 +182,7 @@ final class ChangeApplier {
     files.forceFlush(store);
     try {
       if (state.getState().isCorrupt()) {
-        store.verify(true);
+        store.verifyInFull();
       }
       state.applyTransition(current -> current.recordRepair(current.flushedVersion()));
     } catch (CorruptCopyException e) {

@@ -18,6 +18,7 @@ import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.WriteDecision;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -133,8 +134,9 @@ public final class Replica {
     return getState().needsRepair(hasDirectory());
   }
 
+  /** Returns true if the file system cannot tell. */
   public boolean hasDirectory() {
-    return Files.exists(getPath());
+    return !Files.notExists(getPath(), LinkOption.NOFOLLOW_LINKS);
   }
 
   /** Returns the recent changes of a pinned copy, each with the digest after it. */
@@ -213,6 +215,21 @@ public final class Replica {
       reportDamage(damage);
     }
     return classified;
+  }
+
+  /** Like {@link #reportReadFailure}, for a failure that another node's restore has led to. */
+  @CanIgnoreReturnValue
+  public IOException reportTransferFailure(IOException failure) {
+    IOException classified = state.classifyReadFailure(failure);
+    if (classified instanceof CorruptCopyException) {
+      state.recordTransferDamage(String.valueOf(classified.getMessage()));
+    }
+    return classified;
+  }
+
+  /** See {@link ReplicaState#confirmBeforeSeal}. */
+  public void confirmBeforeSeal(ReplicaFault observed) {
+    state.applyTransition(current -> current.confirmBeforeSeal(observed));
   }
 
   /** Takes the next record and the changes that led to it. Called by the apply thread. */

@@ -20,6 +20,7 @@ record ReplicaContext(
     ReplicaLayout layout,
     Map<ResourceKind, ResourceStore> stores,
     RebaseDirectory rebaseDirectory,
+    IncompleteMarkers incompleteMarkers,
     ChangeLog log,
     PayloadFiles payloads,
     DiskSpace diskSpace,

@@ -1,9 +1,11 @@
 package dev.mover.storage.replica;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.io.MoreFiles;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.replica.ReplicaFault;
 import dev.mover.protocol.replica.ReplicaState;
 import dev.mover.runtime.failure.Failpoints;
@@ -14,8 +16,10 @@ import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.DivergedReplica;
 import dev.mover.storage.spi.ResourceStore;
+import dev.mover.storage.spi.SavedReplicas;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
@@ -97,6 +101,7 @@ final class ReplicaFiles {
       } else if (state.getState().mayCreate(redoBaseVersion)) {
         checkDiskSpace();
         state.applyTransition(ReplicaState::recordCreation);
+        context.incompleteMarkers().addMarker(replica.getId());
         DurableFiles.deleteRecursively(getPath());
         openStore = getFormat().create(getPath(), replica.getRecord().getSpec());
       } else {
@@ -133,6 +138,9 @@ final class ReplicaFiles {
       openStore.flush();
     } catch (IOException | RuntimeException e) {
       throw state.handleFlushFailure(e);
+    }
+    if (replica.getFlushedVersion() == ReplicaState.NO_VERSION) {
+      context.incompleteMarkers().removeMarker(replica.getId());
     }
     state.applyTransition(current -> current.recordFlush(version));
   }
@@ -213,6 +221,8 @@ final class ReplicaFiles {
     switch (before.decideRestore(storedVersion, sourceVersion, redoBaseVersion, isSufficient)) {
       case KEEP -> {}
       case REPLACE -> {
+        saveDirectoryIfUnopenable();
+        context.incompleteMarkers().addMarker(replica.getId());
         state.applyTransition(ReplicaState::invalidateFiles);
         finishRestore(restore.run(getFormat(), getPath(), before.isCorrupt()));
       }
@@ -221,6 +231,21 @@ final class ReplicaFiles {
           throw state.createUnavailable(
               "it needs version %d, but the source has %d"
                   .formatted(Math.max(storedVersion, redoBaseVersion), sourceVersion));
+    }
+  }
+
+  /**
+   * Renames a directory that is corrupt as a whole, since nothing shows which of its files another
+   * program wrote. The store is closed. EIO is no sign of such a write.
+   */
+  void saveDirectoryIfUnopenable() throws IOException {
+    try {
+      openDirectory().ifPresent(CopyStore::close);
+    } catch (CorruptCopyException e) {
+      if (!DeviceErrors.isDeviceError(e)) {
+        state.applyTransition(ReplicaState::invalidateFiles);
+        SavedReplicas.saveByRename(getPath(), String.valueOf(e.getMessage()));
+      }
     }
   }
 
@@ -247,12 +272,15 @@ final class ReplicaFiles {
     Path path = getPath();
     Path expectedPath = context.layout().getExpectedPath(record);
     boolean keepsStore =
-        record.getState() == CopyState.QUARANTINED && canDeferFlush() && Files.exists(path);
+        record.getState() == CopyState.QUARANTINED && canDeferFlush() && DurableFiles.exists(path);
     if (!keepsStore) {
       closeStore();
     }
-    if (!path.equals(expectedPath) && Files.exists(path)) {
+    if (!path.equals(expectedPath) && DurableFiles.exists(path)) {
       Files.move(path, expectedPath, StandardCopyOption.ATOMIC_MOVE);
+    }
+    if (record.getState() == CopyState.DELETED) {
+      context.incompleteMarkers().removeMarker(record.getId());
     }
     if (store instanceof BufferingCopyStore previous) {
       try {
@@ -268,6 +296,13 @@ final class ReplicaFiles {
     state.recordFault(ReplicaFault.Kind.UNREADABLE, "its files were discarded");
     closeStore();
     state.applyTransition(ReplicaState::invalidateFiles);
+    try {
+      openDirectory().ifPresent(CopyStore::close);
+      getFormat().saveForeignData(getPath(), replica.getRecord().getSpec());
+    } catch (IOException e) {
+      SavedReplicas.saveByRename(getPath(), e.toString());
+      return;
+    }
     context.layout().moveToTrash(getPath());
   }
 
@@ -279,6 +314,7 @@ final class ReplicaFiles {
     try {
       restore.run(getFormat(), basePath, true).close();
       addLaterWrites(basePath, sourceVersion);
+      getFormat().saveForeignData(getPath(), replica.getRecord().getSpec());
     } catch (IOException | RuntimeException e) {
       rebases.discardReplica(replica.getId());
       throw e;
@@ -303,6 +339,7 @@ final class ReplicaFiles {
 
   private void finishRestore(CopyStore restored) {
     setStore(restored);
+    context.incompleteMarkers().removeMarker(replica.getId());
     uncommittedChanges = ImmutableSet.of();
     long version = restored.getVersionedDigest().version();
     state.applyTransition(current -> current.recordRepair(version));
@@ -316,12 +353,33 @@ final class ReplicaFiles {
     }
   }
 
+  /** Returns empty only if the directory holds nothing but this member's unfinished work. */
   private Optional<CopyStore> openDirectory() throws IOException {
     try {
-      return getFormat().open(getPath(), replica.getRecord().getSpec());
+      Optional<CopyStore> opened = getFormat().open(getPath(), replica.getRecord().getSpec());
+      if (opened.isPresent()) {
+        context.incompleteMarkers().removeMarker(replica.getId());
+      } else if (hasFiles() && !isBeingWritten()) {
+        throw new CorruptCopyException("it has files, but its state file is missing or unreadable");
+      }
+      return opened;
     } catch (IOException e) {
       throw state.classifyReadFailure(e);
     }
+  }
+
+  private boolean hasFiles() throws IOException {
+    Path path = getPath();
+    return DurableFiles.isDirectory(path)
+        ? !MoreFiles.listFiles(path).isEmpty()
+        : DurableFiles.exists(path, LinkOption.NOFOLLOW_LINKS);
+  }
+
+  /** Releases before 0.3.0 left no marker for an interrupted bulk copy. */
+  private boolean isBeingWritten() throws IOException {
+    CopyRecord record = replica.getRecord();
+    return (record.getState() == CopyState.STAGING && !Copies.isVerified(record))
+        || context.incompleteMarkers().hasMarker(record.getId());
   }
 
   private void setStore(CopyStore openStore) {

@@ -68,7 +68,9 @@ public final class ReplicaLayout {
   /** Returns where the replica is, or where it would be created. */
   public Path locateReplica(CopyId id) {
     Path quarantined = quarantineDirectory.resolve(Copies.formatId(id));
-    return Files.exists(quarantined) ? quarantined : copiesDirectory.resolve(Copies.formatId(id));
+    return Files.notExists(quarantined, LinkOption.NOFOLLOW_LINKS)
+        ? copiesDirectory.resolve(Copies.formatId(id))
+        : quarantined;
   }
 
   public boolean isQuarantined(CopyId id) {
@@ -89,6 +91,10 @@ public final class ReplicaLayout {
 
   Path getRebaseDirectory() {
     return copiesDirectory.resolveSibling("rebase");
+  }
+
+  Path getMarkerDirectory() {
+    return copiesDirectory.resolveSibling("incomplete");
   }
 
   public int countTrashEntries() throws IOException {

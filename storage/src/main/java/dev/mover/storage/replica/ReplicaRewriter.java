@@ -85,7 +85,7 @@ public final class ReplicaRewriter {
       patch.run(handle.getStore());
       files.flushStore(handle.getStore());
       Failpoints.reach("storage.verifyReplica");
-      handle.getStore().verify(true);
+      handle.getStore().verifyInFull();
       state.applyTransition(ReplicaState::recordPatch);
     }
   }

@@ -35,6 +35,7 @@ public final class ReplicaSet {
             layout,
             Maps.uniqueIndex(stores, ResourceStore::getKind),
             new RebaseDirectory(layout),
+            new IncompleteMarkers(layout),
             log,
             payloads,
             diskSpace,

@@ -45,7 +45,7 @@ final class ReplicaStateHolder {
       context.faultyReplicas().remove(replica);
     } else if (fault != null && !fault.equals(previous)) {
       context.faultyReplicas().add(replica);
-      if (fault.isCorruption()) {
+      if (fault.isCorruption() && (previous == null || previous.kind() != fault.kind())) {
         LOG.warn("Replica {} is {}: {}", getPath(), fault.kind(), fault.detail());
       }
     }
@@ -76,8 +76,17 @@ final class ReplicaStateHolder {
   }
 
   void recordFault(ReplicaFault.Kind kind, String detail) {
+    applyTransition(current -> current.recordFault(kind, detail, /* trustsRecord= */ false));
+  }
+
+  /**
+   * A move's transfer precedes its Seal, which may follow before this member can ask the leader. If
+   * the transfer was a later one, the repair saves what it overwrites.
+   */
+  void recordTransferDamage(String detail) {
     boolean isMemberReady = context.memberReadiness().getAsBoolean();
-    applyTransition(current -> current.recordFault(kind, detail, isMemberReady));
+    applyTransition(
+        current -> current.recordFault(ReplicaFault.Kind.DAMAGED, detail, isMemberReady));
   }
 
   /** Records the fault and returns the exception for the caller to throw. */

@@ -128,9 +128,18 @@ public interface CopyStore extends Closeable {
 
   /**
    * Checks what checksums cannot show, such as the links between a repository's objects. It costs
-   * far more CPU time than {@link #verify}, so only the scrub calls it.
+   * far more CPU time than {@link #verify}.
    */
   default void verifyStructure() throws IOException {}
+
+  /**
+   * Runs every check that can find damage. Only this may clear a finding of damage, or show that a
+   * replica makes another one dispensable.
+   */
+  default void verifyInFull() throws IOException {
+    verify(true);
+    verifyStructure();
+  }
 
   /** Returns whether the next {@link #apply} is expected to wait for an fsync. Does not block. */
   default boolean needsSyncToApply() {

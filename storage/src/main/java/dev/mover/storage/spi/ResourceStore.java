@@ -35,13 +35,21 @@ public interface ResourceStore {
    * <p>The result is durable and was verified from disk. The directory may be absent, or hold an
    * older replica or an interrupted restore; the cost is then proportional to the difference. A
    * crash leaves the old replica, the new one, or a directory that {@link #open} reports as empty.
+   * An older replica first undergoes {@link #saveForeignData}.
    *
-   * @param recheckExisting the directory may be damaged, so checksum its data before reusing it
+   * @param recheckExisting the directory may be damaged, so checksum its data before reusing it.
+   *     The source may have the same damage, so check the structure of the result too
    * @throws CorruptCopyException if the source's data fails verification
    */
   CopyStore restore(
       Path directory, ResourceSpec spec, SnapshotSource source, boolean recheckExisting)
       throws IOException;
+
+  /**
+   * Saves what another program has written to the closed replica in {@code directory}, which is
+   * about to be replaced. See {@link SavedReplicas}.
+   */
+  default void saveForeignData(Path directory, ResourceSpec spec) throws IOException {}
 
   /**
    * Brings the intact, older replica in {@code baseDirectory} to the version of the one in {@code

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -161,6 +162,10 @@ public final class ReplicaRepairer {
 
   private void repairReplica(Replica replica) {
     try {
+      if (!confirmBeforeSeal(replica)) {
+        handover.transferLeadershipIfUnavailable(replica);
+        return;
+      }
       long nowNanos = System.nanoTime();
       boolean isRetryDue = nowNanos - retryNanos.getOrDefault(replica, nowNanos) >= 0;
       long costNanos = 0;
@@ -183,6 +188,15 @@ public final class ReplicaRepairer {
       runningRepairs.remove(replica);
       permits.release();
     }
+  }
+
+  /** Returns false if the fault may be a modification of an old copy, which must stay on disk. */
+  private boolean confirmBeforeSeal(Replica replica) {
+    ReplicaState state = replica.getState();
+    if (state.needsSealCheck() && SealCheck.isUnsealedAtLeader(group, replica.getId())) {
+      replica.confirmBeforeSeal(Objects.requireNonNull(state.fault()));
+    }
+    return !replica.getState().needsSealCheck();
   }
 
   /** Returns false if {@code source} did not help. */

@@ -1,12 +1,7 @@
 package dev.mover.storage.transfer;
 
-import dev.mover.protocol.CopyId;
-import dev.mover.protocol.CopyIds;
 import dev.mover.protocol.CopyRecord;
-import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.namespace.Copies;
-import dev.mover.rpc.RpcException;
-import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.Replica;
@@ -19,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,7 +40,7 @@ public final class Scrubber {
       CopyRecord record = replica.getRecord();
       if (group.getStatus().ready() && Copies.isCurrent(record) && record.getVersion() > 0) {
         BackgroundScheduler.PROCESS.awaitDisk(BackgroundScheduler.REPLICA_FLUSH_COST_BYTES);
-        verifyReplica(replica, /* includesStructure= */ true);
+        verifyReplica(replica);
         discardOverwrittenData(replica);
       }
     }
@@ -57,7 +53,8 @@ public final class Scrubber {
   private void discardOverwrittenData(Replica replica) {
     try (ReplicaHandle handle = replica.acquireHandle()) {
       long version = replica.getFlushedVersion();
-      if (hasOverwrittenData(handle.getStore()) && isCurrentAtLeader(replica.getId())) {
+      if (hasOverwrittenData(handle.getStore())
+          && SealCheck.isUnsealedAtLeader(group, replica.getId())) {
         handle.getStore().discardOverwrittenData(version);
       }
     } catch (IOException e) {
@@ -74,41 +71,23 @@ public final class Scrubber {
     }
   }
 
-  private boolean isCurrentAtLeader(CopyId id) {
-    CopyIds request = CopyIds.newBuilder().addIds(id).build();
-    for (NodeAddress member : group.getStatus().members()) {
-      try {
-        return Copies.isCurrent(
-            group
-                .getClient()
-                .call(
-                    member.getAddress(),
-                    StorageMethods.GET_COPIES,
-                    request,
-                    NamespaceGroup.CALL_TIMEOUT)
-                .getRecords(0));
-      } catch (RpcException e) {
-        LOG.debug("Node {} did not answer as the leader", member.getNodeId(), e);
-      }
-    }
-    return false;
-  }
-
   static void verifyReplica(Replica replica) {
-    verifyReplica(replica, /* includesStructure= */ false);
+    verifyReplica(replica, replica::reportReadFailure);
   }
 
-  private static void verifyReplica(Replica replica, boolean includesStructure) {
+  /** Verifies a replica from which a restore may have received corrupt data. */
+  static void verifySuspectReplica(Replica replica) {
+    verifyReplica(replica, replica::reportTransferFailure);
+  }
+
+  private static void verifyReplica(Replica replica, Consumer<IOException> failureListener) {
     try (ReplicaHandle handle = replica.acquireHandle()) {
       replica.flush();
-      handle.getStore().verify(true);
-      if (includesStructure) {
-        handle.getStore().verifyStructure();
-      }
+      handle.getStore().verifyInFull();
     } catch (ReplicaUnavailableException e) {
       LOG.debug("Verification is skipped", e);
     } catch (IOException e) {
-      replica.reportReadFailure(e);
+      failureListener.accept(e);
       LOG.warn("Cannot verify {}: {}", replica.getPath(), e.getMessage());
     }
   }

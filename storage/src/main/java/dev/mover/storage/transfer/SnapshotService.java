@@ -86,7 +86,7 @@ public final class SnapshotService {
         request -> {
           closedSessionIds.put(request.getSessionId(), true);
           closeSession(request.getSessionId());
-          replicas.findReplica(request.getSuspectCopy()).ifPresent(Scrubber::verifyReplica);
+          replicas.findReplica(request.getSuspectCopy()).ifPresent(Scrubber::verifySuspectReplica);
           return Empty.getDefaultInstance();
         });
   }
@@ -168,7 +168,7 @@ public final class SnapshotService {
         return OpenSnapshotResponse.Status.OPEN;
       }
     } catch (CorruptCopyException e) {
-      replica.reportDamage(e);
+      replica.reportTransferFailure(e);
     } catch (ReplicaUnavailableException e) {
       throw new RpcException(RpcException.Status.UNAVAILABLE, String.valueOf(e.getMessage()), e);
     }
@@ -280,7 +280,7 @@ public final class SnapshotService {
     } catch (InvalidRequestException e) {
       throw new RpcException(RpcException.Status.INVALID, String.valueOf(e.getMessage()), e);
     } catch (IOException e) {
-      if (session.replica().reportReadFailure(e) instanceof CorruptCopyException damage) {
+      if (session.replica().reportTransferFailure(e) instanceof CorruptCopyException damage) {
         throw new RpcException(RpcException.Status.CORRUPT, String.valueOf(damage.getMessage()), e);
       }
       throw e;

@@ -1,0 +1,181 @@
+package dev.mover.faults.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.mover.faults.fixture.GitClient;
+import dev.mover.faults.recovery.TestResource.Kind;
+import dev.mover.runtime.config.Settings;
+import dev.mover.runtime.file.DurableFiles;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No repair or redo deletes what another program has written to a replica. */
+final class ModifiedReplicaTest extends RecoveryTestBase {
+  @ParameterizedTest
+  @EnumSource
+  void modificationThatAPartitionedMemberFindsIsDivergence(Kind kind) throws IOException {
+    TestResource resource = createResource(kind, source, 4096);
+    awaitCompleteReplicas(resource, source);
+    String nodeId = source.awaitFollower();
+    Path replica = locateReplica(resource, nodeId);
+    network.partitionNodes(List.of(nodeId), source.getPeerIds(nodeId));
+    String movePath = moveResource(resource);
+
+    resource.addForeignWrite(replica);
+    awaitLogMessage(nodeId, replica + " is DAMAGED");
+    network.healAllLinks();
+
+    sweepOldCopy(movePath, "DIVERGED");
+    assertThat(resource.hasForeignWrite(replica)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REPOSITORY,false", "REPOSITORY,true", "VOLUME,false", "VOLUME,true"})
+  void oldCopyWithoutAStateFileDiverges(Kind kind, boolean redoesCreate) throws IOException {
+    String nodeId = source.awaitFollower();
+    if (redoesCreate) {
+      blockCheckpoints(nodeId);
+    }
+    TestResource resource = createResource(kind, source, 4096);
+    awaitCompleteReplicas(resource, source);
+    Path replica = locateReplica(resource, nodeId);
+    String movePath = moveResource(resource);
+    if (!redoesCreate) {
+      source.awaitTruncation();
+    }
+    cluster.killNode(nodeId);
+
+    resource.addForeignWrite(replica);
+    Files.delete(getStateFile(kind, replica));
+    source.startMembers();
+
+    sweepOldCopy(movePath, "DIVERGED");
+    assertThat(resource.hasForeignWrite(replica)).isTrue();
+    JsonNode diff = gateway.getJson(movePath + "/diff");
+    gateway.postJson(
+        movePath + "/resolve",
+        Map.of("action", "discard", "fingerprint", diff.get("fingerprint").asText()));
+    assertThat(replica).doesNotExist();
+  }
+
+  @Test
+  void oldCopyOfAnEmptyRepositoryWithoutAStateFileDiverges() throws IOException {
+    TestResource repository =
+        new TestRepository(gateway, getDirectory(), "test/empty", source.name());
+    String nodeId = source.awaitFollower();
+    Path replica = locateReplica(repository, nodeId);
+    String movePath = moveResource(repository);
+    source.awaitTruncation();
+    cluster.killNode(nodeId);
+
+    GitClient client = GitClient.initRepository(getDirectory(), replica.toString());
+    String commitId = client.commitRandomFile(100);
+    client.runGit("push", "origin", "HEAD:refs/heads/direct");
+    Files.delete(getStateFile(Kind.REPOSITORY, replica));
+    source.startMembers();
+
+    sweepOldCopy(movePath, "DIVERGED");
+    assertThat(new GitClient(replica).runGit("--bare", "show-ref")).contains(commitId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"save", "discard"})
+  void resolveKeepsTheOldCopyUntilTheCurrentCopyIsIntact(String action) throws IOException {
+    TestResource repository = createResource(Kind.REPOSITORY, source, 4096);
+    Path replica = locateReplica(repository, source.awaitFollower());
+    String movePath = moveResource(repository);
+    repository.addForeignWrite(replica);
+    sweepOldCopy(movePath, "DIVERGED");
+    String fingerprint = gateway.getJson(movePath + "/diff").get("fingerprint").asText();
+    Map<String, String> fields = Map.of("action", action, "fingerprint", fingerprint);
+    String nodeId = destination.awaitFollower();
+    cluster.killNode(nodeId);
+
+    HttpResponse<String> refusal = gateway.tryPostJson(movePath + "/resolve", fields);
+
+    assertThat(refusal.statusCode()).isEqualTo(409);
+    assertThat(refusal.body()).contains("ns-2 is not intact", nodeId);
+    assertThat(repository.hasForeignWrite(replica)).isTrue();
+    destination.startMembers();
+    awaitCompleteReplicas(repository, destination);
+    gateway.postJson(movePath + "/resolve", fields);
+    assertThat(replica).doesNotExist();
+  }
+
+  @Test
+  void repairOfACurrentCopySavesAForeignRef() throws IOException {
+    TestResource repository = createResource(Kind.REPOSITORY, source, 4096);
+    awaitCompleteReplicas(repository, source);
+    String nodeId = source.awaitFollower();
+    Path replica = locateReplica(repository, nodeId);
+
+    repository.addForeignWrite(replica);
+    awaitLogMessage(nodeId, "Repaired " + replica);
+
+    assertThat(repository.hasForeignWrite(replica)).isFalse();
+    assertSavedReplicas(repository, 1);
+  }
+
+  /** No member can supply the copy, so each rebuilds it from its log. */
+  @ParameterizedTest
+  @EnumSource
+  void redoOfACurrentCopySavesADirectoryWithoutAStateFile(Kind kind) throws IOException {
+    for (String nodeId : source.getMemberIds()) {
+      blockCheckpoints(nodeId);
+    }
+    TestResource resource = createResource(kind, source, 4096);
+    awaitCompleteReplicas(resource, source);
+    List<Path> replicas = new ArrayList<>();
+    for (String nodeId : source.getMemberIds()) {
+      replicas.add(locateReplica(resource, nodeId));
+    }
+    source.forEachMember(cluster::killNode);
+
+    for (Path replica : replicas) {
+      resource.addForeignWrite(replica);
+      Files.delete(getStateFile(kind, replica));
+    }
+    source.startMembers();
+
+    for (String nodeId : source.getMemberIds()) {
+      awaitLogMessage(nodeId, "Repaired " + replicas.removeFirst());
+    }
+    resource.assertContent();
+    assertSavedReplicas(resource, 3);
+  }
+
+  @Override
+  Settings createSettings() {
+    return super.createSettings().with("scrub.interval", "1s");
+  }
+
+  /** Asserts that a sweep reports {@code count} directories with the write, and deletes them. */
+  private void assertSavedReplicas(TestResource resource, int count) throws IOException {
+    List<String> paths =
+        gateway.postJson("/sweeps", Map.of()).get("unexplained").findValuesAsText("path");
+    assertThat(paths).hasSize(count);
+    for (String path : paths) {
+      assertThat(resource.hasForeignWrite(Path.of(path))).as(path).isTrue();
+      DurableFiles.deleteRecursively(Path.of(path));
+    }
+  }
+
+  private Path getDirectory() {
+    return DurableFiles.getParent(cluster.getCluster().getDirectory());
+  }
+
+  private static Path getStateFile(Kind kind, Path replica) {
+    return replica.resolve(kind == Kind.VOLUME ? "state" : "mover-state");
+  }
+}

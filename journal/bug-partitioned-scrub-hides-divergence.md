@@ -11,7 +11,7 @@ replica was repaired and deleted. The move was COMPLETED instead of DIVERGED.
 without one, the fault is a divergence as soon as the member learns of the seal.
 
 One case still rests on the member's record: damage that a restore has read from it. The move that found it would otherwise always diverge
-when that member is cut off, since its `Seal` follows at once. If the restore was a later one, the repair saves what it overwrites.
+when that member is cut off, since its `Seal` follows at once. If the restore was a later one, the repair of a repository saves what it overwrites.
 
 **Tests.** `ModifiedReplicaTest.modificationThatAPartitionedMemberFindsIsDivergence`, `ReplicaStateTest`.
 

@@ -3,6 +3,7 @@ package dev.mover.storage;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
+import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.Digest;
 import dev.mover.protocol.FeatureLevel;
@@ -13,6 +14,7 @@ import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.namespace.RecoveryRules;
 import dev.mover.rpc.RpcException;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.reclaim.ReportCollector;
@@ -60,12 +62,13 @@ final class CommandService {
               .getResolveBuilder()
               .clearCurrentReports()
               .addAllCurrentReports(inspectCopy(id).getReportsList());
-      case SET_NAME, STORE_BACKUP, RECOVER ->
-          checkValid(
-              featureLevel > FeatureLevel.BASELINE,
-              request.getOperationCase() + " needs every member of the namespace to be upgraded");
+      case RECOVER -> {
+        checkFeatureLevel(command, FeatureLevel.BASELINE + 1);
+        return recoverCopy(command);
+      }
+      case SET_NAME, STORE_BACKUP -> checkFeatureLevel(command, FeatureLevel.BASELINE + 1);
       case PIN, PAUSE, RESUME, RETIRE, ABORT, DISCARD, QUARANTINE, PURGE -> {}
-      case WRITE, RESTAGE, VERIFY, APPEND, OPERATION_NOT_SET ->
+      case WRITE, RESTAGE, VERIFY, APPEND, FAST_FORWARD, OPERATION_NOT_SET ->
           checkValid(false, "only the leader proposes " + request.getOperationCase());
     }
     return group.propose(command);
@@ -86,6 +89,31 @@ final class CommandService {
     } finally {
       replica.setPendingActivation(null);
     }
+  }
+
+  /** The coordinator repeats a rejected Recover, while the members repair their replicas. */
+  private CommandResult recoverCopy(NamespaceCommand.Builder command) throws IOException {
+    if (command.getRecover().getIsFromOldCopy()) {
+      return group.propose(command);
+    }
+    InspectResponse inspection =
+        inspections.inspectCopy(
+            InspectRequest.newBuilder()
+                .setCopy(command.getCopy())
+                .setDepth(InspectRequest.Depth.LOCATION)
+                .build());
+    CopyRecord record = inspection.getRecord();
+    Optional<String> obstacle = RecoveryRules.findObstacle(record, inspection.getReportsList());
+    if (obstacle.isEmpty()) {
+      return group.propose(command);
+    }
+    Optional<NamespaceCommand.FastForward> fastForward =
+        RecoveryRules.planFastForward(record, inspection.getReportsList(), command.getRecover());
+    if (fastForward.isPresent()) {
+      checkFeatureLevel(command, FeatureLevel.RELEASE_0_3);
+      record = group.propose(command.setFastForward(fastForward.get())).getRecord();
+    }
+    return CommandResult.newBuilder().setRecord(record).setRejection(obstacle.get()).build();
   }
 
   private CommandResult reclaimCopy(NamespaceCommand.Builder command) throws IOException {
@@ -128,6 +156,13 @@ final class CommandService {
       VersionedDigest state = handle.getStore().getVersionedDigest();
       return state.version() == version ? state.digest().toBytes() : ByteString.EMPTY;
     }
+  }
+
+  private static void checkFeatureLevel(NamespaceCommand.Builder command, int requiredLevel)
+      throws RpcException {
+    checkValid(
+        command.getFeatureLevel() >= requiredLevel,
+        command.getOperationCase() + " needs every member of the namespace to be upgraded");
   }
 
   private static void checkSpec(ResourceSpec spec) throws RpcException {

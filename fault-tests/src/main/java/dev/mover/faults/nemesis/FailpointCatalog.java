@@ -115,6 +115,7 @@ final class FailpointCatalog {
   private static List<String> listCommands() {
     return EnumSet.complementOf(
             EnumSet.of(
+                NamespaceCommand.OperationCase.FAST_FORWARD,
                 NamespaceCommand.OperationCase.RESOLVE,
                 NamespaceCommand.OperationCase.OPERATION_NOT_SET))
         .stream()

@@ -172,13 +172,18 @@ public final class Admission {
                   .setNameVersion(request.getNameVersion())
                   .build()
               : current;
-      case REOPEN -> current.toBuilder().clearClosed().clearClosedAtMillis().build();
+      case REOPEN ->
+          current.toBuilder().clearClosed().clearClosedAtMillis().clearCloseUnconfirmed().build();
       case CLOSE -> {
         Attributes detached =
             copy.getSpec().getKind() == ResourceKind.VOLUME ? detachClient(current) : current;
-        yield current.getClosed()
+        yield current.getClosed() && !current.getCloseUnconfirmed()
             ? current
-            : detached.toBuilder().setClosed(true).setClosedAtMillis(nowMillis).build();
+            : detached.toBuilder()
+                .setClosed(true)
+                .setClosedAtMillis(nowMillis)
+                .clearCloseUnconfirmed()
+                .build();
       }
     };
   }

@@ -1,10 +1,12 @@
 package dev.mover.protocol.namespace;
 
+import dev.mover.protocol.Attributes;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.ImportRecord;
 import dev.mover.protocol.NamespaceCommand;
 import java.util.Comparator;
 import java.util.List;
@@ -101,6 +103,20 @@ public final class Copies {
                 .setVersion(sealedSource.getVersion())
                 .setDigest(sealedSource.getDigest()))
         .build();
+  }
+
+  /**
+   * Returns the attributes of {@code copy} for its content at another {@code version}, whose last
+   * import is unknown. No importer has the resulting write id, so none trusts its baseline.
+   */
+  public static Attributes invalidateLastImport(CopyRecord copy, long version) {
+    Attributes attributes = copy.getAttributes();
+    String writeId = "unknown-%d-%d".formatted(copy.getId().getEpoch(), version);
+    return attributes.hasLastImport()
+        ? attributes.toBuilder()
+            .setLastImport(ImportRecord.newBuilder().setWriteId(writeId))
+            .build()
+        : attributes;
   }
 
   /** Returns the result that {@code command} has if it is the next entry for {@code copy}. */

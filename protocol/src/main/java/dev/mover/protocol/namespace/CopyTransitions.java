@@ -32,7 +32,7 @@ import java.util.Set;
  *              QUARANTINED ─Reclaim→ DELETED | DIVERGED        DIVERGED ─Resolve→ DELETED
  * destination  ABSENT ─Stage→ STAGING ─Activate→ ACTIVE        ABSENT | STAGING ─Discard→ DELETED
  *              while STAGING: unverified ─Verify→ verified ─Restage→ unverified
- *              verified ─Recover→ ACTIVE, once the source's namespace is declared lost
+ *              verified ─[FastForward]─Recover→ ACTIVE, once the source's namespace is declared lost
  * lifetime     ABSENT ─Create→ ACTIVE ─Purge→ DELETED
  * </pre>
  *
@@ -63,7 +63,8 @@ final class CopyTransitions {
       case RESUME -> applyResume(command.getResume().getPauseNumber());
       case SEAL -> applySeal(command.getSeal());
       case ACTIVATE -> applyActivate(command.getActivate());
-      case RECOVER -> applyRecover(command.getRecover().getClosed(), command.getTimeMillis());
+      case RECOVER -> applyRecover(command);
+      case FAST_FORWARD -> applyFastForward(command.getFastForward());
       case RETIRE -> applyRetire(command);
       case ABORT -> applyAbort(command.getAbort().getMoveEpoch());
       case DISCARD -> applyDiscard();
@@ -208,11 +209,32 @@ final class CopyTransitions {
         activateCopy());
   }
 
+  private CommandResult applyFastForward(NamespaceCommand.FastForward target) {
+    CopyRecord.Builder next =
+        copy.toBuilder().setVersion(target.getVersion()).setDigest(target.getDigest());
+    next.setAttributes(Copies.invalidateLastImport(copy, target.getVersion()))
+        .getAttributesBuilder()
+        .setClosed(target.getClosed());
+    return applyIf(
+        Copies.isVerified(copy) && target.getVersion() > copy.getVersion(),
+        "FastForward needs a verified STAGING copy and a newer version",
+        next);
+  }
+
   /** A client of the lost copy must not continue on older blocks, whichever attachment it has. */
-  private CommandResult applyRecover(boolean closed, long timeMillis) {
+  private CommandResult applyRecover(NamespaceCommand command) {
+    boolean closed = command.getRecover().getClosed();
     CopyRecord.Builder next = activateCopy().setRecovered(true);
     Attributes.Builder attributes =
-        next.getAttributesBuilder().setClosed(closed).setClosedAtMillis(closed ? timeMillis : 0);
+        next.getAttributesBuilder()
+            .setClosed(closed)
+            .setClosedAtMillis(closed ? command.getTimeMillis() : 0);
+    if (command.getFeatureLevel() >= FeatureLevel.RELEASE_0_3) {
+      attributes.setCloseUnconfirmed(closed);
+      if (!command.getRecover().getName().isEmpty()) {
+        attributes.setName(command.getRecover().getName());
+      }
+    }
     if (copy.getSpec().getKind() == ResourceKind.VOLUME) {
       WriterFence.Builder fence = attributes.getFenceBuilder();
       // Epochs increase, so this also passes the numbers of an earlier recovery that was lost.

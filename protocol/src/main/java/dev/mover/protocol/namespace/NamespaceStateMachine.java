@@ -166,6 +166,11 @@ public final class NamespaceStateMachine {
     CopyId id = record.getId();
     if (command.hasCreate() || command.hasVerify()) {
       receiptLogs.put(id, new ReceiptLog(command.getVerify().getReceipts()));
+    } else if (command.hasFastForward()) {
+      receiptLogs.put(
+          id,
+          new ReceiptLog(
+              ReceiptHistory.newBuilder().setEvictedVersion(record.getVersion()).build()));
     } else if (command.hasWrite() || command.hasAppend()) {
       ReceiptLog receipts = getReceipts(id);
       Copies.getChanges(command).forEach(change -> receipts.addReceipt(change.getReceipt()));

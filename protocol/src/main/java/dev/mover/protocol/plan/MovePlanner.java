@@ -106,7 +106,10 @@ final class MovePlanner {
     }
     if (Copies.isVerified(copy)) {
       // No other copy is as recent, so neither a hold nor a cancellation discards this one.
-      Recover.Builder recover = Recover.newBuilder().setClosed(move.getResourceClosed());
+      Recover.Builder recover =
+          Recover.newBuilder()
+              .setClosed(move.getResourceClosed())
+              .setIsFromOldCopy(move.hasRecoverySource());
       return destination.planCommand(command -> command.setRecover(recover));
     }
     if (!getAbortReason().isEmpty()) {

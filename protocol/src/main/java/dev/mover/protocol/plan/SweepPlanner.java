@@ -130,6 +130,10 @@ record SweepPlanner(
     if (!closed || !resource.getClosed()) {
       return new Plan.Done();
     }
+    if (copy.getAttributes().getCloseUnconfirmed()) {
+      return new Plan.Wait(
+          "recovered as deleted, but its restoration may have been lost; restore it, or delete or close it again to start its retention");
+    }
     // The later of two clocks, so that one that is behind does not shorten the retention.
     long closedAtMillis =
         Math.max(copy.getAttributes().getClosedAtMillis(), resource.getClosedAtMillis());

@@ -7,8 +7,12 @@ import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.ResourceRecord;
+import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.directory.Resources;
+import dev.mover.protocol.namespace.Admission;
 import dev.mover.protocol.namespace.Copies;
+import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -98,6 +102,51 @@ class LostNamespaceMoveTest {
 
     assertThat(cluster.getCopy("ns-3", 3).getAttributes().getClosed()).isTrue();
     assertThat(cluster.getResource().getClosedVersion()).isZero();
+  }
+
+  @Test
+  void resourceThatIsRecoveredAsDeletedIsNotPurged() {
+    cluster.writeFirstCopy(true);
+    cluster.runMove(procedure);
+    setClosedHint(true, 1);
+
+    recoverFromOldCopy();
+    dropCopies("ns-2");
+
+    SweepPolicy policy = new SweepPolicy(Duration.ZERO, Duration.ZERO, Duration.ZERO);
+    cluster.runSweep(new SweepProcedure(cluster.getResource(), Map.of(), policy, false));
+    CopyRecord copy = cluster.getCopy("ns-3", 3);
+    assertThat(copy.getState()).isEqualTo(CopyState.ACTIVE);
+    assertThat(copy.getAttributes().getCloseUnconfirmed()).isTrue();
+    WriteRequest close =
+        WriteRequest.newBuilder()
+            .setOperation(WriteRequest.Operation.CLOSE)
+            .setKnownVersion(copy.getVersion())
+            .build();
+    assertThat(
+            Admission.checkWrite(
+                copy, cluster.getNamespace("ns-3").getReceipts(copy.getId()), close, 5_000))
+        .isInstanceOfSatisfying(
+            Admission.Accepted.class,
+            accepted -> {
+              assertThat(accepted.attributes().getCloseUnconfirmed()).isFalse();
+              assertThat(accepted.attributes().getClosedAtMillis()).isEqualTo(5_000);
+            });
+  }
+
+  private void setClosedHint(boolean closed, long version) {
+    cluster.updateDirectory(
+        command ->
+            command
+                .getSetClosedBuilder()
+                .setResourceId(RESOURCE_ID)
+                .setClosed(closed)
+                .setVersion(version));
+  }
+
+  private void recoverFromOldCopy() {
+    declareLost("ns-2");
+    cluster.runMove(cluster.createProcedure(beginRecovery()));
   }
 
   private void declareLost(String namespace) {

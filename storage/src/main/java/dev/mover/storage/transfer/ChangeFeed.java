@@ -164,10 +164,7 @@ public final class ChangeFeed {
     }
   }
 
-  /**
-   * The range ends at the version of {@code record} or before it. In the latter case its attributes
-   * are too new, but the source can no longer be sealed at that version.
-   */
+  /** The range ends at the version of {@code record} or before it. */
   private static void addRange(
       GetChangesResponse.Builder response,
       Replica replica,
@@ -198,7 +195,9 @@ public final class ChangeFeed {
       }
     }
     if (range.getChangesCount() > 0) {
-      response.setRange(range);
+      response.setRange(
+          range.setAttributes(
+              ChangeRanges.computeAttributes(record, baseVersion, range.getChangesList())));
     }
   }
 }

@@ -52,6 +52,11 @@ record LossView(
           "from the copy with epoch %d in %s".formatted(copy.getEpoch(), copy.getNamespace()));
     }
 
+    ResourceLoss markClosed() {
+      String advice = "; it is deleted or closed, and is kept until that command is repeated";
+      return new ResourceLoss(name, kind, outcome, copiedAtMillis, ageMillis, detail + advice);
+    }
+
     private static ResourceLoss of(
         ResourceRecord resource, Outcome outcome, @Nullable Long copiedAtMillis, String detail) {
       return new ResourceLoss(

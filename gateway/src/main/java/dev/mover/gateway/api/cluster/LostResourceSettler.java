@@ -198,9 +198,12 @@ final class LostResourceSettler {
       if (copy.getRole() == CopyLocation.Role.OLD) {
         MoveRecord move = getMove(copy.getMoveId());
         if (move.getSourceLost()
-            && survivingNamespaces.contains(move.getDestination().getNamespace())
-            && readCopy(resource, move.getDestination()).getRecovered()) {
-          return describeRecovery(resource, move);
+            && survivingNamespaces.contains(move.getDestination().getNamespace())) {
+          CopyRecord destination = readCopy(resource, move.getDestination());
+          if (destination.getRecovered()) {
+            ResourceLoss loss = describeRecovery(resource, move);
+            return destination.getAttributes().getClosed() ? loss.markClosed() : loss;
+          }
         }
       }
     }

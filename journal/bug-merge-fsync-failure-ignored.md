@@ -8,7 +8,7 @@ and deleted the merge's inputs. After a reboot the record on the disk listed the
 **Cause.** Only a flush halted after a failed fsync. Merges, the scrub, restores and payloads reported it like any other error.
 
 **Fix.** In a node's process, `DurableFiles` halts on every failed fsync, so no caller can forget to. An open
-[reads the state file from the device](bug-failed-fsync-trusted-after-restart.md).
+[makes a record without a mark durable](bug-failed-fsync-trusted-after-restart.md).
 
 **Tests.** `SyncFailureTest`, `PageCacheRecoveryTest`.
 

@@ -95,6 +95,8 @@ final class Flusher {
         files.packLooseRefs(flushed.refState().refs().getRefCount());
         pageRefs();
         if (unlistedPacksPossible && !commitOutcomeUnknown) {
+          // After damage to a merge's record, the unlisted pack is the only one with its objects.
+          packs.verifySizes(flushed.packs());
           applied.deleteUnlistedPacks();
           // A crash can lose a .keep file, and version 0.1.0 wrote none.
           packs.markKept(flushed.packs());

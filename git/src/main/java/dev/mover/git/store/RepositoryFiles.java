@@ -154,6 +154,7 @@ final class RepositoryFiles {
     Failpoints.reach("git.initialize.synced");
     stateFile.appendFirstRecord(newManifest);
     manifest = newManifest;
+    stateFile.markCompleted(newManifest);
   }
 
   /** Performs steps 1 and 2. {@code updates} are the net ref changes since the last commit. */
@@ -176,6 +177,9 @@ final class RepositoryFiles {
     pendingUpdates = updates;
     previousHeadTarget = record.getPreviousHeadTarget();
     pendingWritesStarted = false;
+    if (updates.isEmpty() && previousHeadTarget.isEmpty()) {
+      stateFile.markCompleted(next);
+    }
   }
 
   /** Performs step 3, if it is outstanding. It can be repeated after a failure. */

@@ -6,7 +6,6 @@ import com.google.protobuf.CodedOutputStream;
 import dev.mover.git.proto.Manifest;
 import dev.mover.git.proto.StateRecord;
 import dev.mover.runtime.file.DurableFiles;
-import dev.mover.runtime.file.PageCache;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * An append-only file whose last complete record is the flushed state. Not thread-safe.
  *
  * <p>A frame is a length, a {@link StateRecord} and a CRC32C that also covers the previous frame's.
- * An empty frame marks the pending ref writes of the preceding record as durable. Appending costs
+ * An empty frame marks the preceding record and its pending ref writes as durable. Appending costs
  * one fsync; replacing the file would cost two and an inode.
  */
 final class StateFile {
@@ -36,34 +35,49 @@ final class StateFile {
   private long validBytes;
   private int lastChecksum;
 
+  /** Whether the last record that was read has its mark. */
+  private boolean isCompleted;
+
   StateFile(Path repositoryDirectory) {
     this.path = repositoryDirectory.resolve("mover-state");
   }
 
-  /** Like {@link #readRecord}, but ignores a record that a failed writeback left in the cache. */
+  /**
+   * Like {@link #readRecord}, but makes a record that has no mark durable. Its fsync may have
+   * failed, after which Linux keeps the unwritten pages as clean and no later fsync writes them.
+   */
   @Nullable StateRecord recoverRecord() throws IOException {
-    PageCache.evictFile(path);
-    return readRecord();
+    byte[] content = readContent();
+    StateRecord record = parseRecord(ByteBuffer.wrap(content));
+    if (record != null && !isCompleted) {
+      replaceContent(content);
+      if (record.equals(wrapManifest(record.getManifest())) && validBytes == content.length) {
+        appendFrame(StateRecord.getDefaultInstance(), false);
+      }
+    }
+    return record;
   }
 
   /** Returns the last record, or null if there is none. A torn tail is ignored. */
   @Nullable StateRecord readRecord() throws IOException {
-    ByteBuffer content =
-        ByteBuffer.wrap(DurableFiles.exists(path) ? Files.readAllBytes(path) : new byte[0]);
+    return parseRecord(ByteBuffer.wrap(readContent()));
+  }
+
+  private @Nullable StateRecord parseRecord(ByteBuffer content) throws IOException {
     validBytes = 0;
     lastChecksum = 0;
     ByteBuffer lastBody = null;
-    boolean completed = false;
+    isCompleted = false;
     for (ByteBuffer body; (body = readFrame(content)) != null; ) {
-      completed = !body.hasRemaining();
-      lastBody = completed ? lastBody : body;
+      isCompleted = !body.hasRemaining();
+      lastBody = isCompleted ? lastBody : body;
     }
     if (lastBody == null) {
       return null;
     }
     StateRecord record = StateRecord.parseFrom(lastBody);
     RepositoryState.checkFormatVersion(record.getManifest().getFormatVersion(), path);
-    return completed ? wrapManifest(record.getManifest()) : record;
+    return isCompleted ? wrapManifest(record.getManifest()) : record;
   }
 
   /** Creates the file without a record or an fsync, and returns its path. */
@@ -92,14 +106,20 @@ final class StateFile {
   /** Marks the last record complete. No fsync is needed: without the mark, its writes repeat. */
   void markCompleted(Manifest manifest) throws IOException {
     long maxBytes = (long) MAX_SIZE_TO_RECORD_RATIO * manifest.getSerializedSize();
-    if (validBytes < Math.max(MIN_COMPACTION_BYTES, maxBytes)) {
-      appendFrame(StateRecord.getDefaultInstance(), false);
-      return;
+    if (validBytes >= Math.max(MIN_COMPACTION_BYTES, maxBytes)) {
+      byte[] frame = encodeFrame(0, wrapManifest(manifest));
+      replaceContent(frame);
+      setLastFrame(0, frame);
     }
-    byte[] frame = encodeFrame(0, wrapManifest(manifest));
-    Path temporaryFile = Files.write(path.resolveSibling("mover-state.tmp"), frame);
-    DurableFiles.syncAndRename(temporaryFile, path);
-    setLastFrame(0, frame);
+    appendFrame(StateRecord.getDefaultInstance(), false);
+  }
+
+  private byte[] readContent() throws IOException {
+    return DurableFiles.exists(path) ? Files.readAllBytes(path) : new byte[0];
+  }
+
+  private void replaceContent(byte[] content) throws IOException {
+    DurableFiles.syncAndRename(Files.write(path.resolveSibling("mover-state.tmp"), content), path);
   }
 
   private void appendFrame(StateRecord body, boolean durable) throws IOException {

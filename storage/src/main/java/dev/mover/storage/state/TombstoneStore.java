@@ -72,9 +72,10 @@ public final class TombstoneStore {
    */
   TombstoneStore(Path dataDirectory, long requiredBytes) throws IOException {
     path = dataDirectory.resolve("tombstones");
-    PageCache.evictFile(path);
+
     writer = new RandomAccessFile(path.toFile(), "rw");
     reader = new RandomAccessFile(path.toFile(), "r");
+    rewriteTail(requiredBytes);
     AtomicLong entryCount = new AtomicLong();
     long sizeBytes =
         scanEntries(
@@ -174,6 +175,21 @@ public final class TombstoneStore {
       throw createDamageException(offset);
     }
     return offset;
+  }
+
+  /**
+   * Writes the bytes from {@code offset} again, and makes later reads see the device. Their fsync
+   * may have failed, after which Linux keeps the unwritten pages as clean.
+   */
+  private void rewriteTail(long offset) throws IOException {
+    byte[] buffer = new byte[64 << 10];
+    reader.seek(offset);
+    writer.seek(offset);
+    for (int length; (length = reader.read(buffer)) > 0; ) {
+      writer.write(buffer, 0, length);
+    }
+    writer.getFD().sync();
+    PageCache.evictFile(path);
   }
 
   /** Returns the offset at which it stopped, which may be that of an invalid entry. */

@@ -13,10 +13,10 @@ import dev.mover.storage.spi.InvalidRequestException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.eclipse.jgit.lib.ObjectId;
 
 /** One round of a fetch, in either protocol version. It does not change after parsing. */
@@ -31,6 +31,19 @@ final class FetchRequest {
           "deepen-relative",
           "wait-for-done");
 
+  /** The capabilities that change only how the objects are negotiated, encoded or framed. */
+  private static final ImmutableSet<String> FRAMING_OPTIONS =
+      ImmutableSet.of(
+          "done",
+          "no-progress",
+          "ofs-delta",
+          "wait-for-done",
+          "multi_ack",
+          "multi_ack_detailed",
+          "no-done",
+          "side-band",
+          "side-band-64k");
+
   final Set<ObjectId> wants = new LinkedHashSet<>();
   final Set<ObjectId> haves = new LinkedHashSet<>();
   final Set<ObjectId> clientShallows = new LinkedHashSet<>();
@@ -44,7 +57,8 @@ final class FetchRequest {
   /** Version 0: the request continues after its wants with haves or "done". */
   boolean negotiating;
 
-  private final Set<String> options = new HashSet<>();
+  /** Has no unknown capability, since one line can name thousands. */
+  private final Set<String> options = new TreeSet<>();
 
   /** The lines that limit the depth or filter the objects. */
   private final List<String> limitLines = new ArrayList<>();
@@ -58,7 +72,7 @@ final class FetchRequest {
       request.negotiating = true;
       String line = lines.readLine();
       if (line != null) {
-        request.parseLine(line);
+        request.parseLine(line, lines);
       }
     }
     return request;
@@ -86,9 +100,7 @@ final class FetchRequest {
   /** Returns a hash of everything that determines the objects of the pack. */
   HashCode hashSelectionArguments() throws IOException {
     Hasher hasher = Hashing.sha256().newHasher();
-    writeLines(
-        Funnels.asOutputStream(hasher),
-        Sets.intersection(ImmutableSet.of("thin-pack", "include-tag"), options));
+    writeLines(Funnels.asOutputStream(hasher), Sets.difference(options, FRAMING_OPTIONS));
     return hasher.hash();
   }
 
@@ -121,11 +133,11 @@ final class FetchRequest {
 
   private void parseSection(RequestLines lines) throws IOException {
     for (String line; (line = lines.readLine()) != null; ) {
-      parseLine(line);
+      parseLine(line, lines);
     }
   }
 
-  private void parseLine(String line) throws IOException {
+  private void parseLine(String line, RequestLines lines) throws IOException {
     int space = line.indexOf(' ');
     if (space < 0 && FLAG_ARGUMENTS.contains(line)) {
       options.add(line);
@@ -134,19 +146,21 @@ final class FetchRequest {
     String value = line.substring(space + 1);
     String keyword = line.substring(0, Math.max(space, 0));
     if (keyword.startsWith("deepen") || keyword.equals("filter")) {
-      limitLines.add(line);
+      limitLines.add(lines.retainText(line));
     }
     switch (keyword) {
       case "want" -> {
         List<String> words = Splitter.on(' ').splitToList(value);
         wants.add(parseId(words.getFirst(), line));
-        options.addAll(words.subList(1, words.size()));
+        words.stream()
+            .filter(word -> FLAG_ARGUMENTS.contains(word) || FRAMING_OPTIONS.contains(word))
+            .forEach(options::add);
       }
       case "have" -> haves.add(parseId(value, line));
       case "shallow" -> clientShallows.add(parseId(value, line));
       case "deepen" -> depth = parseNumber(value, line);
       case "deepen-since" -> sinceSeconds = parseNumber(value, line);
-      case "deepen-not" -> excludedRefs.add(value);
+      case "deepen-not" -> excludedRefs.add(lines.retainText(value));
       case "filter" -> filter = ObjectFilter.parse(value);
       default -> throw RequestLines.createUnexpectedLineError(line);
     }

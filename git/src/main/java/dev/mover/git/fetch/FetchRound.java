@@ -8,6 +8,7 @@ import dev.mover.git.refs.RefState;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
+import dev.mover.storage.spi.RetryableException;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -24,6 +25,9 @@ final class FetchRound {
   private static final int MIN_SCHEDULED_BYTES = 4 << 20;
   private static final int SCHEDULED_BUFFER_BYTES = 128 << 10;
 
+  /** Writing longer sections can wait for the client, so no working memory is held meanwhile. */
+  private static final int MAX_IMMEDIATE_SECTION_BYTES = 16 << 10;
+
   /** Writes the sections that precede the pack, which are the same in every attempt. */
   @FunctionalInterface
   interface Preamble {
@@ -38,19 +42,23 @@ final class FetchRound {
   private final PeerContinuation peers;
   private final boolean sideband;
   private final Keepalive keepalive;
+  private final WorkingMemory requestMemory;
   private boolean isInPackSection;
+  private ByteString pendingSections = ByteString.EMPTY;
 
   FetchRound(
       FetchRequest request,
       RefState state,
       ObjectReader reader,
       PacketOutput output,
-      PeerContinuation peers) {
+      PeerContinuation peers,
+      WorkingMemory requestMemory) {
     this.request = request;
     this.state = state;
     this.reader = reader;
     this.output = output;
     this.peers = peers;
+    this.requestMemory = requestMemory;
     sideband = request.hasOption("side-band-64k") || request.hasOption("side-band");
     keepalive = new Keepalive(output, sideband);
   }
@@ -92,25 +100,36 @@ final class FetchRound {
       throws IOException {
     while (true) {
       Optional<PackResponse.Content> content = attemptRound(preamble, shared);
-      if (content.isPresent() || !isInPackSection) {
+      if (content.isPresent()) {
         return content;
       }
       reader.releaseMemory();
+      output.writePackets(pendingSections);
+      pendingSections = ByteString.EMPTY;
+      if (!isInPackSection) {
+        return content;
+      }
       shared.awaitSelection(keepalive);
     }
   }
 
-  /** Returns nothing if no pack follows, or if an equal fetch is selecting the objects. */
+  /**
+   * Returns nothing if no pack follows, sections are pending, or an equal fetch is selecting the
+   * objects.
+   */
   private Optional<PackResponse.Content> attemptRound(Preamble preamble, SharedSelection shared)
       throws IOException {
     ByteString.Output sections = ByteString.newOutput(0);
-    PacketOutput sectionOutput = new PacketOutput(sections);
+    PacketOutput sectionOutput = new PacketOutput(sections, null);
     FetchResponder responder = new FetchResponder(request, state, reader, sectionOutput);
     ShallowUpdate shallowUpdate = preamble.writeSections(responder);
     if (!isInPackSection) {
       sectionOutput.drainBuffer();
-      if (shallowUpdate == null) {
-        reader.releaseMemory();
+      if (sections.size() > MAX_IMMEDIATE_SECTION_BYTES) {
+        reserveSections(sections.size());
+        pendingSections = sections.toByteString();
+        isInPackSection = shallowUpdate != null;
+        return Optional.empty();
       }
       output.writePackets(sections.toByteString());
     }
@@ -125,6 +144,15 @@ final class FetchRound {
     } catch (WorkingMemory.ShortageException e) {
       keepalive.announceWait();
       throw e;
+    }
+  }
+
+  private void reserveSections(int sizeBytes) throws IOException {
+    try {
+      requestMemory.reserveBytes(sizeBytes);
+    } catch (WorkingMemory.ShortageException e) {
+      // The reader would wait for the work pool instead. No byte is sent, so the gateway replays.
+      throw new RetryableException(String.valueOf(e.getMessage()));
     }
   }
 

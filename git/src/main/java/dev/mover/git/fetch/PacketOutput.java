@@ -1,12 +1,14 @@
 package dev.mover.git.fetch;
 
 import com.google.protobuf.ByteString;
+import dev.mover.git.pack.WorkingMemory;
 import dev.mover.git.wire.PacketLines;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
 
 /** Buffers the pkt-lines of a response. The buffer starts small, as most responses are. */
 final class PacketOutput {
@@ -15,16 +17,21 @@ final class PacketOutput {
   static final int ERROR_BAND = 3;
 
   private static final int LENGTH_BYTES = 4;
+  private static final int UNRESERVED_BUFFER_BYTES = 16 << 10;
   private static final int MAX_BUFFER_BYTES = 128 << 10;
   private static final int HEX_ID_LENGTH = Constants.OBJECT_ID_STRING_LENGTH;
 
   private final OutputStream output;
+  private final @Nullable WorkingMemory memory;
+  private int capacityBytes = UNRESERVED_BUFFER_BYTES;
   private byte[] buffer = new byte[1024];
   private int length;
   private boolean started;
 
-  PacketOutput(OutputStream output) {
+  /** The buffer grows to its full size only if {@code memory} has some to spare. */
+  PacketOutput(OutputStream output, @Nullable WorkingMemory memory) {
     this.output = output;
+    this.memory = memory;
   }
 
   void writeLine(String line) throws IOException {
@@ -50,7 +57,7 @@ final class PacketOutput {
   }
 
   void writePackets(ByteString packets) throws IOException {
-    if (packets.size() > MAX_BUFFER_BYTES) {
+    if (!tryExtendCapacity(length + packets.size()) && packets.size() > capacityBytes) {
       packets.writeTo(drainBuffer());
       return;
     }
@@ -96,12 +103,26 @@ final class PacketOutput {
   }
 
   private void ensureCapacity(int additionalBytes) throws IOException {
-    if (length + additionalBytes > MAX_BUFFER_BYTES) {
+    if (!tryExtendCapacity(length + additionalBytes)) {
       drainBuffer();
     }
-    if (length + additionalBytes > buffer.length) {
-      buffer = Arrays.copyOf(buffer, Math.min(4 * (length + additionalBytes), MAX_BUFFER_BYTES));
+    int requiredBytes = length + additionalBytes;
+    if (requiredBytes > buffer.length) {
+      buffer =
+          Arrays.copyOf(
+              buffer, Math.max(requiredBytes, Math.min(4 * requiredBytes, capacityBytes)));
     }
+  }
+
+  /** Returns whether the buffer may hold {@code requiredBytes}. */
+  private boolean tryExtendCapacity(int requiredBytes) {
+    if (requiredBytes > capacityBytes
+        && capacityBytes < MAX_BUFFER_BYTES
+        && memory != null
+        && memory.tryReserveBytes(MAX_BUFFER_BYTES)) {
+      capacityBytes = MAX_BUFFER_BYTES;
+    }
+    return requiredBytes <= capacityBytes;
   }
 
   // The deprecated method copies the low byte of each char, which is exact for a binary string.

@@ -77,7 +77,7 @@ final class RefAdvertiser {
     SortedSet<String> prefixes = new TreeSet<>();
     for (String line; (line = arguments.readLine()) != null; ) {
       if (line.startsWith("ref-prefix ")) {
-        prefixes.add(line.substring("ref-prefix ".length()));
+        prefixes.add(arguments.retainText(line.substring("ref-prefix ".length())));
       } else if (line.equals("peel") || line.equals("symrefs") || line.equals("unborn")) {
         options.add(line);
       } else {

@@ -15,7 +15,13 @@ import org.jspecify.annotations.Nullable;
 /** The pkt-lines of an upload-pack request, counted against the memory budget. */
 final class RequestLines {
   private static final int MAX_LINE_COUNT = 4_000_000;
-  private static final int LINE_OVERHEAD_BYTES = 40;
+
+  /** With the 45 bytes of its line, an object id and its entry in a linked set. */
+  private static final int LINE_OVERHEAD_BYTES = 56;
+
+  /** A string without its characters, and its entry in a tree. */
+  private static final int TEXT_OVERHEAD_BYTES = 96;
+
   private static final Pattern CAPABILITY_LINE =
       Pattern.compile("(agent|object-format|server-option)(=|$)");
 
@@ -47,12 +53,18 @@ final class RequestLines {
     return line;
   }
 
+  /** Returns {@code text}, a part of the last line, after reserving the memory to keep it. */
+  String retainText(String text) throws IOException {
+    memory.reserveBytes(text.length() + TEXT_OVERHEAD_BYTES);
+    return text;
+  }
+
   /** Reads the rest of the request as raw object ids. */
   byte[] readRawIds() throws IOException {
     ByteArrayOutputStream ids = new ByteArrayOutputStream();
-    byte[] part = new byte[64 << 10];
+    byte[] part = new byte[8 << 10];
     for (int length; (length = input.read(part)) > 0; ) {
-      memory.reserveBytes(2L * length);
+      memory.reserveBytes(3L * length);
       ids.write(part, 0, length);
     }
     if (ids.size() % Constants.OBJECT_ID_LENGTH != 0) {

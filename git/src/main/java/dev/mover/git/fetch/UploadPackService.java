@@ -56,7 +56,7 @@ public final class UploadPackService {
     InputStream input = new BufferedInputStream(request, 1024);
     ReadHeader header = GitRequests.parseHeader(input, ReadHeader.parser());
     boolean version2 = header.getProtocolVersion() == 2;
-    PacketOutput output = new PacketOutput(response);
+    PacketOutput output = new PacketOutput(response, requestMemory);
     RefAdvertiser advertiser = new RefAdvertiser(state, reader::peelTags, output);
     switch (header.getOperation()) {
       case ADVERTISE_RECEIVE_PACK, ADVERTISE_UPLOAD_PACK -> writeAdvertisement(header, advertiser);
@@ -86,7 +86,7 @@ public final class UploadPackService {
         return Optional.empty();
       }
       ByteString.Output response = ByteString.newOutput(0);
-      PacketOutput output = new PacketOutput(response);
+      PacketOutput output = new PacketOutput(response, null);
       writeAdvertisement(header, new RefAdvertiser(state, FAILING_PEELER, output));
       output.drainBuffer();
       return Optional.of(response.toByteString());
@@ -134,6 +134,6 @@ public final class UploadPackService {
   }
 
   private FetchRound createRound(FetchRequest request, PacketOutput output) {
-    return new FetchRound(request, state, reader, output, peers);
+    return new FetchRound(request, state, reader, output, peers, requestMemory);
   }
 }

@@ -9,17 +9,18 @@ import org.jspecify.annotations.Nullable;
  * always keeps the newest object.
  */
 final class ObjectCache<K> {
-  private static final long INITIAL_CAPACITY_BYTES = 1 << 20;
+
   private static final long MAX_CAPACITY_BYTES = 32 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 128;
 
   private final LinkedHashMap<K, GitObject> objects = new LinkedHashMap<>(16, 0.75f, true);
   private final WorkingMemory memory;
-  private long capacityBytes = INITIAL_CAPACITY_BYTES;
+  private long capacityBytes;
   private long sizeBytes;
 
   ObjectCache(WorkingMemory memory) {
     this.memory = memory;
+    capacityBytes = memory.getGranuleBytes();
   }
 
   @Nullable GitObject get(K key) {
@@ -44,7 +45,7 @@ final class ObjectCache<K> {
   void clear() {
     objects.clear();
     sizeBytes = 0;
-    capacityBytes = INITIAL_CAPACITY_BYTES;
+    capacityBytes = memory.getGranuleBytes();
   }
 
   private static long getWeight(GitObject object) {

@@ -108,15 +108,17 @@ public final class ObjectReader implements AutoCloseable {
   /** The caller has dropped everything that it reserved memory for. */
   public void releaseMemory() {
     cache.clear();
+    indexCursor.releaseBuffers();
+    dataCursor.releaseBuffers();
     largestObjectBytes = 0;
     memory.close();
   }
 
   /** Releases the working memory. What is decoded later may be held for a slow client. */
   public void beginResponse() {
-    releaseMemory();
     setProgressListener(ProgressListener.NONE);
     memory.switchAccount(memory.getAccount().withPool(MemoryPool.RESPONSE_OBJECTS));
+    releaseMemory();
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.mover.git.pack;
 
 import dev.mover.runtime.memory.MemoryAccount;
+import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.runtime.memory.MemoryUnavailableException;
 import dev.mover.runtime.time.Deadline;
@@ -13,10 +14,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The reservation of one operation, whose need becomes known only as it runs. Growth never waits:
  * it throws {@link ShortageException}, and the operation drops its data, waits for the whole amount
- * and starts again. An operation below 1 MiB does not use the budget. For one thread.
+ * and starts again. An operation below {@link #getGranuleBytes} does not use the budget. For one
+ * thread.
  */
 public final class WorkingMemory implements AutoCloseable {
-  private static final long GRANULE_BYTES = 1 << 20;
+  private static final long WORK_GRANULE_BYTES = 1 << 20;
+  private static final long CLIENT_GRANULE_BYTES = 16 << 10;
   private static final long MAX_PREPAID_BYTES = 32 << 20;
   private static final int OPTIONAL_POOL_PERCENT = 50;
 
@@ -61,14 +64,22 @@ public final class WorkingMemory implements AutoCloseable {
   }
 
   /**
+   * Returns the unit of reservations, and so the most that an operation holds outside the budget.
+   * Outside the work pool, thousands of clients can each keep that for as long as they like.
+   */
+  public long getGranuleBytes() {
+    return account.pool() == MemoryPool.WORK ? WORK_GRANULE_BYTES : CLIENT_GRANULE_BYTES;
+  }
+
+  /**
    * Adds to the operation's need.
    *
    * @throws InvalidRequestException if the total can never fit
    */
   public void reserveBytes(long byteCount) throws IOException {
     requiredBytes += byteCount;
-    if (requiredBytes >= grantedBytes + GRANULE_BYTES) {
-      long newBytes = requiredBytes - requiredBytes % GRANULE_BYTES;
+    if (requiredBytes >= grantedBytes + getGranuleBytes()) {
+      long newBytes = requiredBytes - requiredBytes % getGranuleBytes();
       checkFits(newBytes);
       long obtainableBytes =
           Math.min(
@@ -82,7 +93,7 @@ public final class WorkingMemory implements AutoCloseable {
     long newBytes =
         Math.min(
             requiredBytes + byteCount, account.getMaxReservationBytes() / MAX_ESTIMATE_DIVISOR);
-    if (newBytes >= grantedBytes + GRANULE_BYTES) {
+    if (newBytes >= grantedBytes + getGranuleBytes()) {
       grow(newBytes, newBytes);
     }
   }

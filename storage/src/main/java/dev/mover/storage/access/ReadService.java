@@ -12,7 +12,12 @@ import dev.mover.rpc.RpcException;
 import dev.mover.rpc.server.RpcExchange;
 import dev.mover.runtime.BulkOutputStream;
 import dev.mover.runtime.failure.Failpoints;
+import dev.mover.runtime.memory.MemoryAccount;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.runtime.time.Conditions;
+import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.ReadReplicaRequest;
 import dev.mover.storage.replica.Replica;
@@ -38,6 +43,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class ReadService {
   /** A larger request is not held in memory for the other members. */
   private static final int MAX_FORWARDED_REQUEST_BYTES = 16 << 20;
+
+  private static final int REQUEST_PART_BYTES = 16 << 10;
+
+  /** Above the 5 minutes for which a gateway waits for a client that does not read. */
+  private static final Duration INACTIVITY_TIMEOUT = Duration.ofMinutes(6);
 
   private static final Duration PEER_CATCH_UP_TIMEOUT = Duration.ofSeconds(2);
 
@@ -143,14 +153,37 @@ public final class ReadService {
     OutputStream body = new ResponseBody<>(response, exchange);
     PeerReads peers = PeerReads.create(group, replica.getId(), response.getRecord().getVersion());
     if (replica.getFault().isPresent()) {
-      ByteString prefix =
-          ByteString.readFrom(ByteStreams.limit(request, MAX_FORWARDED_REQUEST_BYTES));
-      if (prefix.size() < MAX_FORWARDED_REQUEST_BYTES && peers.tryRead(prefix, body)) {
-        return;
+      MemoryAccount account =
+          MemoryBudget.PROCESS.getAccount(
+              MemoryPool.FETCH_REQUESTS, replica.getId().getResourceId());
+      try (MemoryReservation reservation = account.reserve(0, Deadline.NONE)) {
+        ByteString prefix = readPrefix(request, reservation);
+        if (prefix.size() == MAX_FORWARDED_REQUEST_BYTES || !peers.tryRead(prefix, body)) {
+          replica
+              .getReader()
+              .serveRead(new SequenceInputStream(prefix.newInput(), request), body, peers);
+        }
       }
-      request = new SequenceInputStream(prefix.newInput(), request);
+    } else {
+      replica.getReader().serveRead(request, body, peers);
     }
-    replica.getReader().serveRead(request, body, peers);
+  }
+
+  /** Reads up to {@link #MAX_FORWARDED_REQUEST_BYTES}, and reserves all but the first part. */
+  static ByteString readPrefix(InputStream request, MemoryReservation reservation)
+      throws IOException {
+    ByteString prefix = ByteString.EMPTY;
+    while (prefix.size() < MAX_FORWARDED_REQUEST_BYTES) {
+      ByteString part = ByteString.readFrom(ByteStreams.limit(request, REQUEST_PART_BYTES));
+      if (part.isEmpty()) {
+        break;
+      }
+      if (!reservation.tryResize(prefix.size())) {
+        throw new RetryableException("the storage node's memory is in use by other requests");
+      }
+      prefix = prefix.concat(part);
+    }
+    return prefix;
   }
 
   /** Sends the response with the first byte of its body, so that a read can still be refused. */
@@ -163,6 +196,7 @@ public final class ReadService {
       this.response = response;
       this.exchange = exchange;
       this.body = exchange.getResponseBody();
+      exchange.setInactivityTimeout(INACTIVITY_TIMEOUT);
     }
 
     @Override

@@ -53,6 +53,15 @@ public final class ByteCursor {
     index = 0;
   }
 
+  /** Drops the buffers and keeps the position. */
+  public void releaseBuffers() {
+    windowStart = getPosition();
+    index = 0;
+    limit = 0;
+    window = EMPTY;
+    readAheadBuffer = EMPTY;
+  }
+
   public long getPosition() {
     return windowStart + index;
   }

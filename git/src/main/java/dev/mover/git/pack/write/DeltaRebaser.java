@@ -44,7 +44,9 @@ final class DeltaRebaser {
   /**
    * A direct-mapped cache from an omitted entry to its latest written descendant. A slot has 27
    * bits of the entry's hash, 5 bits that count the replacements, which limits the depth of the new
-   * chain, and 1 plus the descendant's index. A collision only costs compression.
+   * chain, and 1 plus the descendant's index. A slot is only a hint: any written entry is a valid
+   * base, so a collision costs only compression. Nothing in it depends on the process, so members
+   * with equal packs write equal bytes.
    */
   private long @Nullable [] descendants;
 
@@ -97,11 +99,13 @@ final class DeltaRebaser {
       if (writtenIndex >= 0) {
         return writtenIndex;
       }
-      long hash = ((pack.getData().getId() * HASH_MULTIPLIER + offset) * HASH_MULTIPLIER) >>> 32;
+      long hash = ((plan.getPackIndex(index) * HASH_MULTIPLIER + offset) * HASH_MULTIPLIER) >>> 32;
       int slot = (int) ((hash * descendants.length) >>> 32);
       long previous = descendants[slot];
       long lastTag = hash | MAX_REPLACEMENT_COUNT;
-      if (((previous >>> 32) | MAX_REPLACEMENT_COUNT) == lastTag) {
+      // This walk has stored its own entry, which is not written yet, in the slots of earlier
+      // steps.
+      if (((previous >>> 32) | MAX_REPLACEMENT_COUNT) == lastTag && (int) previous - 1 != index) {
         if (previous >>> 32 != lastTag) {
           descendants[slot] = (((previous >>> 32) + 1) << 32) | (index + 1);
         }

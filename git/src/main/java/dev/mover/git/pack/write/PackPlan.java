@@ -106,7 +106,11 @@ public final class PackPlan {
   }
 
   Pack getPack(int index) {
-    return packs.get((int) (runKeys[findRun(index)] >>> Integer.SIZE));
+    return packs.get(getPackIndex(index));
+  }
+
+  int getPackIndex(int index) {
+    return (int) (runKeys[findRun(index)] >>> Integer.SIZE);
   }
 
   int getRank(int index) {

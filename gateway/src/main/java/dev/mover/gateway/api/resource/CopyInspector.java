@@ -31,11 +31,16 @@ final class CopyInspector {
     this.namespaces = namespaces;
   }
 
-  /** Leaves out deleted copies. A copy whose namespace does not answer has state UNKNOWN. */
+  /**
+   * Leaves out deleted copies. A copy whose namespace does not answer has state UNKNOWN. Later
+   * epochs are read first: a source is sealed before its successor is activated, so at most one
+   * copy shows as current.
+   */
   ResourceView describeResource(ResourceRecord resource, boolean includeReplicas) {
     List<CopyView> copies = new ArrayList<>();
     boolean closed = resource.getClosed();
-    for (CopyLocation location : resource.getCopiesList()) {
+    boolean isClosedKnown = false;
+    for (CopyLocation location : resource.getCopiesList().reversed()) {
       Route route = location.getRoute();
       InspectResponse response;
       try {
@@ -45,7 +50,11 @@ final class CopyInspector {
         continue;
       }
       CopyRecord copy = response.getRecord();
-      if (Copies.isCurrent(copy)) {
+      // Between Seal and Activate no copy is current, and the sealed one has the latest attributes.
+      if (!isClosedKnown
+          && (Copies.isCurrent(copy)
+              || (copy.getState() == CopyState.SEALED && route.equals(resource.getRoute())))) {
+        isClosedKnown = true;
         closed = copy.getAttributes().getClosed();
       }
       if (hasFiles(copy)) {
@@ -60,7 +69,7 @@ final class CopyInspector {
                 replicas));
       }
     }
-    return ResourceView.from(resource, closed, copies);
+    return ResourceView.from(resource, closed, copies.reversed());
   }
 
   private InspectResponse inspectCopy(

@@ -27,7 +27,12 @@ public final class CreateRoutes {
   private static final int MAX_BULK_COUNT = 10_000;
   private static final List<String> ITEM_FIELDS = List.of("kind", "name", "sizeBytes", "namespace");
 
-  record BulkItemView(String name, @Nullable ResourceView resource, @Nullable String error) {}
+  /** {@code errorCode} is that of a single create, so UNAVAILABLE leaves the outcome unknown. */
+  record BulkItemView(
+      String name,
+      @Nullable ResourceView resource,
+      @Nullable String error,
+      HttpError.@Nullable Code errorCode) {}
 
   private final ResourceCreator creator;
 
@@ -77,9 +82,9 @@ public final class CreateRoutes {
   private static BulkItemView describeCreation(ResourceCreator.Creation creation) {
     try {
       return new BulkItemView(
-          creation.getName(), ResourceView.from(creation.getResourceOrThrow()), null);
+          creation.getName(), ResourceView.from(creation.getResourceOrThrow()), null, null);
     } catch (HttpError e) {
-      return new BulkItemView(creation.getName(), null, e.getMessage());
+      return new BulkItemView(creation.getName(), null, e.getMessage(), e.getCode());
     }
   }
 

@@ -144,7 +144,8 @@ public final class ResourceCreator {
           namespace,
           _ ->
               HttpError.unavailable(
-                  "namespace " + namespace + " is unavailable: " + e.getMessage()));
+                  "namespace %s is unavailable (%s), so the outcome is unknown: the resource may still be created"
+                      .formatted(namespace, e.getMessage())));
     }
   }
 }

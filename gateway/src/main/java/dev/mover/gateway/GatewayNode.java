@@ -205,7 +205,8 @@ public final class GatewayNode implements Closeable {
             settings.get(Settings.GATEWAY_MAX_SPOOL_SIZE));
     PushHandler pushes =
         components.register(
-            new PushHandler(router, spools, settings.get(Settings.GATEWAY_MAX_PUSH_SIZE)));
+            new PushHandler(
+                router, authorizer, spools, settings.get(Settings.GATEWAY_MAX_PUSH_SIZE)));
     return new GitService(
         authenticator,
         authorizer,

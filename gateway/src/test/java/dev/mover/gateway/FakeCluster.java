@@ -9,6 +9,7 @@ import dev.mover.protocol.ResourceRoute;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.Route;
 import dev.mover.rpc.ClusterSecret;
+import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.GroupClient;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.service.NamespaceLocator;
@@ -33,6 +34,7 @@ final class FakeCluster implements Catalog, RouteTable, NamespaceLocator, AutoCl
   final Map<String, ResourceRoute> resourcesById = new ConcurrentHashMap<>();
   final Set<String> lostNamespaces = ConcurrentHashMap.newKeySet();
   volatile boolean loaded = true;
+  volatile boolean reachesDirectory = true;
 
   /** Applies the directory's changes that the cache lacks. */
   volatile Runnable refreshAction = () -> {};
@@ -94,7 +96,10 @@ final class FakeCluster implements Catalog, RouteTable, NamespaceLocator, AutoCl
   }
 
   @Override
-  public Optional<ResourceRoute> refreshByName(String name) {
+  public Optional<ResourceRoute> refreshByName(String name) throws RpcException {
+    if (!reachesDirectory) {
+      throw new RpcException(RpcException.Status.UNREACHABLE, "scripted failure");
+    }
     refreshAction.run();
     return findByName(name);
   }

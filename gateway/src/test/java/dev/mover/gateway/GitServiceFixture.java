@@ -72,7 +72,8 @@ abstract class GitServiceFixture {
             new Authorizer(cluster),
             router,
             spools,
-            closer.register(new PushHandler(router, spools, MAX_PUSH_BYTES)),
+            closer.register(
+                new PushHandler(router, new Authorizer(cluster), spools, MAX_PUSH_BYTES)),
             maxRequestCount);
     port =
         closer

@@ -4,6 +4,7 @@ import static dev.mover.gateway.FakeCluster.NAME;
 import static dev.mover.gateway.FakeCluster.RESOURCE_ID;
 import static dev.mover.gateway.ScriptedNamespace.replyWith;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.MoreCollectors;
@@ -42,6 +43,35 @@ class ReusedNameTest extends GitServiceFixture {
   void attachExportsTheCurrentOwner(String path, ResourceKind formerKind) throws IOException {
     cluster.addResource(RESOURCE_ID, NAME, formerKind);
     reassignName(ResourceKind.VOLUME);
+
+    assertThat(attachVolume(path)).isEqualTo(NEW_ID);
+  }
+
+  @Test
+  void readOnlyAttachWithoutTheDirectoryNeedsAVolumeThatServes() throws IOException {
+    cluster.addResource(RESOURCE_ID, NAME, ResourceKind.VOLUME);
+    cluster.reachesDirectory = false;
+    assertThat(attachVolume("/volumes/attach-read-only")).isEqualTo(RESOURCE_ID);
+
+    reassignName(ResourceKind.VOLUME);
+
+    assertThatThrownBy(() -> attachVolume("/volumes/attach-read-only"))
+        .hasMessageContaining("please retry");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200,true", "200,false", "200000,true", "200000,false"})
+  void pushAfterAnotherGatewaysAdvertisementIsRetryable(int sizeBytes, boolean reachesDirectory)
+      throws Exception {
+    reassignName(ResourceKind.REPOSITORY);
+    cluster.reachesDirectory = reachesDirectory;
+
+    assertThat(sendRequest(createPush(createPushBody(sizeBytes))).body())
+        .contains("ng refs/heads/main", "please retry");
+  }
+
+  /** Returns the id of the exported volume. */
+  private String attachVolume(String path) throws IOException {
     ApiRoute route =
         new ResourceWriteRoutes(
                 null,
@@ -69,7 +99,7 @@ class ReusedNameTest extends GitServiceFixture {
                     MemoryBudget.PROCESS.getAccount(MemoryPool.RESPONSES)));
 
     String exportName = json.valueToTree(export).get("exportName").asText();
-    assertThat(tokens.decodeExportName(exportName).orElseThrow().resourceId()).isEqualTo(NEW_ID);
+    return tokens.decodeExportName(exportName).orElseThrow().resourceId();
   }
 
   @Test

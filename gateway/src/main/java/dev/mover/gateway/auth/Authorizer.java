@@ -78,6 +78,29 @@ public final class Authorizer {
         .isPresent();
   }
 
+  /**
+   * Returns {@code refusal}, or a retryable one unless the directory confirms that it comes from
+   * the current owner of the name of {@code cached}. Blocks if {@link #mayHaveStaleName}.
+   */
+  public AccessException confirmRefusal(
+      Claims claims, ResourceRoute cached, AccessException refusal) {
+    if (!mayHaveStaleName(claims, refusal)) {
+      return refusal;
+    }
+    try {
+      return isNameReassigned(cached)
+          ? new AccessException(
+              FailureReason.UNAVAILABLE,
+              "another resource has taken the name " + cached.getName() + "; please retry")
+          : refusal;
+    } catch (IOException e) {
+      return new AccessException(
+          FailureReason.UNAVAILABLE,
+          "the last known owner of the name %s is deleted, closed or renamed, and the directory is unavailable; please retry"
+              .formatted(cached.getName()));
+    }
+  }
+
   private Optional<ResourceRoute> findCovered(Claims claims, String name) throws IOException {
     if (!claims.coversAllResources()) {
       Optional<ResourceRoute> cached = catalog.findById(claims.resourceId());

@@ -105,7 +105,7 @@ public final class GitService implements HttpService {
                     repository,
                     prepareAdvertisement(exchange, request.service()));
             case UPLOAD_PACK -> serveFetchAsync(exchange, repository);
-            case RECEIVE_PACK -> pushes.servePushAsync(exchange, repository);
+            case RECEIVE_PACK -> pushes.servePushAsync(exchange, repository, request.claims());
             case IMPORT_RECORD, IMPORT -> HttpService.declineAsync();
           };
     } catch (RuntimeException e) {
@@ -160,7 +160,7 @@ public final class GitService implements HttpService {
     return authorizer.resolveName(request.claims(), ResourceKind.REPOSITORY, request.path().name());
   }
 
-  /** A push reports its refusal for each ref, and the client's retry starts with a read. */
+  /** A push reports its refusal for each ref, so {@link PushHandler} checks the name. */
   private static boolean mayHaveStaleName(GitRequest request, AccessException refusal) {
     return request.path().endpoint() != GitPath.Endpoint.RECEIVE_PACK
         && Authorizer.mayHaveStaleName(request.claims(), refusal);

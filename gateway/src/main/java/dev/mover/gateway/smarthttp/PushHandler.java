@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.common.io.ByteStreams;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
+import dev.mover.gateway.auth.Authorizer;
 import dev.mover.gateway.auth.Claims;
 import dev.mover.gateway.http.Exchange;
 import dev.mover.gateway.http.HttpError;
@@ -55,11 +56,13 @@ public final class PushHandler implements Closeable {
   }
 
   private final Router router;
+  private final Authorizer authorizer;
   private final SpoolFactory spools;
   private final long maxPushBytes;
   private final PushKeepalives keepalives = new PushKeepalives(KEEPALIVE_INTERVAL);
 
-  public PushHandler(Router router, SpoolFactory spools, long maxPushBytes) {
+  public PushHandler(Router router, Authorizer authorizer, SpoolFactory spools, long maxPushBytes) {
+    this.authorizer = authorizer;
     this.router = router;
     this.spools = spools;
     this.maxPushBytes = maxPushBytes;
@@ -73,7 +76,7 @@ public final class PushHandler implements Closeable {
       if (refusal.isPresent()) {
         reportRefusal(spool, refusal.get(), report);
       } else {
-        forwardSpooledPush(exchange, repository, spool, report);
+        forwardSpooledPush(exchange, repository, claims, spool, report);
       }
     }
     report.finishResponse();
@@ -81,7 +84,7 @@ public final class PushHandler implements Closeable {
 
   /** Serves a push that fits in a multiplexed call; see {@link HttpService#serveAsync}. */
   CompletableFuture<Optional<ByteString>> servePushAsync(
-      Exchange exchange, ResourceRoute repository) {
+      Exchange exchange, ResourceRoute repository, Claims claims) {
     long sizeBytes = exchange.getRequestBodyLength();
 
     if (sizeBytes < 0 || sizeBytes > MAX_MULTIPLEXED_PUSH_BYTES) {
@@ -94,7 +97,7 @@ public final class PushHandler implements Closeable {
     exchange.setContentType(RESULT_TYPE);
     return exchange
         .bufferRequestBody()
-        .thenCompose(body -> forwardBufferedPush(exchange, repository, body))
+        .thenCompose(body -> forwardBufferedPush(exchange, repository, claims, body))
         .whenComplete((_, _) -> memory.close())
         .thenApply(Optional::of);
   }
@@ -140,7 +143,7 @@ public final class PushHandler implements Closeable {
   }
 
   private void forwardSpooledPush(
-      Exchange exchange, ResourceRoute repository, Spool spool, OutputStream report)
+      Exchange exchange, ResourceRoute repository, Claims claims, Spool spool, OutputStream report)
       throws IOException {
     Duration allowance = computeTransferAllowance(spool.getSizeBytes());
     PushWriter writer =
@@ -148,7 +151,13 @@ public final class PushHandler implements Closeable {
             CompletableFuture.completedFuture(
                 router.writeWithAllowance(repository, GitRequests.encodePush(spool), allowance));
     try {
-      forwardPush(exchange, repository, PushRequest.parse(spool::openForParsing), writer, report)
+      forwardPush(
+              exchange,
+              repository,
+              claims,
+              PushRequest.parse(spool::openForParsing),
+              writer,
+              report)
           .join();
     } catch (CompletionException e) {
       Throwables.throwIfInstanceOf(unwrapFailure(e), IOException.class);
@@ -157,11 +166,12 @@ public final class PushHandler implements Closeable {
   }
 
   private CompletableFuture<ByteString> forwardBufferedPush(
-      Exchange exchange, ResourceRoute repository, ByteString body) {
+      Exchange exchange, ResourceRoute repository, Claims claims, ByteString body) {
     PushWriter writer = () -> router.writeAsync(repository, GitRequests.encodeBufferedPush(body));
     ByteString.Output report = ByteString.newOutput();
     try {
-      return forwardPush(exchange, repository, PushRequest.parse(body::newInput), writer, report)
+      return forwardPush(
+              exchange, repository, claims, PushRequest.parse(body::newInput), writer, report)
           .thenApply(_ -> report.toByteString());
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
@@ -172,6 +182,7 @@ public final class PushHandler implements Closeable {
   private CompletableFuture<?> forwardPush(
       Exchange exchange,
       ResourceRoute repository,
+      Claims claims,
       PushRequest request,
       PushWriter writer,
       OutputStream report) {
@@ -186,22 +197,37 @@ public final class PushHandler implements Closeable {
     } catch (IOException | RuntimeException e) {
       write = CompletableFuture.failedFuture(e);
     }
-    return write.handleAsync(
-        (outcome, failure) -> {
-          try {
-            if (failure == null) {
-              reportOutcome(request, outcome, report);
-            } else if (unwrapFailure(failure) instanceof AccessException refusal) {
-              reportFailure(exchange, repository.getId(), request, refusal, report);
-            } else {
-              throw new CompletionException(unwrapFailure(failure));
-            }
-          } catch (IOException e) {
-            throw new CompletionException(e);
-          }
-          return report;
-        },
-        registration::closeAndRun);
+    return write
+        .exceptionallyCompose(failure -> confirmFailure(repository, claims, failure))
+        .handleAsync(
+            (outcome, failure) -> {
+              try {
+                if (failure == null) {
+                  reportOutcome(request, outcome, report);
+                } else if (unwrapFailure(failure) instanceof AccessException refusal) {
+                  reportFailure(exchange, repository.getId(), request, refusal, report);
+                } else {
+                  throw new CompletionException(unwrapFailure(failure));
+                }
+              } catch (IOException e) {
+                throw new CompletionException(e);
+              }
+              return report;
+            },
+            registration::closeAndRun);
+  }
+
+  /** Asks the directory, on another thread, if a former owner of the name may have refused. */
+  private CompletableFuture<ByteString> confirmFailure(
+      ResourceRoute repository, Claims claims, Throwable failure) {
+    if (!(unwrapFailure(failure) instanceof AccessException refusal)
+        || !Authorizer.mayHaveStaleName(claims, refusal)) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return CompletableFuture.supplyAsync(
+            () -> authorizer.confirmRefusal(claims, repository, refusal),
+            Thread::startVirtualThread)
+        .thenCompose(CompletableFuture::failedFuture);
   }
 
   private static Throwable unwrapFailure(Throwable failure) {

@@ -22,6 +22,7 @@ import dev.mover.protocol.namespace.Admission;
 import dev.mover.protocol.routing.FailureReason;
 import dev.mover.rpc.RpcException;
 import dev.mover.storage.spi.AccessException;
+import dev.mover.volume.BlockRead;
 import java.io.IOException;
 import java.util.List;
 
@@ -207,7 +208,12 @@ public final class ResourceWriteRoutes {
         volume = resolveName(request, ResourceKind.VOLUME);
       }
     } catch (RpcException _) {
-      // Gateways serve without the directory. Every read of a former owner's export fails.
+      // Gateways serve without the directory. A volume that answers a read still owns its name.
+      try {
+        var _ = router.readAttributes(volume, new BlockRead(BlockRead.Type.EXTENTS, 0, 1)::writeTo);
+      } catch (AccessException e) {
+        throw authorizer.confirmRefusal(request.claims(), volume, e);
+      }
     }
     return createExport(request, volume.getId(), Scope.READ, 0);
   }

@@ -82,11 +82,14 @@ final class BackupReplicator {
             .filter(
                 namespace -> findStatus(namespace).filter(status -> isUpgraded(status)).isPresent())
             .toList();
-    // Only a namespace of feature level 2 has an incarnation id.
+    // One upgraded member gives a namespace its incarnation id; only the leader tells its level.
     boolean needsBackup =
         !upgraded.isEmpty()
             || namespaces.stream()
-                .anyMatch(namespace -> !namespace.getRecord().getIncarnationId().isEmpty());
+                .anyMatch(
+                    namespace ->
+                        !namespace.getRecord().getIncarnationId().isEmpty()
+                            && findStatus(namespace).isEmpty());
     if (callEach(upgraded, namespace -> namespace.storeRevocations(tokenIds)) == 0 && needsBackup) {
       throw new RpcException(
           RpcException.Status.UNAVAILABLE,

@@ -20,6 +20,7 @@ import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.directory.DirectoryCommands;
 import dev.mover.protocol.directory.DirectoryStateMachine;
 import dev.mover.protocol.directory.Moves;
+import dev.mover.protocol.directory.Namespaces;
 import dev.mover.protocol.directory.ResourceNames;
 import dev.mover.protocol.directory.Resources;
 import dev.mover.protocol.plan.RebuildPlanner;
@@ -54,6 +55,12 @@ final class DirectoryRebuild {
   private static final int MAX_BATCH_BYTES = 1 << 20;
   private static final int NAMESPACE_CONCURRENCY = 16;
   private static final int PROGRESS_INTERVAL = 100_000;
+
+  /**
+   * Only a lost namespace knows a resource's latest epochs, and gateways still cache them. Each
+   * move of the resource takes one.
+   */
+  private static final long LOST_EPOCH_MARGIN = 1_000_000;
 
   private final LocalDirectory directory;
   private final RebuildRequest request;
@@ -91,7 +98,7 @@ final class DirectoryRebuild {
         directory.executeAll(ids.stream().map(BackupReplicator::createRevocation).toList());
       }
     }
-    restoreResources();
+    restoreResources(configuration.getNamespacesList());
     if (!request.getDryRun()) {
       FinishRebuild.Builder finish =
           FinishRebuild.newBuilder().addAllDrains(configuration.getDrainsList());
@@ -141,7 +148,7 @@ final class DirectoryRebuild {
   }
 
   /** A resource that cannot serve goes last, since a later one may have taken its name. */
-  private void restoreResources() throws IOException {
+  private void restoreResources(List<NamespaceRecord> records) throws IOException {
     List<RestoreResource> deferred = new ArrayList<>();
     CopyScanner scanner = new CopyScanner(namespaces.values());
     for (Optional<RebuildPlanner> next = scanner.readResource();
@@ -149,6 +156,9 @@ final class DirectoryRebuild {
         next = scanner.readResource()) {
       RebuildPlanner planner = next.get();
       completeRecords(planner);
+      if (planner.resolveErasedRoute(records)) {
+        completeRecords(planner);
+      }
       RestoreResource restore = planner.createCommand().orElse(null);
       if (restore == null) {
         continue;
@@ -197,9 +207,16 @@ final class DirectoryRebuild {
   private void flushBatch() throws IOException {
     List<ResourceRecord> resources = batch.stream().map(RestoreResource::getResource).toList();
     if (!request.getDryRun()) {
+      boolean writesSubstitutes =
+          directory.log().getStatus().featureLevel() >= FeatureLevel.RELEASE_0_3;
       List<DirectoryCommand> commands =
           batch.stream()
-              .map(restore -> createCommand().setRestoreResource(restore).build())
+              .map(
+                  restore ->
+                      createCommand()
+                          .setRestoreResource(
+                              restore.toBuilder().setWritesSubstitute(writesSubstitutes))
+                          .build())
               .toList();
       resources =
           directory.executeAll(commands).stream().map(DirectoryResult::getResource).toList();
@@ -241,8 +258,12 @@ final class DirectoryRebuild {
   }
 
   private void describeSurvey(BackupSurvey survey) throws IOException {
+    boolean hasLoss =
+        survey.getConfiguration().getNamespacesList().stream().anyMatch(Namespaces::isBeingSettled);
     report
-        .setEpochFloor(survey.computeEpochFloor(directory.readConfiguration().getDirectoryId()))
+        .setEpochFloor(
+            survey.computeEpochFloor(directory.readConfiguration().getDirectoryId())
+                + (hasLoss ? LOST_EPOCH_MARGIN : 0))
         .setRevocationCount(survey.getRevokedTokenIds().size());
     for (NamespaceRecord namespace : survey.getConfiguration().getNamespacesList()) {
       if (LocalDirectory.isInUse(namespace)) {

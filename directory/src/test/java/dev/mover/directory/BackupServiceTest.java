@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.mover.protocol.BackupReport;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.RebuildReport;
 import dev.mover.protocol.RebuildRequest;
 import dev.mover.protocol.ResourceKind;
+import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.TokenRevocation;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.RandomIds;
@@ -106,6 +108,32 @@ final class BackupServiceTest {
     NamespaceRecord lost = client.getClusterView().getNamespaces(1).getRecord();
     assertThat(lost.getCondition()).isEqualTo(NamespaceRecord.Condition.DECLARED_LOST);
     assertThat(lost.getFencedIncarnationIdsList()).containsExactly("incarnation-ns-1");
+    assertThat(
+            client
+                .query(
+                    DirectoryQuery.newBuilder()
+                        .setResourceSubset(DirectoryQuery.Subset.RENAMING)
+                        .build())
+                .getResourcesList())
+        .as("the copy that records a taken name is to be renamed")
+        .extracting(ResourceRecord::getPendingName)
+        .containsExactly("recovered/" + ids.get(1));
+    assertThat(report.getEpochFloor())
+        .as("above the epochs that only the lost namespace knew")
+        .isGreaterThan(100_000);
+  }
+
+  @Test
+  void revocationSucceedsWhileNoNamespaceIsCompletelyUpgraded() throws IOException {
+    for (SyntheticNamespace namespace : namespaces) {
+      namespace.featureLevel = FeatureLevel.BASELINE;
+    }
+    waitUntil(
+        () ->
+            describeBackups().getNamespacesList().stream()
+                .allMatch(entry -> entry.getStatus().getFeatureLevel() == FeatureLevel.BASELINE));
+
+    assertThat(client.execute(BackupReplicator.createRevocation("a")).getRejection()).isEmpty();
   }
 
   @Test
@@ -172,10 +200,14 @@ final class BackupServiceTest {
   }
 
   private boolean isBackupComplete() {
+    BackupReport report = describeBackups();
+    return report.getNamespacesCount() == NAMESPACE_COUNT
+        && report.getNamespacesList().stream().allMatch(BackupReport.Namespace::getCurrent);
+  }
+
+  private BackupReport describeBackups() {
     try {
-      BackupReport report = client.describeBackups();
-      return report.getNamespacesCount() == NAMESPACE_COUNT
-          && report.getNamespacesList().stream().allMatch(BackupReport.Namespace::getCurrent);
+      return client.describeBackups();
     } catch (RpcException e) {
       throw new AssertionError(e);
     }

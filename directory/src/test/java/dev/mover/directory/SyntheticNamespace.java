@@ -30,6 +30,7 @@ final class SyntheticNamespace implements Closeable {
   private final NamespaceStateMachine state = new NamespaceStateMachine();
   private final RpcServer server;
   private final PeriodicTask reporter;
+  volatile int featureLevel = FeatureLevel.CURRENT;
 
   SyntheticNamespace(String name, DirectoryCluster cluster) throws IOException {
     this.name = name;
@@ -111,7 +112,7 @@ final class SyntheticNamespace implements Closeable {
         .setIncarnationId("incarnation-" + name)
         .setEstablished(!directoryId.isEmpty())
         .setDirectoryId(directoryId)
-        .setBackup(state.describeBackup(FeatureLevel.CURRENT))
+        .setBackup(state.describeBackup(featureLevel))
         .build();
   }
 }

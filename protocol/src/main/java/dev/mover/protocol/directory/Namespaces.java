@@ -14,6 +14,12 @@ public final class Namespaces {
         || namespace.getCondition() == Condition.DECLARED_LOST;
   }
 
+  /** Returns whether the namespace is declared lost, and resources may still be routed to it. */
+  public static boolean isBeingSettled(NamespaceRecord namespace) {
+    return namespace.getCondition() == Condition.DECLARED_LOST
+        && namespace.getState() != NamespaceRecord.State.REMOVED;
+  }
+
   /** Returns whether the namespace holds no resource, and none can arrive. */
   public static boolean isVacated(NamespaceRecord namespace) {
     return namespace.getState() == NamespaceRecord.State.CLOSED

@@ -100,7 +100,15 @@ final class RebuildTransitions {
           namespace);
     }
     if (resource.getName().isEmpty() || tables.findResourceByName(resource.getName()).isPresent()) {
+      boolean isTaken = !resource.getName().isEmpty();
       resource.setName(ResourceNames.createSubstitute(resource.getId()));
+      if (isTaken
+          && restore.getWritesSubstitute()
+          && resource.getState() == ResourceRecord.State.LIVE) {
+        resource =
+            RenameTransitions.setPendingName(
+                resource.build(), resource.getName(), tables.getEpochFloor());
+      }
     }
     if (resource.getState() == ResourceRecord.State.PURGED) {
       // Gateways that have missed the purge drop the route.

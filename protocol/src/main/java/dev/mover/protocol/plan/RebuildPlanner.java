@@ -8,8 +8,10 @@ import dev.mover.protocol.CopyState;
 import dev.mover.protocol.DirectoryCommand.RestoreResource;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.Route;
+import dev.mover.protocol.directory.Namespaces;
 import dev.mover.protocol.namespace.Copies;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -94,6 +96,56 @@ public final class RebuildPlanner {
   /** Returns whether the route leads to a copy that no namespace has a record of. */
   public boolean isUnavailable() {
     return getRecord(findRoute()).getState() == CopyState.ABSENT;
+  }
+
+  /**
+   * Call after the last step. If the route ends in an incarnation that was removed, supplies the
+   * tombstone that was erased with it and returns true; further steps may follow.
+   *
+   * <p>That incarnation held no copy, so the resource was purged or had moved on. If a namespace is
+   * lost, it may have moved there, and is routed there so that its old copies are recovered.
+   */
+  public boolean resolveErasedRoute(List<NamespaceRecord> namespaces) {
+    Route route = findRoute();
+    if (!isUnavailable()
+        || namespaces.stream()
+            .noneMatch(
+                namespace ->
+                    namespace.getName().equals(route.getNamespace()) && wasEmptied(namespace))) {
+      return false;
+    }
+    CopyRecord.Builder tombstone =
+        CopyRecord.newBuilder()
+            .setId(Copies.createId(resourceId, route.getEpoch()))
+            .setState(CopyState.DELETED);
+    namespaces.stream()
+        .filter(Namespaces::isBeingSettled)
+        .findFirst()
+        .ifPresentOrElse(
+            lost ->
+                tombstone
+                    .getSuccessorBuilder()
+                    .setNamespace(lost.getName())
+                    .setEpoch(route.getEpoch() + 1),
+            () -> tombstone.setPurged(true));
+    records.put(route, tombstone.build());
+    return true;
+  }
+
+  /**
+   * Under a reused name, the current incarnation may instead have lost the record with its
+   * majority. That counts only if the sweep would delete no copy of a purged resource.
+   */
+  private boolean wasEmptied(NamespaceRecord namespace) {
+    if (namespace.getState() == NamespaceRecord.State.REMOVED
+        || namespace.getCondition() == NamespaceRecord.Condition.REMOVING) {
+      return true;
+    }
+    return !Namespaces.isFenced(namespace)
+        && namespace.getFencedIncarnationIdsCount() > 0
+        && existingRoutes.stream()
+            .map(route -> getRecord(route).getState())
+            .allMatch(state -> state == CopyState.DIVERGED || state == CopyState.DELETED);
   }
 
   /** Call after the last step. Returns empty if the resource is purged and no copy remains. */

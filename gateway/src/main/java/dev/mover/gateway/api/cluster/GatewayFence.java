@@ -32,7 +32,9 @@ record GatewayFence(DirectoryClient directory, ApiRequest request, NamespaceReco
   void checkGateways() throws IOException {
     ClusterView view =
         LongPoll.waitUntil(
-            TIMEOUT, directory::getClusterView, latest -> latest.getSilentGatewayIdsCount() == 0);
+            TIMEOUT,
+            directory::getCompleteClusterView,
+            latest -> latest.getSilentGatewayIdsCount() == 0);
     if (view.getSilentGatewayIdsCount() > 0) {
       throw createRefusal(view.getSilentGatewayIdsList());
     }
@@ -78,7 +80,7 @@ record GatewayFence(DirectoryClient directory, ApiRequest request, NamespaceReco
     if (!gatewayIds.isEmpty()) {
       DirectoryCalls.executeOrThrow(
           directory, request.createCommand().setSuspendNamespace(suspension.setCancel(true)));
-      List<String> silentIds = directory.getClusterView().getSilentGatewayIdsList();
+      List<String> silentIds = directory.getCompleteClusterView().getSilentGatewayIdsList();
       throw silentIds.isEmpty()
           ? HttpError.refused(
               "namespace %s is not declared lost: a member has reported, or gateways %s have not confirmed; repeat the command"
@@ -100,7 +102,7 @@ record GatewayFence(DirectoryClient directory, ApiRequest request, NamespaceReco
 
   private List<String> listUnconfirmedIds(Predicate<NodeHeartbeat> hasConfirmed)
       throws IOException {
-    ClusterView view = directory.getClusterView();
+    ClusterView view = directory.getCompleteClusterView();
     return Stream.concat(
             view.getSilentGatewayIdsList().stream(),
             view.getGatewaysList().stream()

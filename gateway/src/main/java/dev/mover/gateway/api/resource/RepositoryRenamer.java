@@ -69,6 +69,10 @@ public record RepositoryRenamer(DirectoryClient directory, Router router) {
       throw HttpError.notFound("'" + name + "' is a volume, not a repository");
     }
     checkUpgraded(directory.getClusterView());
+    if (resource.getPendingName().equals(resource.getName())) {
+      // A rebuild or a recovery is still writing the current name to the copy.
+      finishRename(resource);
+    }
     DirectoryCommand.Builder begin = request.createCommand();
     begin
         .getBeginRenameBuilder()

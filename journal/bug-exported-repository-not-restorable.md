@@ -6,7 +6,7 @@
 
 **Cause.** The importer had a check of HEAD that storage does not have, and JGit's traversal refuses a mode that git reads as a submodule's.
 
-**Fix.** The check is gone. Traversals read trees through `CanonicalTreeReader`; the pack still holds the original bytes.
+**Fix.** The check is gone. Traversals read trees through `CanonicalObjectReader`; the pack still holds the original bytes.
 
 **Test.** `BackupRestoreTest.restoresAHeadThatIsNotUtf8AndAnUnknownTreeMode`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A baseline identified its source by the path alone.
 
-**Fix.** The importer stores a random id in the source (`mover-source-id`) and in the baseline, and refuses a source with another id or none. `--adopt` then permits only fast-forwards. Where the baseline has no id (0.2.0, a read-only source, an export), the source must still have refs and one imported object, so a fork at the same path is not detected there. An inode number would not do, because it is reused.
+**Fix.** The importer stores a random id in the source (`mover-source-id`) and in the baseline, and refuses a source with another id or none. `--adopt` then permits only fast-forwards. Where the baseline has no id (0.2.0, a read-only source), the source must still have refs and share a commit with mover, so a fork at the same path is not detected there. An inode number would not do, because it is reused.
 
 **Test.** `SourceIdentityTest.refusesAForkAtThePathOfAFinalizedSource` and `refusesAnUnrelatedHistoryWithABaselineOfThePreviousRelease`. Two `mirrors` tests there show that real force pushes and deletions still arrive.
 

@@ -196,6 +196,101 @@ final class BackupRestoreTest extends ImportTestBase {
     assertReplicaMatches(name, source);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"echo project web", "echo author a; echo; yes | head -c 60M"})
+  void restoresACommitThatJGitCannotParse(String remainderScript) throws Exception {
+    runner.runJson("repo create " + prefix + "unusual");
+    String commitId =
+        runScript(
+                createRepository("work"),
+                "{ git log --format='tree %%T%%nparent %%H'; %s; } | git hash-object -w --literally -t commit --stdin"
+                    .formatted(remainderScript))
+            .strip();
+    runGit(
+        directory.resolve("work"),
+        "push %s %s:refs/heads/trunk".formatted(formatAuthorizedUrl(prefix + "unusual"), commitId));
+    exportAll("");
+
+    restoreBackup(backup.resolve(prefix));
+
+    assertThat(runGit(directory, "ls-remote " + formatAuthorizedUrl("copy-" + prefix + "unusual")))
+        .contains(commitId);
+  }
+
+  @Test
+  void olderExportRewindsNoRepository() throws Exception {
+    Path source = importRepository("live");
+    exportAll("");
+    runScript(directory, "cp -a backup older");
+    pushCommit(source, "live");
+    exportAll("");
+    String command = "repo import %s/%slive.git --name %s".formatted(backup, prefix, prefix);
+    runner.runJson(command + "live");
+    runner.runJson(command + "restored");
+    runScript(directory, "rm -rf backup; mv older backup");
+
+    runner.assertFailure(command + "live", 1, "already exists with different refs");
+    runner.assertFailure(command + "restored", 1, "the export is older");
+
+    assertReplicaMatches(prefix + "live", source);
+    assertReplicaMatches(prefix + "restored", source);
+  }
+
+  @Test
+  void restoresTheHeadOfAnExportThatWasInterruptedBeforeWritingIt() throws Exception {
+    Path source = importRepository("head");
+    exportAll("");
+    runScript(source, "git branch -m next");
+    runner.runJson("repo import %s --name %shead".formatted(source, prefix));
+    Path export = backup.resolve(prefix + "head.git");
+    // The replacement of HEAD fails, as if the process were killed before it.
+    try (ImportProxy proxy = new ImportProxy(getGatewayUrl())) {
+      proxy.runBeforeResponses(
+          "/" + prefix + "head.git/git-upload-pack",
+          () -> runScript(export, "[ -d HEAD ] || { mv HEAD ../HEAD; mkdir HEAD; }"));
+      assertThat(
+              runner
+                  .runCommand("repo export --to " + backup + " --url " + proxy.getUrl())
+                  .exitStatus())
+          .isOne();
+    }
+    runScript(export, "rmdir HEAD; mv ../HEAD HEAD");
+
+    restoreBackup(backup.resolve(prefix));
+
+    assertReplicaMatches("copy-" + prefix + "head", source);
+    exportAll("");
+    assertThat(runGit(export, "symbolic-ref HEAD")).contains("next");
+  }
+
+  @Test
+  void mirrorsAnExportThatWasRewrittenAndPruned() throws Exception {
+    Path source = importRepository("rewritten");
+    exportAll("");
+    restoreBackup(backup.resolve(prefix));
+    runGit(source, "commit --amend -m amended");
+    runGit(source, "push --force " + formatAuthorizedUrl(prefix + "rewritten") + " trunk");
+    exportAll("");
+    runGit(backup.resolve(prefix + "rewritten.git"), "gc --prune=now");
+
+    restoreBackup(backup.resolve(prefix));
+
+    assertReplicaMatches("copy-" + prefix + "rewritten", source);
+  }
+
+  @Test
+  void unbundleIgnoresALinkToAnOlderBackup() throws Exception {
+    Path source = importRepository("web");
+    exportAll("--format bundle --prefix " + prefix);
+    runScript(directory, "cp -a backup older; ln -s ../older backup/a-previous");
+    pushCommit(source, "web");
+    exportAll("--format bundle --prefix " + prefix);
+
+    runner.runJson("repo unbundle %s --to %s".formatted(backup, backup));
+
+    assertExportMatches("web", source);
+  }
+
   private Path importRepository(String name) throws Exception {
     Path source = createRepository("sources/" + name);
     runner.runJson("repo import %s --name %s%s".formatted(source, prefix, name));

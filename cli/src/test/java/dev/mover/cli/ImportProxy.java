@@ -36,6 +36,7 @@ final class ImportProxy implements AutoCloseable {
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final Map<String, UnaryOperator<String>> responseEditors = new ConcurrentHashMap<>();
+  private final Map<String, Callable<?>> responseActions = new ConcurrentHashMap<>();
   private final HttpServer server;
   private final String gatewayUrl;
   private final Queue<Interceptor> interceptors;
@@ -51,6 +52,10 @@ final class ImportProxy implements AutoCloseable {
   /** Modifies the text of each later response for {@code path}. */
   void replaceInResponses(String path, String target, String replacement) {
     responseEditors.put(path, text -> text.replace(target, replacement));
+  }
+
+  void runBeforeResponses(String path, Callable<?> action) {
+    responseActions.put(path, action);
   }
 
   String getUrl() {
@@ -79,6 +84,7 @@ final class ImportProxy implements AutoCloseable {
       try {
         Interceptor interceptor = isWrite(exchange) ? interceptors.poll() : null;
         response = interceptor != null ? interceptor.interceptWrite(delivery) : delivery.call();
+        responseActions.getOrDefault(exchange.getRequestURI().getPath(), () -> null).call();
       } catch (Exception e) {
         exchange.sendResponseHeaders(HttpURLConnection.HTTP_BAD_GATEWAY, -1);
         return;

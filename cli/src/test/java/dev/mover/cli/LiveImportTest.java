@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Repeats, follows and finalizes the import of a source that keeps receiving pushes. */
 final class LiveImportTest extends ImportTestBase {
@@ -187,6 +188,99 @@ final class LiveImportTest extends ImportTestBase {
     String push = "git -C work push ../other.git HEAD:refs/heads/";
     assertThat(runScript(directory, push + "allowed")).contains("ran pre-receive");
     assertThat(runScript(directory, "! " + push + "forbidden")).contains("hook declined");
+  }
+
+  @Test
+  void sharedHooksKeepTheirParentDirectoryAndTheLinksToThem() throws Exception {
+    createRepository("work");
+    runScript(
+        directory,
+        """
+        mkdir shared linked
+        printf '#!/bin/sh\\n. "$(dirname "$0")/../policy"\\n' >shared/pre-receive
+        echo '. "$(dirname "$0")/added-later"' >policy
+        chmod +x shared/pre-receive; ln -s pre-receive shared/update; ln -s ../shared/pre-receive linked
+        for name in source other; do git clone --bare -c core.hooksPath=../shared work $name.git; done
+        git clone --bare -c core.hooksPath=../linked work linking.git
+        """);
+
+    runner.runJson("repo import " + directory + "/source.git --name live/linked --finalize");
+
+    runScript(directory, "echo 'echo \"ran $(basename $0)\"' >shared/added-later");
+    assertThat(runGit(directory, "-C work push ../other.git HEAD:refs/heads/new"))
+        .contains("ran pre-receive", "ran update");
+    assertThat(runGit(directory, "-C work push ../linking.git HEAD:refs/heads/new"))
+        .contains("ran pre-receive");
+  }
+
+  @Test
+  void documentedCommandRestoresTheModesOfASharedSource() throws Exception {
+    runScript(
+        createRepository("work"),
+        "git init --bare --shared=group ../source.git; git push ../source.git trunk");
+    Path source = directory.resolve("source.git");
+    String listModes = "find refs -type d -printf '%m %p\\n' | sort";
+    String expectedModes = runScript(source, listModes);
+    runner.runJson("repo import " + source + " --name live/undone --finalize");
+
+    runScript(
+        source,
+        "set +e; %s; true"
+            .formatted(
+                Files.readAllLines(Path.of("../docs/migration.md")).stream()
+                    .filter(line -> line.startsWith("rm mover-import/moved"))
+                    .findFirst()
+                    .orElseThrow()));
+
+    assertThat(runScript(source, listModes)).isEqualTo(expectedModes);
+    assertThat(runPush("HEAD:refs/heads/other")).contains("status=0");
+  }
+
+  @Test
+  void finalizedSourceRestoresImportsThatMoverHasLost() throws Exception {
+    Path work = createRepository("work");
+    runScript(work, "git clone --bare . ../older.git; git commit --allow-empty -m last");
+    String command = "repo import " + work + " --name live/lost";
+    runner.runJson(command + " --finalize");
+    // A recovery from an old copy leaves earlier refs and another import record.
+    runGit(directory, "-C older.git push --force " + formatAuthorizedUrl("live/lost") + " trunk");
+    runGit(directory, "-C older.git tag other");
+    runner.runJson("repo import " + directory + "/older.git --name live/lost --adopt");
+    runGit(work, "push " + formatAuthorizedUrl("live/lost") + " :other");
+
+    runner.assertFailure(command + " --finalize", 1, "--adopt");
+    runner.assertFailure(command + " --adopt", 1, "the changes are now imported");
+
+    assertReplicaMatches("live/lost", work);
+    runner.runJson(command + " --finalize");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class, value = "no permission protects HEAD")
+  void finalizedSourceRefusesAChangeOfHeadThatRunsNoHooks() throws Exception {
+    Path source = createServedRepository("unused");
+    runner.runJson("repo import " + source + " --name live/head --finalize");
+
+    runScript(source, "git -c core.hooksPath=/dev/null symbolic-ref HEAD refs/heads/late || true");
+
+    assertReplicaMatches("live/head", source);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class, value = "the comparison uses values")
+  void repeatKeepsARefThatWasChangedInMoverAndChangedBack() throws Exception {
+    Path work = createRepository("work");
+    runGit(work, "tag first");
+    String command = "repo import " + work + " --name live/reverted";
+    runner.runJson(command);
+    String url = formatAuthorizedUrl("live/reverted");
+    commitRandomFile(work, "second", 10);
+    runScript(work, "git push %s trunk; git push --force %s first:trunk".formatted(url, url));
+
+    runner.runCommand(command);
+
+    assertThat(runGit(work, "ls-remote " + url + " trunk"))
+        .startsWith(runGit(work, "rev-parse first").strip());
   }
 
   @Test

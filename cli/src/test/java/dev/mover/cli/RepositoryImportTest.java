@@ -3,6 +3,7 @@ package dev.mover.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.Resources;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -203,6 +204,51 @@ final class RepositoryImportTest extends ImportTestBase {
     assertThat(runner.runJson(command).get(0).get("sentBytes").asLong())
         .isBetween(200_000L, 700_000L);
     assertReplicaMatches("acme/large", work);
+  }
+
+  @Test
+  void splitsAFirstPushThatExceedsALimit() throws Exception {
+    Path work = createLargeRepository();
+
+    runner.runJson("repo import " + work + " --name acme/split");
+
+    assertReplicaMatches("acme/split", work);
+  }
+
+  @Test
+  void plansStagesByTheSizeOfAlternatesToo() throws Exception {
+    runGit(createLargeRepository(), "clone --bare --shared . ../fork.git");
+    Path fork = directory.resolve("fork.git");
+
+    JsonNode results =
+        runner.runJson("repo import " + fork + " --name acme/fork --stage-size 512KiB");
+
+    assertThat(results.at("/0/sentBytes").asLong()).as("no push is repeated").isLessThan(2_000_000);
+    assertReplicaMatches("acme/fork", fork);
+  }
+
+  /** Git wrote the table. Its index has two top-level blocks, and JGit searches only the first. */
+  @Test
+  void importsAUtf8NameFromALargeReftable() throws Exception {
+    Path source = Files.createDirectory(directory.resolve("source.git"));
+    Files.write(
+        directory.resolve("source.tar.gz"),
+        Resources.toByteArray(Resources.getResource(getClass(), "large-reftable.tar.gz")));
+    runScript(source, "tar --no-same-owner -xzf ../source.tar.gz");
+
+    runner.runJson("repo import " + source + " --name acme/large-reftable");
+
+    assertThat(runGit(directory, "ls-remote " + formatAuthorizedUrl("acme/large-reftable")))
+        .contains("refs/tags/café\n");
+  }
+
+  /** Returns a history of 1.6 MB, which exceeds gateway.maxPushSize. */
+  private Path createLargeRepository() throws Exception {
+    Path work = createRepository("large");
+    for (int index = 0; index < 8; index++) {
+      commitRandomFile(work, "file-" + index, 200_000);
+    }
+    return work;
   }
 
   @Test

@@ -156,8 +156,42 @@ final class SourceIdentityTest extends ImportTestBase {
     runner.runJson(command + " --finalize");
 
     runner.assertFailure(command.replace(name, name + "-second"), 1, "has already moved");
+    runner.assertFailure(
+        command.replace(name, directory.getFileName().toString()), 1, "has already moved");
 
     assertThat(runner.runJson("repo list --prefix " + name)).hasSize(1);
+  }
+
+  @Test
+  void mirrorsPrunedForcePushesWithABaselineOfThePreviousRelease() throws Exception {
+    Path work = directory.resolve("work");
+    runScript(
+        work,
+        "git commit --allow-empty -m second; git tag -d v1; git branch -D release; git push --mirror ../source.git");
+    runner.runJson(command);
+    removeIdentityFromBaseline();
+    runScript(work, "git commit --allow-empty --amend -m amended; git push --mirror ../source.git");
+    runGit(source, "gc --prune=now");
+
+    runner.runJson(command);
+
+    assertReplicaMatches(name, source);
+  }
+
+  @Test
+  void mirrorsAForcePushWhoseOldTipHasLostItsParent() throws Exception {
+    runScript(
+        source,
+        """
+        git branch -f topic $(git commit-tree -m packed -p trunk trunk^{tree}); git repack -ad
+        git branch -f topic $(git commit-tree -m loose -p topic trunk^{tree})
+        """);
+    runner.runJson(command);
+    runScript(source, "git branch -f topic trunk; git repack -ad");
+
+    runner.runJson(command);
+
+    assertReplicaMatches(name, source);
   }
 
   private void assertRefusal(String expectedMessage) throws Exception {

@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.ConnectException;
 import java.net.HttpURLConnection;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.UnknownHostException;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.Predicate;
@@ -138,6 +140,17 @@ public final class ApiClient {
     return connection;
   }
 
+  /**
+   * Makes the next request select a gateway again, and returns the error for {@code connection}.
+   */
+  public IOException reportTimeout(HttpURLConnection connection, SocketTimeoutException timeout) {
+    selectedUrl = null;
+    return new IOException(
+        "no response from gateway %s (%s)"
+            .formatted(connection.getURL().getAuthority(), timeout.getMessage()),
+        timeout);
+  }
+
   public JsonNode get(String path) throws IOException {
     return get(path, Map.of());
   }
@@ -145,7 +158,10 @@ public final class ApiClient {
   public JsonNode get(String path, Map<String, ?> query) throws IOException {
     StringJoiner target = new StringJoiner("&", path + "?", "").setEmptyValue(path);
     query.forEach((key, value) -> target.add(key + "=" + encodeComponent(value.toString())));
-    return sendWithFailover(target.toString(), null, selectTimeout(path));
+    // Only the inspection of replicas makes "show" slow.
+    boolean skipsReplicas = Objects.equals(query.get("replicas"), false);
+    return sendWithFailover(
+        target.toString(), null, skipsReplicas ? RESPONSE_TIMEOUT : selectTimeout(path));
   }
 
   public JsonNode post(String path) throws IOException {

@@ -33,7 +33,7 @@ import org.eclipse.jgit.transport.PackParser;
  * An export that is a bare repository. An update has four durable steps: it adds a pack, records
  * the hash of the new refs, replaces packed-refs, and replaces HEAD if that has changed. After a
  * crash the refs are those of one version, with all of their objects. A crash before the last step
- * leaves HEAD's previous target until the next update.
+ * leaves HEAD's target in a {@link PendingHead}, which a restore reads and the next run applies.
  */
 record BareRepository(Path directory, TemporaryFiles temporaryFiles) implements ExportTarget {
   private static final String CONFIG = "[core]\n\trepositoryformatversion = 0\n\tbare = true\n";
@@ -63,7 +63,7 @@ record BareRepository(Path directory, TemporaryFiles temporaryFiles) implements 
               new TreeMap<>(Maps.transformValues(contents, ObjectId::fromString)),
               head.replaceFirst("^ref: ", ""));
       if (expectedHashes.contains(snapshot.hashRefs())) {
-        return snapshot;
+        return recoverHead(snapshot);
       }
     }
     throw new IOException(
@@ -85,6 +85,7 @@ record BareRepository(Path directory, TemporaryFiles temporaryFiles) implements 
       }
     }
     source.checkIdentity();
+    ExportMarker.writeUpdateTime(directory, temporaryFiles);
     writeRefs(previous, next);
   }
 
@@ -155,12 +156,29 @@ record BareRepository(Path directory, TemporaryFiles temporaryFiles) implements 
     ExportMarker.create(
             ExportMarker.readFrom(directory).repository(), previous.hashRefs(), next.hashRefs())
         .writeTo(directory, temporaryFiles);
-    temporaryFiles.replaceFile(directory.resolve(Constants.PACKED_REFS), next.encodeRefs());
-    if (!next.headTarget().equals(previous.headTarget())) {
-      temporaryFiles.replaceFile(
-          directory.resolve(Constants.HEAD),
-          ("ref: " + next.headTarget() + "\n").getBytes(ISO_8859_1));
+    boolean changesHead = !next.headTarget().equals(previous.headTarget());
+    if (changesHead && !previous.equals(RefSnapshot.ABSENT)) {
+      PendingHead.writeFile(directory, next, temporaryFiles);
     }
+    temporaryFiles.replaceFile(directory.resolve(Constants.PACKED_REFS), next.encodeRefs());
+    if (changesHead) {
+      writeHead(next.headTarget());
+      PendingHead.deleteFile(directory);
+    }
+  }
+
+  private RefSnapshot recoverHead(RefSnapshot stored) throws IOException {
+    String target = PendingHead.findTarget(directory, stored.refs());
+    if (target != null) {
+      writeHead(target);
+    }
+    PendingHead.deleteFile(directory);
+    return target == null ? stored : new RefSnapshot(stored.refs(), target);
+  }
+
+  private void writeHead(String target) throws IOException {
+    temporaryFiles.replaceFile(
+        directory.resolve(Constants.HEAD), ("ref: " + target + "\n").getBytes(ISO_8859_1));
   }
 
   private Repository openRepository() throws IOException {

@@ -2,9 +2,7 @@ package dev.mover.cli.exporter;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 
@@ -17,13 +15,6 @@ public record BundleUnpacker(ExportDirectory output, ExportTasks tasks) {
         ExportFinder.findExports(source.toRealPath(), ExportFormat.BUNDLE, failures);
     if (exports.isEmpty()) {
       throw new IOException(source + " contains no output of 'repo export --format bundle'");
-    }
-    // A symbolic link can lead to an export that has another path too.
-    Set<Path> realPaths = new HashSet<>();
-    for (Path path : List.copyOf(exports.keySet())) {
-      if (!realPaths.add(path.toRealPath())) {
-        exports.remove(path);
-      }
     }
     return exports;
   }

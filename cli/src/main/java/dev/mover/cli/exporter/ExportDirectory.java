@@ -28,7 +28,7 @@ public final class ExportDirectory implements Closeable {
   public static final String STATE_DIRECTORY_NAME = "@mover-export";
 
   /** The marker that an export has after its rename. */
-  private static final String NEXT_MARKER_FILE_NAME = "mover-export.next.json";
+  static final String NEXT_MARKER_FILE_NAME = "mover-export.next.json";
 
   /** Writes the files of one export. */
   @FunctionalInterface

@@ -27,8 +27,8 @@ public final class ExportFinder extends SimpleFileVisitor<Path> {
   }
 
   /**
-   * Returns the exports at or below {@code root} by path. It reports to {@code failures} each path
-   * that it cannot read, and that may hold one.
+   * Returns the exports at or below {@code root}, whose parent must be a real path. It reports to
+   * {@code failures} each path that it cannot read, and that may hold one.
    */
   public static SortedMap<Path, RepositoryIdentity> findExports(
       Path root, ExportFormat format, Consumer<IOException> failures) throws IOException {
@@ -46,7 +46,10 @@ public final class ExportFinder extends SimpleFileVisitor<Path> {
     }
     try {
       if (DurableFiles.exists(directory.resolve(ExportMarker.FILE_NAME))) {
-        exports.put(directory, ExportMarker.readFrom(directory).repository());
+        RepositoryIdentity repository = ExportMarker.readFrom(directory).repository();
+        if (!isInLinkedBackup(directory, repository)) {
+          exports.put(directory, repository);
+        }
       } else if (format == ExportFormat.BUNDLE) {
         throw new IOException(directory + " lacks its file " + ExportMarker.FILE_NAME);
       } else {
@@ -56,6 +59,21 @@ public final class ExportFinder extends SimpleFileVisitor<Path> {
       failures.accept(e);
     }
     return FileVisitResult.SKIP_SUBTREE;
+  }
+
+  /** An export writes only through a link that is part of a repository's name. */
+  private boolean isInLinkedBackup(Path directory, RepositoryIdentity repository)
+      throws IOException {
+    if (directory.toRealPath().equals(directory)
+        || DurableFiles.exists(directory.resolve(ExportDirectory.NEXT_MARKER_FILE_NAME))) {
+      return false;
+    }
+    Path relativePath = Path.of(format.formatPath(repository.name()));
+    if (!directory.endsWith(relativePath)) {
+      return true;
+    }
+    Path backup = directory.resolve("../".repeat(relativePath.getNameCount())).normalize();
+    return !backup.toRealPath().equals(backup);
   }
 
   /** The attributes are a link's own only if its target cannot be read. */

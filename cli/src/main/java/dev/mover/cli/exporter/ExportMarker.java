@@ -2,13 +2,16 @@ package dev.mover.cli.exporter;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Preconditions;
+import com.google.common.primitives.Longs;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.file.JsonFiles;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * The file that identifies a directory as the export of one repository. A directory without it is
@@ -20,6 +23,10 @@ import java.util.Objects;
 public record ExportMarker(
     int formatVersion, RepositoryIdentity repository, List<String> refsHashes) {
   public static final String FILE_NAME = "mover-export.json";
+
+  /** Beside the marker of a bare export, it tells a newer backup from an older one. */
+  private static final String UPDATE_TIME_FILE_NAME = "mover-export.time";
+
   private static final int FORMAT_VERSION = 1;
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
@@ -35,6 +42,30 @@ public record ExportMarker(
 
   static ExportMarker create(RepositoryIdentity repository, String... refsHashes) {
     return new ExportMarker(FORMAT_VERSION, repository, List.of(refsHashes));
+  }
+
+  /** Returns empty if the marker is absent or damaged, which must not prevent a restore. */
+  public static Optional<String> findRepositoryId(Path directory) {
+    try {
+      return Optional.of(readFrom(directory).repository().id());
+    } catch (IOException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** Returns 0 if the time is not recorded, as by version 0.2.0. */
+  public static long readUpdateTimeMillis(Path directory) throws IOException {
+    Path file = directory.resolve(UPDATE_TIME_FILE_NAME);
+    return DurableFiles.exists(file)
+        ? Objects.requireNonNullElse(
+            Longs.tryParse(Files.readString(file, StandardCharsets.ISO_8859_1)), 0L)
+        : 0;
+  }
+
+  static void writeUpdateTime(Path directory, TemporaryFiles temporaryFiles) throws IOException {
+    temporaryFiles.replaceFile(
+        directory.resolve(UPDATE_TIME_FILE_NAME),
+        Long.toString(System.currentTimeMillis()).getBytes(StandardCharsets.US_ASCII));
   }
 
   static boolean isPresent(Path directory) throws IOException {

@@ -52,7 +52,7 @@ final class FenceHooks {
     createDirectoryLike(hookDirectory, gitDirectory);
     try (var _ = FileLocks.acquireLock(hookDirectory, LOCK_FILE)) {
       for (String name : HOOK_NAMES) {
-        installHook(hookDirectory, name);
+        installHook(hookDirectory.toRealPath(), name);
       }
     }
     verifyHookRuns(gitDirectory, hookDirectory);
@@ -107,28 +107,57 @@ final class FenceHooks {
     DurableFiles.syncAndRename(temporaryFile, hook);
   }
 
-  /** The hook keeps its file name and its siblings, because hooks derive both from $0. */
+  /**
+   * Hooks derive their name, their siblings and their parent directory from $0. So the original
+   * keeps its name, in a directory beside {@code hookDirectory} that has links to the siblings.
+   */
   private static void preserveOriginal(Path hookDirectory, String name) throws IOException {
-    Path originals = Files.createDirectories(hookDirectory.resolve(ORIGINALS_DIRECTORY));
-    copyAccess(hookDirectory, originals);
-    for (Path sibling : MoreFiles.listFiles(hookDirectory)) {
-      String siblingName = String.valueOf(sibling.getFileName());
-      Path link = originals.resolve(siblingName);
-      if (!HOOK_NAMES.contains(siblingName)
-          && !sibling.equals(originals)
-          && !DurableFiles.exists(link, LinkOption.NOFOLLOW_LINKS)) {
-        Files.createSymbolicLink(link, Path.of("..", siblingName));
-      }
+    Path originalsLink = hookDirectory.resolve(ORIGINALS_DIRECTORY);
+    if (!DurableFiles.exists(originalsLink)) {
+      Path directory = Path.of(hookDirectory + "." + ORIGINALS_DIRECTORY);
+      createDirectoryLike(directory, hookDirectory);
+      replaceLink(originalsLink, hookDirectory.relativize(directory));
     }
+    // Version 0.2.0 created a directory in place of the link.
+    Path originals = originalsLink.toRealPath();
+    Path linkPrefix = originals.relativize(hookDirectory);
     Path hook = hookDirectory.resolve(name);
     Path original = originals.resolve(name);
     Files.deleteIfExists(original);
     if (Files.isSymbolicLink(hook)) {
-      Files.createSymbolicLink(original, Path.of("..").resolve(Files.readSymbolicLink(hook)));
+      Files.createSymbolicLink(original, linkPrefix.resolve(Files.readSymbolicLink(hook)));
     } else {
       Files.createLink(original, hook);
     }
-    DurableFiles.sync(List.of(originals, hookDirectory));
+    for (Path sibling : MoreFiles.listFiles(hookDirectory)) {
+      String siblingName = String.valueOf(sibling.getFileName());
+      Path link = originals.resolve(siblingName);
+      if (sibling.equals(hook) || sibling.equals(originalsLink)) {
+        continue;
+      }
+      boolean isPreserved = DurableFiles.exists(link, LinkOption.NOFOLLOW_LINKS);
+      if (isLinkTo(isPreserved ? link : sibling, hook)) {
+        // It may lead through hook, which is about to be replaced.
+        replaceLink(link, Path.of(name));
+      } else if (!isPreserved && !HOOK_NAMES.contains(siblingName)) {
+        Files.createSymbolicLink(link, linkPrefix.resolve(siblingName));
+      }
+    }
+    DurableFiles.syncDirectory(originals);
+    DurableFiles.syncDirectory(hookDirectory);
+  }
+
+  private static boolean isLinkTo(Path link, Path file) throws IOException {
+    return Files.isSymbolicLink(link)
+        && Files.exists(link)
+        && Files.exists(file)
+        && Files.isSameFile(link, file);
+  }
+
+  private static void replaceLink(Path link, Path target) throws IOException {
+    Path temporaryLink = link.resolveSibling(".mover-link.tmp");
+    Files.deleteIfExists(temporaryLink);
+    DurableFiles.rename(Files.createSymbolicLink(temporaryLink, target), link);
   }
 
   /** Runs a ref transaction. The hook reports the probe and aborts it. */

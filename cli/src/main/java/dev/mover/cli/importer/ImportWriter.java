@@ -76,6 +76,19 @@ final class ImportWriter implements Closeable {
     return baseline;
   }
 
+  /** Returns whether the state directory has a baseline, even one that the destination refutes. */
+  boolean hasStoredBaseline() {
+    return file.getBaseline() != null;
+  }
+
+  SourceIdentity getStoredIdentity() {
+    return file.getIdentity();
+  }
+
+  String getLastWriteId() {
+    return lastWriteId;
+  }
+
   /** Returns whether the baseline has refs, and belongs to a source with an id. */
   boolean requiresSourceId() {
     return hasImportedRefs() && !identity.id().isEmpty();
@@ -88,7 +101,7 @@ final class ImportWriter implements Closeable {
   void bindSource(SourceRepository source, boolean adopt) throws IOException {
     Optional<String> mismatch =
         baseline != null && hasImportedRefs()
-            ? identity.findMismatch(source, baseline)
+            ? identity.findMismatch(source, baseline, remote)
             : Optional.empty();
     if (mismatch.isPresent()) {
       if (!adopt) {

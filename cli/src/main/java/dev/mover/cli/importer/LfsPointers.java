@@ -37,8 +37,8 @@ final class LfsPointers {
     if (!mayHavePointer(repository)) {
       return Optional.empty();
     }
-    try (ObjectReader treeReader = new CanonicalTreeReader(repository.newObjectReader());
-        ObjectWalk walk = new ObjectWalk(treeReader)) {
+    try (ObjectReader walkReader = new CanonicalObjectReader(repository.newObjectReader());
+        ObjectWalk walk = new ObjectWalk(walkReader)) {
       for (ObjectId root : roots) {
         walk.markStart(walk.parseAny(root));
       }

@@ -1,6 +1,7 @@
 package dev.mover.cli.importer;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import dev.mover.git.wire.PacketLines;
 import dev.mover.git.wire.PushRequest;
 import dev.mover.storage.spi.ResourceAccess.RequestBody;
@@ -50,8 +51,8 @@ final class PushSender {
             .map(ReceiveCommand::getNewId)
             .collect(Collectors.toSet());
     try (PackWriter pack = new PackWriter(new PackConfig(), source.newObjectReader());
-        ObjectReader treeReader = new CanonicalTreeReader(source.newObjectReader());
-        ObjectWalk walk = new ObjectWalk(treeReader)) {
+        ObjectReader walkReader = new CanonicalObjectReader(source.newObjectReader());
+        ObjectWalk walk = new ObjectWalk(walkReader)) {
       pack.setIndexDisabled(true);
       pack.setUseBitmaps(true);
       // JGit would concatenate the packs of a multi-pack index, with the objects that they share.
@@ -59,6 +60,12 @@ final class PushSender {
       pack.setDeltaBaseAsOffset(true);
       // The receiver hashes every object and checks connectivity.
       pack.setReuseValidatingObjects(false);
+      // JGit would read these past walkReader, unless they are already parsed.
+      for (ObjectId id : Sets.union(newIds, remoteIds)) {
+        if (walkReader.has(id)) {
+          var _ = walk.parseAny(id);
+        }
+      }
       pack.preparePack(NullProgressMonitor.INSTANCE, walk, newIds, remoteIds, Set.of());
 
       RequestBody request =

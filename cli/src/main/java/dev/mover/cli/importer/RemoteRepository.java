@@ -10,10 +10,12 @@ import dev.mover.git.wire.ImportRequest;
 import dev.mover.git.wire.PacketLines;
 import dev.mover.protocol.ImportRecord;
 import dev.mover.storage.spi.ResourceAccess.RequestBody;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.net.HttpURLConnection;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -31,14 +33,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class RemoteRepository implements PushTarget {
   private static final String TARGET_ATTRIBUTE = "symref-target:";
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(90);
+
+  /** A small pack can take minutes to check. */
+  private static final int PUSH_TIMEOUT_FACTOR = 4;
 
   /** The remote refs and HEAD, and separately the commits of the completed stages. */
   record Advertisement(SourceRefs refs, Set<ObjectId> checkpoints) {}
 
   private final ApiClient client;
   private final String name;
+  private final Duration queryTimeout;
 
   RemoteRepository(ApiClient client, String name) {
+    this(client, name, QUERY_TIMEOUT);
+  }
+
+  RemoteRepository(ApiClient client, String name, Duration queryTimeout) {
+    this.queryTimeout = queryTimeout;
     this.client = client;
     this.name = name;
   }
@@ -110,7 +122,15 @@ final class RemoteRepository implements PushTarget {
   }
 
   ImportRecord readImportRecord() throws IOException {
-    HttpURLConnection connection = openConnection(ImportRequest.PATH_SUFFIX);
+    HttpURLConnection connection = openQuery(ImportRequest.PATH_SUFFIX);
+    try {
+      return readImportRecord(connection);
+    } catch (SocketTimeoutException e) {
+      throw client.reportTimeout(connection, e);
+    }
+  }
+
+  private ImportRecord readImportRecord(HttpURLConnection connection) throws IOException {
     if (connection.getResponseCode() == HttpURLConnection.HTTP_NOT_FOUND) {
       throw new IOException(
           "the gateway has no import endpoint for repository %s: it was renamed or deleted, or the gateway runs version 0.1.0 and must be upgraded first"
@@ -122,7 +142,7 @@ final class RemoteRepository implements PushTarget {
   }
 
   Advertisement listRefs() throws IOException {
-    HttpURLConnection connection = openConnection("/git-upload-pack");
+    HttpURLConnection connection = openQuery("/git-upload-pack");
     SortedMap<String, ObjectId> refs = new TreeMap<>();
     Set<ObjectId> checkpoints = new HashSet<>();
     String headTarget = "";
@@ -139,8 +159,28 @@ final class RemoteRepository implements PushTarget {
           refs.put(fields.get(1), ObjectId.fromString(fields.get(0)));
         }
       }
+    } catch (SocketTimeoutException e) {
+      throw client.reportTimeout(connection, e);
     }
     return new Advertisement(new SourceRefs(refs, headTarget), checkpoints);
+  }
+
+  /** Starts the negotiation of a fetch, and returns whether one of {@code ids} is acknowledged. */
+  boolean hasAnyCommit(Set<ObjectId> ids) throws IOException {
+    SortedMap<String, ObjectId> refs = listRefs().refs().values();
+    if (refs.isEmpty() || ids.isEmpty()) {
+      return false;
+    }
+    List<String> arguments =
+        new ArrayList<>(List.of("want " + refs.firstEntry().getValue().name()));
+    ids.forEach(id -> arguments.add("have " + id.name()));
+    HttpURLConnection connection = openQuery("/git-upload-pack");
+    try (InputStream response = UploadPackCommands.sendCommand(connection, "fetch", arguments)) {
+      return "acknowledgments".equals(PacketLines.readLine(response))
+          && String.valueOf(PacketLines.readLine(response)).startsWith("ACK ");
+    } catch (SocketTimeoutException e) {
+      throw client.reportTimeout(connection, e);
+    }
   }
 
   @Override
@@ -161,15 +201,21 @@ final class RemoteRepository implements PushTarget {
     return client.openAuthorizedConnection("/" + name + ".git" + pathSuffix);
   }
 
-  private static InputStream postPush(HttpURLConnection connection, RequestBody request)
+  private HttpURLConnection openQuery(String pathSuffix) throws IOException {
+    HttpURLConnection connection = openConnection(pathSuffix);
+    connection.setReadTimeout(Math.toIntExact(queryTimeout.toMillis()));
+    return connection;
+  }
+
+  private InputStream postPush(HttpURLConnection connection, RequestBody request)
       throws IOException {
-    connection.setRequestProperty("Content-Type", "application/x-git-receive-pack-request");
-    connection.setDoOutput(true);
-    connection.setChunkedStreamingMode(PushSender.BUFFER_BYTES);
-    try (OutputStream body = connection.getOutputStream()) {
-      request.writeTo(body);
+    try {
+      return new ByteArrayInputStream(
+          new PushUpload(queryTimeout.multipliedBy(PUSH_TIMEOUT_FACTOR))
+              .sendRequest(connection, request));
+    } catch (SocketTimeoutException e) {
+      throw client.reportTimeout(connection, e);
     }
-    return ApiClient.openSuccessfulBody(connection);
   }
 
   /** Reads the lines up to a flush packet, as binary strings. */

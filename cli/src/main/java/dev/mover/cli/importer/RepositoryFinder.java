@@ -41,7 +41,8 @@ public final class RepositoryFinder {
           "modules",
           "worktrees",
           "lfs/objects",
-          "hooks/" + FenceHooks.ORIGINALS_DIRECTORY);
+          "hooks/" + FenceHooks.ORIGINALS_DIRECTORY,
+          "hooks." + FenceHooks.ORIGINALS_DIRECTORY);
 
   private final Path root;
   private final String namePrefix;
@@ -131,8 +132,7 @@ public final class RepositoryFinder {
 
   private static boolean hasMovedAs(ImportSource source) {
     try {
-      SourceFence.Destination move = SourceFence.findDestination(source.gitDirectory());
-      return move != null && move.url().endsWith("/" + source.name() + Constants.DOT_GIT);
+      return SourceFence.wasFinalizedAs(source.gitDirectory(), source.name());
     } catch (IOException e) {
       return false; // Its inspection reports the error.
     }
@@ -219,8 +219,10 @@ public final class RepositoryFinder {
 
   private void addLinkedExports(Path link) throws IOException {
     List<IOException> failures = new ArrayList<>();
-    for (Path export : ExportFinder.findExports(link, ExportFormat.BARE, failures::add).keySet()) {
-      addSource(export);
+    Set<Path> exports = ExportFinder.findExports(link, ExportFormat.BARE, failures::add).keySet();
+    exports.forEach(this::addSource);
+    if (exports.isEmpty()) {
+      notices.accept(link + " is a symbolic link, and has no export of this backup");
     }
     if (!failures.isEmpty()) {
       notices.accept(ErrorMessages.describe(failures.getFirst()));

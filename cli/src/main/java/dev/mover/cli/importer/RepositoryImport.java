@@ -98,7 +98,9 @@ final class RepositoryImport {
     }
     if (!remote.hasId(move.resourceId())) {
       RemoteRepository renamed =
-          move.url().endsWith("/" + name + ".git") ? names.findRepository(move.resourceId()) : null;
+          SourceFence.wasFinalizedAs(commonDirectory, name)
+              ? names.findRepository(move.resourceId())
+              : null;
       if (renamed == null) {
         throw createMovedError(move);
       }
@@ -141,7 +143,8 @@ final class RepositoryImport {
               new SourceFence.Destination(finalStep.publicUrl() + "/" + name + ".git", resourceId),
               finalStep.blockTimeout());
       var _ = updateDestination(writer);
-      fence.commitBlock(blockFile, verifyDestination(writer, resourceId));
+      fence.commitBlock(
+          blockFile, verifyDestination(writer, resourceId), writer.getLastWriteId(), name);
     }
   }
 
@@ -187,7 +190,10 @@ final class RepositoryImport {
       boolean isNew = writer.getBaseline() == null && existing.refs().values().isEmpty();
       Decision decision = compareRefs(source, existing, writer);
       if (decision.updates().isEmpty() && !isNew) {
-        writer.saveBaseline(decision.baseline());
+        // Equal refs do not show that an import wrote them, or may replace them later.
+        if (writer.getBaseline() != null || options.adopt()) {
+          writer.saveBaseline(decision.baseline());
+        }
         return false;
       }
       for (Update update : decision.updates()) {
@@ -235,7 +241,12 @@ final class RepositoryImport {
     try (SourceRepository source = SourceRepository.open(gitDirectory)) {
       writer.bindSource(source, options.adopt());
       Baseline baseline = writer.getBaseline();
-      if (baseline == null && SourceFence.wereVerified(commonDirectory, source.refs())) {
+      if (baseline == null && isVerificationCurrent(commonDirectory, source, writer)) {
+        return;
+      }
+      if (baseline == null
+          && !options.adopt()
+          && source.refs().toValueMap().equals(remote.listRefs().refs().toValueMap())) {
         return;
       }
       if (baseline != null && source.refs().toValueMap().equals(baseline.common())) {
@@ -245,13 +256,23 @@ final class RepositoryImport {
     }
     if (writer.getBaseline() == null && !options.adopt()) {
       throw new IOException(
-          "the source changed after its verification, and %s has no current baseline for importing that; pass the --state-dir of the final step, or --adopt"
+          "the source changed after its verification, or mover has lost imported writes, and %s has no current baseline for importing them; pass the --state-dir of the final step, or --adopt"
               .formatted(options.stateDirectory()));
     }
     if (updateDestination(writer)) {
       throw new IOException(
-          "the source changed after its verification, so a writer bypasses its hooks; the changes are now imported. Repeat the command, and stop that writer if this recurs");
+          "the source changed after its verification, so a writer bypasses its hooks, or mover has lost imported writes; the changes are now imported. Repeat the command, and stop any such writer if this recurs");
     }
+  }
+
+  /** Returns whether the source has the verified refs, and the destination the verified import. */
+  private boolean isVerificationCurrent(
+      Path commonDirectory, SourceRepository source, ImportWriter writer) throws IOException {
+    String writeId = SourceFence.findVerifiedWriteId(commonDirectory);
+    return SourceFence.wereVerified(commonDirectory, source.refs())
+        && (writeId != null
+            ? writeId.equals(writer.getLastWriteId())
+            : !writer.hasStoredBaseline() && !options.adopt());
   }
 
   private Decision compareRefs(
@@ -278,6 +299,7 @@ final class RepositoryImport {
                 .formatted(PacketLines.decodeText(update.name()), update.oldValue()));
       }
     }
+    source.requireNotOlderExport(writer.getStoredIdentity(), decision.updates());
     if (!decision.keptNames().isEmpty()) {
       warnings.accept("changed in mover and kept: " + formatNames(decision.keptNames()));
     }

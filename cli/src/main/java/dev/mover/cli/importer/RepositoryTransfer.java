@@ -9,9 +9,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevSort;
 import org.eclipse.jgit.revwalk.RevWalk;
@@ -23,13 +25,21 @@ import org.eclipse.jgit.transport.ReceiveCommand;
  * <ol>
  *   <li>For the first import of a large source, push the history in stages, oldest first, each to a
  *       checkpoint ref. An interruption leaves only checkpoint refs, whose objects are not sent
- *       again.
+ *       again. If a push exceeds a limit, the stages are made smaller.
  *   <li>Update every ref and HEAD, and delete the checkpoints, in one atomic write. It names the
  *       old values, so a concurrent change of one makes it fail.
  * </ol>
  */
 final class RepositoryTransfer {
   private static final String CHECKPOINT_PREFIX = "refs/import-checkpoints/";
+
+  /** The size of the object files does not predict these limits, which smaller stages may meet. */
+  private static final Pattern LIMIT_REFUSAL =
+      Pattern.compile(
+          "(pack size in bytes|decoded size in bytes|object count) is \\d+; the limit|exceeds the size limit|of memory or more");
+
+  private static final int STAGE_MULTIPLIER = 4;
+  private static final int MAX_ATTEMPT_COUNT = 6;
 
   private final SourceRepository source;
   private final long stageBytes;
@@ -92,6 +102,27 @@ final class RepositoryTransfer {
     Set<ObjectId> checkpoints = new HashSet<>(existingCheckpoints);
     long stageCount =
         existingIds.isEmpty() ? Math.ceilDiv(source.computeObjectBytes(), stageBytes) : 1;
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        pushStages(stageSender, stageCount, checkpoints);
+        pushRemainder(finalSender, refCommands, existingIds, checkpoints);
+        return;
+      } catch (IOException e) {
+        if (!existingIds.isEmpty()
+            || attemptCount == MAX_ATTEMPT_COUNT
+            || !LIMIT_REFUSAL.matcher(String.valueOf(e.getMessage())).find()
+            || selectCheckpoints(stageCount * STAGE_MULTIPLIER)
+                .equals(selectCheckpoints(stageCount))) {
+          throw e;
+        }
+        stageCount *= STAGE_MULTIPLIER;
+      }
+    }
+  }
+
+  /** Adds each completed stage to {@code checkpoints}. */
+  private void pushStages(PushSender stageSender, long stageCount, Set<ObjectId> checkpoints)
+      throws IOException {
     for (ObjectId commit : selectCheckpoints(stageCount)) {
       if (!checkpoints.contains(commit)) {
         stageSender.push(
@@ -101,6 +132,14 @@ final class RepositoryTransfer {
         checkpoints.add(commit);
       }
     }
+  }
+
+  private static void pushRemainder(
+      PushSender finalSender,
+      List<ReceiveCommand> refCommands,
+      Collection<ObjectId> existingIds,
+      Set<ObjectId> checkpoints)
+      throws IOException {
     List<ReceiveCommand> commands = new ArrayList<>(refCommands);
     checkpoints.forEach(
         commit ->
@@ -124,7 +163,9 @@ final class RepositoryTransfer {
       return List.of();
     }
     List<ObjectId> commits = new ArrayList<>();
-    try (RevWalk walk = new RevWalk(source.repository())) {
+    try (ObjectReader walkReader =
+            new CanonicalObjectReader(source.repository().newObjectReader());
+        RevWalk walk = new RevWalk(walkReader)) {
       walk.setRetainBody(false);
       walk.sort(RevSort.TOPO);
       walk.sort(RevSort.REVERSE, true);

@@ -34,6 +34,8 @@ final class SourceFence implements Closeable {
   static final String DIRECTORY = "mover-import";
   private static final String MOVED_FILE = "moved";
   static final String VERIFIED_FILE = "verified";
+  private static final String WRITE_ID_FILE = "verified-write-id";
+  private static final String NAME_FILE = "name";
   private static final String BLOCK_PREFIX = "block.";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
@@ -73,6 +75,25 @@ final class SourceFence implements Closeable {
     return DurableFiles.exists(file) && Files.readString(file).equals(refs.computeFingerprint());
   }
 
+  /** Returns the destination's last import at the verification, or null after one by 0.2.0. */
+  static @Nullable String findVerifiedWriteId(Path gitDirectory) throws IOException {
+    Path file = gitDirectory.resolve(DIRECTORY).resolve(WRITE_ID_FILE);
+    return DurableFiles.exists(file) ? Files.readString(file) : null;
+  }
+
+  /** Returns whether the final step has moved the repository to one that then had {@code name}. */
+  static boolean wasFinalizedAs(Path gitDirectory, String name) throws IOException {
+    Destination move = findDestination(gitDirectory);
+    if (move == null) {
+      return false;
+    }
+    // Version 0.2.0 recorded only the URL, in which a base path looks like a part of the name.
+    Path file = gitDirectory.resolve(DIRECTORY).resolve(NAME_FILE);
+    return DurableFiles.exists(file)
+        ? Files.readString(file).equals(name)
+        : move.url().replaceFirst("^\\w+://[^/]*/", "").equals(name + ".git");
+  }
+
   /** Follows a {@link #commitBlock}, whose process may have been killed before its fsync. */
   void completeRefusal() throws IOException {
     DurableFiles.syncDirectory(directory);
@@ -106,7 +127,11 @@ final class SourceFence implements Closeable {
   }
 
   /** Makes the block permanent, or throws if a write may have passed since it was created. */
-  void commitBlock(Path blockFile, SourceRefs verifiedRefs) throws IOException {
+  void commitBlock(Path blockFile, SourceRefs verifiedRefs, String writeId, String name)
+      throws IOException {
+    DurableFiles.replace(directory.resolve(NAME_FILE), name.getBytes(StandardCharsets.US_ASCII));
+    DurableFiles.replace(
+        directory.resolve(WRITE_ID_FILE), writeId.getBytes(StandardCharsets.US_ASCII));
     DurableFiles.replace(
         directory.resolve(VERIFIED_FILE),
         verifiedRefs.computeFingerprint().getBytes(StandardCharsets.US_ASCII));

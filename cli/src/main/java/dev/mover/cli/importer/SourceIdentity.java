@@ -20,12 +20,13 @@ import org.eclipse.jgit.lib.ObjectId;
  * What distinguishes a source from another repository at its path, and from its own remains while
  * it is being deleted. A baseline applies only to a source that still has the recorded identity.
  *
- * @param id the content of {@link #ID_FILE}, or empty if the source has none
+ * @param id the content of {@link #ID_FILE}, or an export's resource id, or empty
  * @param permanentPaths those of {@link #PERMANENT_PATHS} that the source has
+ * @param exportTimeMillis the time of an export's last update, or 0
  */
-record SourceIdentity(String id, Set<String> permanentPaths) {
+record SourceIdentity(String id, Set<String> permanentPaths, long exportTimeMillis) {
   /** The identity in a baseline of version 0.2.0. */
-  static final SourceIdentity UNKNOWN = new SourceIdentity("", Set.of());
+  static final SourceIdentity UNKNOWN = new SourceIdentity("", Set.of(), 0);
 
   private static final String ID_FILE = "mover-source-id";
 
@@ -48,7 +49,11 @@ record SourceIdentity(String id, Set<String> permanentPaths) {
     }
     Path idFile = commonDirectory.resolve(ID_FILE);
     return new SourceIdentity(
-        DurableFiles.exists(idFile) ? Files.readString(idFile).strip() : "", paths);
+        DurableFiles.exists(idFile)
+            ? Files.readString(idFile).strip()
+            : ExportMarker.findRepositoryId(commonDirectory).orElse(""),
+        paths,
+        ExportMarker.readUpdateTimeMillis(commonDirectory));
   }
 
   /** Stores a random id in a source that has none, unless it is read-only or an export. */
@@ -83,22 +88,29 @@ record SourceIdentity(String id, Set<String> permanentPaths) {
   }
 
   /** Returns why {@code source} is not the complete repository that had {@code baseline}. */
-  Optional<String> findMismatch(SourceRepository source, Baseline baseline) throws IOException {
+  Optional<String> findMismatch(SourceRepository source, Baseline baseline, RemoteRepository remote)
+      throws IOException {
     SourceIdentity current = source.identity();
     if (!id.isEmpty() && !id.equals(current.id())) {
-      return Optional.of("its file " + ID_FILE + " is missing or different");
+      return Optional.of(
+          "its %s is missing or different"
+              .formatted(
+                  ExportMarker.findRepositoryId(source.repository().getDirectory().toPath())
+                          .isPresent()
+                      ? "resource id"
+                      : "file " + ID_FILE));
     }
     Set<String> missingPaths = Sets.difference(permanentPaths, current.permanentPaths());
     if (!missingPaths.isEmpty() && !source.usesReftable()) {
       return Optional.of("it no longer has " + String.join(", ", missingPaths));
     }
-    return id.isEmpty() && !sharesHistory(source, baseline)
+    return id.isEmpty() && !sharesHistory(source, baseline, remote)
         ? Optional.of("it has no refs, or none of the imported commits")
         : Optional.empty();
   }
 
-  private static boolean sharesHistory(SourceRepository source, Baseline baseline)
-      throws IOException {
+  private static boolean sharesHistory(
+      SourceRepository source, Baseline baseline, RemoteRepository remote) throws IOException {
     if (source.refs().values().isEmpty()) {
       return false;
     }
@@ -108,6 +120,7 @@ record SourceIdentity(String id, Set<String> permanentPaths) {
         return true;
       }
     }
-    return false;
+    // A force push and a git gc may have removed every imported tip.
+    return remote.hasAnyCommit(source.findRootCommits());
   }
 }

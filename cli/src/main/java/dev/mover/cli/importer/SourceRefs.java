@@ -137,7 +137,8 @@ record SourceRefs(SortedMap<String, ObjectId> values, String headTarget) {
             .orElse(CONVENTIONAL_BRANCHES.getFirst());
     String warning =
         "HEAD is detached at " + headId.name() + "; the imported HEAD points to " + target;
-    try (RevWalk walk = new RevWalk(repository)) {
+    try (ObjectReader walkReader = new CanonicalObjectReader(repository.newObjectReader());
+        RevWalk walk = new RevWalk(walkReader)) {
       if (!walk.isMergedIntoAny(
           walk.parseCommit(headId),
           values.entrySet().stream()

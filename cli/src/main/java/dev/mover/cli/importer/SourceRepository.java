@@ -4,21 +4,27 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.io.MoreFiles;
 import dev.mover.cli.JGitEnvironment;
+import dev.mover.cli.exporter.ExportMarker;
+import dev.mover.cli.exporter.PendingHead;
 import dev.mover.git.wire.PacketLines;
 import dev.mover.protocol.plan.ImportPlanner;
 import dev.mover.runtime.file.DurableFiles;
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.eclipse.jgit.errors.ConfigInvalidException;
+import org.eclipse.jgit.errors.MissingObjectException;
 import org.eclipse.jgit.lib.Config;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.lib.Repository;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevWalk;
@@ -76,6 +82,10 @@ record SourceRepository(
       boolean usesReftable = "reftable".equals(config.getString("extensions", null, "refstorage"));
       StoredRefs stored = StoredRefs.read(directory, commonDirectory, usesReftable, refWarnings);
       SourceRefs refs = SourceRefs.resolve(stored, repository, refWarnings);
+      String pendingHeadTarget = PendingHead.findTarget(commonDirectory, refs.values());
+      if (pendingHeadTarget != null) {
+        refs = new SourceRefs(refs.values(), pendingHeadTarget);
+      }
       SourceIdentity identity = SourceIdentity.read(commonDirectory);
       if (!identity.includes(initialIdentity)) {
         throw new IOException(
@@ -105,12 +115,35 @@ record SourceRepository(
     if (currentId == null || !repository.getObjectDatabase().has(id)) {
       return false;
     }
-    try (RevWalk walk = new RevWalk(repository)) {
+    try (ObjectReader walkReader = new CanonicalObjectReader(repository.newObjectReader());
+        RevWalk walk = new RevWalk(walkReader)) {
       return currentId.equals(id)
           || (walk.parseAny(id) instanceof RevCommit ancestor
               && walk.parseAny(currentId) instanceof RevCommit tip
               && walk.isMergedInto(ancestor, tip));
+    } catch (MissingObjectException e) {
+      return false; // A repack has dropped an ancestor of id, so no ref reaches it.
     }
+  }
+
+  /** Returns the commits without a parent that the refs reach. */
+  Set<ObjectId> findRootCommits() throws IOException {
+    Set<ObjectId> roots = new HashSet<>();
+    try (ObjectReader walkReader = new CanonicalObjectReader(repository.newObjectReader());
+        RevWalk walk = new RevWalk(walkReader)) {
+      walk.setRetainBody(false);
+      for (ObjectId id : refs.values().values()) {
+        if (walk.peel(walk.parseAny(id)) instanceof RevCommit commit) {
+          walk.markStart(commit);
+        }
+      }
+      for (RevCommit commit = walk.next(); commit != null; commit = walk.next()) {
+        if (commit.getParentCount() == 0) {
+          roots.add(commit.copy());
+        }
+      }
+    }
+    return roots;
   }
 
   /** Returns whether the source has deleted or rewound a ref that had {@code value}. */
@@ -118,6 +151,27 @@ record SourceRepository(
     return !name.equals(Constants.HEAD)
         && !value.equals(ImportPlanner.ABSENT)
         && !containsValue(name, ObjectId.fromString(value));
+  }
+
+  /**
+   * Throws if this is an export that is not newer than {@code imported}, and lacks a value that
+   * {@code updates} replace. An export keeps the objects of earlier versions until a git gc.
+   */
+  void requireNotOlderExport(SourceIdentity imported, List<ImportPlanner.Update> updates)
+      throws IOException {
+    if (identity.exportTimeMillis() > imported.exportTimeMillis()
+        || !DurableFiles.exists(
+            repository.getDirectory().toPath().resolve(ExportMarker.FILE_NAME))) {
+      return;
+    }
+    for (ImportPlanner.Update update : updates) {
+      if (ObjectId.isId(update.oldValue())
+          && !repository.getObjectDatabase().has(ObjectId.fromString(update.oldValue()))) {
+        throw new IOException(
+            "the export is older than the repository in mover, which was not changed: it lacks %s, the value of %s; restore it under another name with --name"
+                .formatted(update.oldValue(), PacketLines.decodeText(update.name())));
+      }
+    }
   }
 
   /** Throws if the source is being deleted, which may be why {@link #refs} lack a value. */
@@ -144,12 +198,26 @@ record SourceRepository(
     return allWarnings;
   }
 
-  /** Returns the size of the repository's own object files, without its alternates. */
+  /** Returns the size of the repository's object files and those of its alternates. */
   long computeObjectBytes() throws IOException {
-    return LiveFiles.listFiles(repository.getCommonDirectory().toPath().resolve(Constants.OBJECTS))
-        .stream()
-        .mapToLong(file -> file.toFile().length())
-        .sum();
+    return computeObjectBytes(
+        repository.getCommonDirectory().toPath().resolve(Constants.OBJECTS), new HashSet<>());
+  }
+
+  private static long computeObjectBytes(Path objectDirectory, Set<Path> visitedDirectories)
+      throws IOException {
+    if (!Files.isDirectory(objectDirectory)
+        || !visitedDirectories.add(objectDirectory.toRealPath())) {
+      return 0;
+    }
+    long sizeBytes =
+        LiveFiles.listFiles(objectDirectory).stream()
+            .mapToLong(file -> file.toFile().length())
+            .sum();
+    for (File alternate : AlternateDirectories.listDirectories(objectDirectory)) {
+      sizeBytes += computeObjectBytes(alternate.toPath(), visitedDirectories);
+    }
+    return sizeBytes;
   }
 
   @Override

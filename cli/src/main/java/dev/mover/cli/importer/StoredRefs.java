@@ -1,28 +1,18 @@
 package dev.mover.cli.importer;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableList;
 import dev.mover.git.refs.ForeignRefFiles;
-import dev.mover.git.wire.PacketLines;
-import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.eclipse.jgit.internal.storage.io.BlockSource;
-import org.eclipse.jgit.internal.storage.reftable.RefCursor;
-import org.eclipse.jgit.internal.storage.reftable.ReftableReader;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.lib.Ref;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,41 +133,8 @@ final class StoredRefs {
     Path tableDirectory = directory.resolve(Constants.REFTABLE);
     // The list starts with the oldest table.
     for (String fileName : Files.readAllLines(tableDirectory.resolve(Constants.TABLES_LIST))) {
-      try (FileInputStream input = new FileInputStream(tableDirectory.resolve(fileName).toFile());
-          ReftableReader table = new ReftableReader(BlockSource.from(input))) {
-        applyTable(table, contents);
-      }
+      ReftableRefs.applyTable(tableDirectory.resolve(fileName), contents);
     }
     return contents;
-  }
-
-  private static void applyTable(ReftableReader table, Map<String, String> contents)
-      throws IOException {
-    table.setIncludeDeletes(true);
-    try (RefCursor cursor = table.allRefs()) {
-      while (cursor.next()) {
-        Ref ref = cursor.getRef();
-        String name = recoverBinaryName(ref.getName(), table);
-        if (cursor.wasDeleted()) {
-          contents.remove(name);
-        } else if (ref.isSymbolic()) {
-          contents.put(name, SYMBOLIC_PREFIX + PacketLines.encodeText(ref.getTarget().getName()));
-        } else {
-          contents.put(name, Objects.requireNonNull(ref.getObjectId()).name());
-        }
-      }
-    }
-  }
-
-  /** JGit decodes a name as Latin-1 if it is not UTF-8, and then cannot find it by that name. */
-  private static String recoverBinaryName(String name, ReftableReader table) throws IOException {
-    if (!CharMatcher.ascii().matchesAllOf(name) && ISO_8859_1.newEncoder().canEncode(name)) {
-      try (RefCursor cursor = table.seekRef(name)) {
-        if (!cursor.next()) {
-          return name;
-        }
-      }
-    }
-    return PacketLines.encodeText(name);
   }
 }

@@ -25,7 +25,23 @@ if [ "$hook_name" = pre-receive ] || [ "$1" = prepared ]; then
     exit 1
   fi
 fi
-original_hook=${0%/*}/mover-original/$hook_name
-if [ -z "$MOVER_FENCE_PROBE" ] && [ -x "$original_hook" ]; then
-  exec "$original_hook" "$@"
+[ -z "$MOVER_FENCE_PROBE" ] || exit 0
+# $0 may be a symbolic link to this file, with another name or in another directory.
+fence_hook=$0
+[ ! -L "$0" ] || fence_hook=$(readlink -f -- "$0") || exit 1
+hook_directory=${fence_hook%/*}
+[ -d "$hook_directory/mover-original" ] || exit 0
+originals=$(CDPATH='' cd -P -- "$hook_directory/mover-original" && pwd) || exit 1
+original_hook=$originals/$hook_name
+if [ "$hook_name" != "${fence_hook##*/}" ] && ! [ "$original_hook" -ef "$originals/${fence_hook##*/}" ]; then
+  original_hook=$originals/${fence_hook##*/}
 fi
+[ -x "$original_hook" ] || exit 0
+# The original may use a sibling that was added after the installation.
+for sibling in "$hook_directory"/*; do
+  case ${sibling##*/} in
+    mover-original | pre-receive | reference-transaction) ;;
+    *) [ -e "$originals/${sibling##*/}" ] || ln -sT -- "$(readlink -f -- "$sibling")" "$originals/${sibling##*/}" 2>/dev/null ;;
+  esac
+done
+exec "$original_hook" "$@"

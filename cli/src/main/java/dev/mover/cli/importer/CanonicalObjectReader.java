@@ -1,22 +1,28 @@
 package dev.mover.cli.importer;
 
+import com.google.common.primitives.Bytes;
+import dev.mover.git.pack.PackLimits;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import org.eclipse.jgit.lib.AnyObjectId;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.FileMode;
 import org.eclipse.jgit.lib.ObjectLoader;
 import org.eclipse.jgit.lib.ObjectReader;
+import org.eclipse.jgit.util.RawParseUtils;
 
 /**
- * A reader for traversals only. It rewrites the modes of a tree as git and storage nodes interpret
- * them, because JGit's traversal refuses a mode such as 644, which they treat as a submodule's.
+ * A reader for traversals only. It rewrites what git and storage nodes accept and JGit's traversal
+ * refuses: a tree mode such as 644, a commit header such as "project", and a very large object.
  */
-final class CanonicalTreeReader extends ObjectReader.Filter {
+final class CanonicalObjectReader extends ObjectReader.Filter {
+  private static final byte[] PARENT_PREFIX = Constants.encodeASCII("parent ");
+
   private final ObjectReader reader;
 
   /** Closing this closes {@code reader}. */
-  CanonicalTreeReader(ObjectReader reader) {
+  CanonicalObjectReader(ObjectReader reader) {
     this.reader = reader;
   }
 
@@ -26,12 +32,36 @@ final class CanonicalTreeReader extends ObjectReader.Filter {
   }
 
   @Override
+  public ObjectLoader open(AnyObjectId id) throws IOException {
+    return open(id, OBJ_ANY);
+  }
+
+  @Override
   public ObjectLoader open(AnyObjectId id, int typeHint) throws IOException {
     ObjectLoader loader = reader.open(id, typeHint);
-    return typeHint == Constants.OBJ_TREE
-        ? new ObjectLoader.SmallObject(
-            typeHint, canonicalizeModes(loader.getCachedBytes(Integer.MAX_VALUE)))
-        : loader;
+    int type = loader.getType();
+    if (type == Constants.OBJ_BLOB) {
+      return loader;
+    }
+    byte[] content = loader.getCachedBytes(PackLimits.MAX_DECODED_BYTES);
+    return new ObjectLoader.SmallObject(
+        type,
+        switch (type) {
+          case Constants.OBJ_TREE -> canonicalizeModes(content);
+          case Constants.OBJ_COMMIT -> canonicalizeHeaders(content);
+          default -> content;
+        });
+  }
+
+  /** JGit takes each header after the tree that starts with "p" for a parent. */
+  private static byte[] canonicalizeHeaders(byte[] commit) {
+    int start = RawParseUtils.nextLF(commit, 0);
+    while (RawParseUtils.match(commit, start, PARENT_PREFIX) >= 0) {
+      start = RawParseUtils.nextLF(commit, start);
+    }
+    return start < commit.length && commit[start] != 'p'
+        ? commit
+        : Bytes.concat(Arrays.copyOf(commit, start), new byte[] {'\n'});
   }
 
   /** Copies a malformed remainder unchanged, so that the traversal reports it. */

@@ -7,6 +7,7 @@ TEST_PROGRAMS=(
   nbdcopy:libnbd-bin
   fio:fio
   rsync:rsync
+  xz:xz-utils
   faketime:faketime
   e2fsck:e2fsprogs
   chromium:chromium

@@ -80,12 +80,15 @@ public record BlockWrite(long offset, long length, ByteString data) {
             startOffset, data.substring((int) (startOffset - offset), (int) (endOffset - offset)));
   }
 
-  /** Splits this write at chunk boundaries into parts that each fit an empty batch. */
+  /** Splits a write that does not fit an empty batch, at chunk boundaries, into parts that do. */
   public List<BlockWrite> splitToFit() {
     long maxBytes = isZeroing() ? MAX_ZERO_BYTES : MAX_DATA_BYTES;
     List<BlockWrite> parts = new ArrayList<>(1);
     for (long start = offset; start < getEndOffset(); ) {
-      long end = Math.min(getEndOffset(), start - start % CHUNK_BYTES + maxBytes);
+      long end =
+          getEndOffset() - start <= maxBytes
+              ? getEndOffset()
+              : start - start % CHUNK_BYTES + maxBytes;
       parts.add(getSlice(start, end));
       start = end;
     }

@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableList;
 import dev.mover.volume.file.SparseFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HexFormat;
 
 /** Recognizes the files that contain a disk in another format than a raw image. */
@@ -20,6 +21,12 @@ public final class ImageFormats {
   private record Signature(String description, int offset, String magic, String remedy) {}
 
   private static final String EXTRACTION = "extract the raw image from %s";
+
+  private static final Signature TAR =
+      new Signature("a tar archive or an OVA", 257, "ustar", EXTRACTION);
+  private static final int TAR_HEADER_BYTES = 512;
+  private static final int TAR_CHECKSUM_OFFSET = 148;
+  private static final int TAR_CHECKSUM_BYTES = 8;
 
   private static final ImmutableList<Signature> SIGNATURES =
       ImmutableList.of(
@@ -41,9 +48,16 @@ public final class ImageFormats {
           createCompressedSignature("gzip", "1f8b08"),
           createCompressedSignature("xz", "fd377a585a00"),
           createCompressedSignature("zstd", "28b52ffd"),
+          createCompressedSignature("zstd", "502a4d18"), // The skippable frame of pzstd.
           createCompressedSignature("lz4", "04224d18"),
+          createCompressedSignature("lz4", "02214c18"),
+          createCompressedSignature("lzma", "5d0000"),
+          createCompressedSignature("lzop", "894c5a4f000d0a1a0a"),
+          createCompressedSignature("lzip", "4c5a495001"),
+          new Signature("compress data", 0, decodeHex("1f9d90"), "run 'gzip -dc %s > disk.raw'"),
+          new Signature("a cpio archive", 0, "07070", EXTRACTION),
           new Signature("bzip2 data", 4, "1AY&SY", "run 'bzip2 -dc %s > disk.raw'"),
-          new Signature("a tar archive or an OVA", 257, "ustar", EXTRACTION),
+          TAR,
           new Signature("a zip archive", 0, "PK\3\4", EXTRACTION),
           new Signature("a 7z archive", 0, decodeHex("377abcaf271c"), EXTRACTION),
           new Signature("a RAR archive", 0, "Rar!\32\7", EXTRACTION),
@@ -58,7 +72,7 @@ public final class ImageFormats {
   public static void checkIsRaw(Path image) throws IOException {
     try (SparseFile file = SparseFile.open(image, SparseFile.Mode.READ_ONLY)) {
       for (Signature signature : SIGNATURES) {
-        if (hasSignature(file, signature)) {
+        if (hasSignature(file, signature) || (signature.equals(TAR) && hasTarChecksum(file))) {
           throw new IOException(
               "%s is %s, not a raw image; %s and import the result, or pass --format raw if the disk itself holds these bytes"
                   .formatted(image, signature.description, signature.remedy.formatted(image)));
@@ -74,6 +88,18 @@ public final class ImageFormats {
     return offset >= 0
         && offset + length <= sizeBytes
         && new String(file.read(offset, length), ISO_8859_1).equals(signature.magic);
+  }
+
+  /** The oldest tar format has no magic number. */
+  private static boolean hasTarChecksum(SparseFile file) throws IOException {
+    if (file.getSizeBytes() < TAR_HEADER_BYTES) {
+      return false;
+    }
+    byte[] header = file.read(0, TAR_HEADER_BYTES);
+    String field = new String(header, TAR_CHECKSUM_OFFSET, TAR_CHECKSUM_BYTES, ISO_8859_1);
+    Arrays.fill(header, TAR_CHECKSUM_OFFSET, TAR_CHECKSUM_OFFSET + TAR_CHECKSUM_BYTES, (byte) ' ');
+    int sum = new String(header, ISO_8859_1).chars().sum();
+    return field.matches("[ 0]*" + Integer.toOctalString(sum) + "[ \0]+");
   }
 
   /** {@code format} is the name that qemu-img uses. */

@@ -40,7 +40,6 @@ import static dev.mover.volume.nbd.NbdProtocol.REP_INFO;
 import static dev.mover.volume.nbd.NbdProtocol.REP_META_CONTEXT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.io.ByteStreams;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
@@ -133,8 +132,7 @@ final class NbdHandshake {
     // Every option needs a reply, even an unknown one that is too long to be kept.
     byte[] data = new byte[Math.min(length, MAX_OPTION_BYTES)];
     input.readFully(data);
-    // A skip would bypass the transport's count of received bytes.
-    ByteStreams.exhaust(ByteStreams.limit(input, length - data.length));
+    input.skipNBytes(length - data.length);
     try {
       return dispatchOption(option, ByteBuffer.wrap(data));
     } catch (BufferUnderflowException e) {

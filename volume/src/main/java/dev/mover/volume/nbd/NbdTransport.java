@@ -168,5 +168,12 @@ final class NbdTransport implements Closeable {
         blockedRead = null;
       }
     }
+
+    /** The socket's own skip would bypass the count of received bytes. */
+    @Override
+    public long skip(long byteCount) throws IOException {
+      byte[] discarded = new byte[Math.clamp(byteCount, 0, BUFFER_BYTES)];
+      return read(discarded, 0, discarded.length);
+    }
   }
 }

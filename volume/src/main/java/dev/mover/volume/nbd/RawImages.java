@@ -52,7 +52,10 @@ public final class RawImages {
         * VolumeGeometry.SECTOR_BYTES;
   }
 
-  /** Overwrites the start of a volume with {@code image} and returns the data bytes sent. */
+  /**
+   * Overwrites the start of a volume with {@code image}, padded to a sector, and returns the data
+   * bytes sent.
+   */
   public static long importImage(Path image, URI nbdUri, TlsTrust trust, LongConsumer progress)
       throws IOException {
     long requiredBytes = getVolumeSizeBytes(image);
@@ -65,8 +68,11 @@ public final class RawImages {
             "image %s needs %d bytes, but the volume has %d"
                 .formatted(image, requiredBytes, volumeBytes));
       }
-      return copy.copySegments(
-          file.getSizeBytes(), (start, end) -> importPrefix(file, client, start, end));
+      long imageBytes = file.getSizeBytes();
+      if (imageBytes < requiredBytes) {
+        client.writeZeroes(imageBytes, requiredBytes - imageBytes);
+      }
+      return copy.copySegments(imageBytes, (start, end) -> importPrefix(file, client, start, end));
     }
   }
 

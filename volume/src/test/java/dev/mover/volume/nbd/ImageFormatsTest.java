@@ -28,6 +28,9 @@ class ImageFormatsTest {
     "qemu-img convert -O vpc -o subformat=fixed raw image, -f vpc",
     "qemu-img convert -O parallels raw image, -f parallels",
     "gzip -c raw > image, gzip -dc",
+    "xz --format=lzma -c raw > image, lzma -dc",
+    "printf 'P*M\\030\\004\\0\\0\\0' > image, zstd -dc",
+    "tar --format=v7 -cf image raw, a tar archive",
     "tar -cf image raw, a tar archive"
   })
   void refusesFileThatContainsADisk(String command, String expectedMessage) throws Exception {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.URI;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +75,17 @@ class NbdClientsTest extends AbstractNbdTest {
     assertSameImage(copy, image);
     assertThatThrownBy(() -> RawImages.exportImage(uri, TlsTrust.SYSTEM, image, progressBytes::set))
         .isInstanceOf(FileAlreadyExistsException.class);
+  }
+
+  @Test
+  void importZeroesTheRestOfTheLastSector() throws IOException {
+    volume.write(TestVolume.createWrite(0, 1024, 1));
+    Path image = Files.write(directory.resolve("short.img"), TestVolume.createBytes(700, 2));
+
+    var _ = RawImages.importImage(image, getUri(server, EXPORT_NAME), TlsTrust.SYSTEM, _ -> {});
+
+    assertThat(volume.read(0, 700)).containsOnly(2);
+    assertThat(volume.read(700, 324)).containsOnly(0);
   }
 
   private Path createSparseImage() throws IOException {

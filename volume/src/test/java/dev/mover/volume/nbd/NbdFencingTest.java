@@ -99,6 +99,24 @@ class NbdFencingTest extends AbstractNbdTest {
   }
 
   @Test
+  void reconnectWaitsForAWriteThatFollowsARefusedOne() throws Exception {
+    Socket abandoned = connectLegacyClient();
+    sendRequest(abandoned.getOutputStream(), CMD_WRITE, SIZE_BYTES, 1 << 20, new byte[1 << 20]);
+    assertThat(readError(abandoned)).isNotZero();
+    FakeResourceAccess.HeldWrite hold = sendHeldWrite(abandoned, OLD_DATA);
+    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<NbdClient> reconnect = executor.submit(() -> connectClient(server));
+      try {
+        assertThatThrownBy(() -> reconnect.get(300, TimeUnit.MILLISECONDS))
+            .isInstanceOf(TimeoutException.class);
+      } finally {
+        hold.release.complete(true);
+      }
+      assertThat(reconnect.get().read(0, 16)).isEqualTo(OLD_DATA);
+    }
+  }
+
+  @Test
   void reconnectPassesConnectionThatStoppedInsideWriteAndFencesThatWrite() throws IOException {
     Socket abandoned = connectLegacyClient();
     sendRequest(abandoned.getOutputStream(), CMD_WRITE, 0, 32, OLD_DATA);

@@ -118,6 +118,20 @@ class VolumeCopyStoreTest extends TemporaryDirectoryTest {
         .isInstanceOf(CorruptCopyException.class);
   }
 
+  @Property
+  void longestAtomicRequestIsOneChangeAtAnyOffset(@ForAll boolean isTrim) throws IOException {
+    BlockWrite write =
+        isTrim
+            ? BlockWrite.ofZeros(SECTOR_BYTES, BlockWrite.MAX_ZERO_BYTES)
+            : createWrite(SECTOR_BYTES, BlockWrite.MAX_DATA_BYTES, 1);
+
+    assertThat(write.splitToFit()).hasSize(1);
+    try (TestVolume volume = TestVolume.create(directory, 2 * BlockWrite.MAX_ZERO_BYTES)) {
+      assertThat(volume.write(write).getBody().size())
+          .isLessThanOrEqualTo(PreparedWrite.MAX_BODY_BYTES);
+    }
+  }
+
   @Example
   void onlyTheFirstChangeToCleanFilesNeedsASync() throws IOException {
     try (TestVolume volume = TestVolume.create(directory, SIZE_BYTES)) {

@@ -39,10 +39,17 @@ final class FeatureNegotiator {
             .filter(member -> !member.getNodeId().equals(context.getNodeId()))
             .map(member -> findSupportedLevel(replies, member.getNodeId()))
             .toList();
+    // An erased, new or lagging disk knows an outdated membership, which may omit an older build.
+    boolean knowsAllMembers =
+        Memberships.findMember(membership, context.getDiskId()).isPresent()
+            && replies.stream()
+                .allMatch(reply -> reply.getLatestMembership().getIndex() <= membership.getIndex());
+    int commonLevel =
+        knowsAllMembers ? FeatureLevel.findCommonLevel(supportedLevels) : FeatureLevel.BASELINE;
     int level =
         replies.stream()
             .map(reply -> Math.min(reply.getFeatureLevel(), FeatureLevel.CURRENT))
-            .reduce(FeatureLevel.findCommonLevel(supportedLevels), Math::max);
+            .reduce(commonLevel, Math::max);
     if (level > context.getFeatureLevel()
         && membership.equals(context.store().getLatestMembership())) {
       context.store().updateState(state -> state.setFeatureLevel(level));

@@ -23,6 +23,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -62,6 +63,9 @@ public final class PayloadReplicator {
   /** When this member last sent a metered part of any payload. */
   private volatile long lastSendNanos;
 
+  /** The member that supplied the latest payload. */
+  private volatile String lastSourceAddress = "";
+
   /** {@code receiverListener} takes the addresses to which metered bytes may be going. */
   public PayloadReplicator(
       NamespaceGroup group,
@@ -91,10 +95,19 @@ public final class PayloadReplicator {
     }
     if (!fetches.containsKey(payload.getId()) && catchUpPermits.tryAcquire()) {
       var _ =
-          startFetch(payload, () -> group.getPeers().stream().map(NodeAddress::getAddress).toList())
+          startFetch(payload, this::listCatchUpSources)
               .whenComplete((_, _) -> catchUpPermits.release());
     }
     return false;
+  }
+
+  /** The last source comes first, so that a silent peer does not delay every payload. */
+  private List<String> listCatchUpSources() {
+    String preferred = lastSourceAddress;
+    return group.getPeers().stream()
+        .map(NodeAddress::getAddress)
+        .sorted(Comparator.comparing(address -> !address.equals(preferred)))
+        .toList();
   }
 
   /** Returns true once a majority of the voters holds {@code payloads}, or false if none can. */
@@ -220,6 +233,7 @@ public final class PayloadReplicator {
       call.awaitResponse();
       diskSpace.checkSpaceForReplication(payload.getSizeBytes());
       store.receivePayload(payload, call.getResponseBody());
+      lastSourceAddress = address;
       return true;
     } catch (IOException e) {
       LOG.warn("Cannot fetch payload {} from {}: {}", payload.getId(), address, e.toString());

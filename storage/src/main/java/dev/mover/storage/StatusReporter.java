@@ -22,6 +22,7 @@ final class StatusReporter {
   private final ReplicaSet replicas;
   private final ReplicaRepairer repairer;
   private final DiskSpace diskSpace;
+  private final DiskWatchdog diskWatchdog;
   private final LatencyProbe latencyProbe;
   private final long processId = new SecureRandom().nextLong();
   private volatile boolean isStopping;
@@ -36,7 +37,9 @@ final class StatusReporter {
       NamespaceState state,
       ReplicaSet replicas,
       ReplicaRepairer repairer,
-      DiskSpace diskSpace) {
+      DiskSpace diskSpace,
+      DiskWatchdog diskWatchdog) {
+    this.diskWatchdog = diskWatchdog;
     this.namespace = namespace;
     this.group = group;
     this.incarnationCheck = incarnationCheck;
@@ -66,8 +69,8 @@ final class StatusReporter {
         .setEstablished(state.isEstablished())
         .setDirectoryId(state.getRecords().getBackup().getDirectoryId())
         .setVerdict(incarnationCheck.getVerdict())
-        .setLeader(status.leader())
-        .setReady(status.ready())
+        .setLeader(status.leader() && !diskWatchdog.isIsolated())
+        .setReady(status.ready() && !diskWatchdog.isIsolated())
         .addAllMembers(status.members())
         .setVoterCount(status.voterCount())
         .setConfiguredReplicaCount(status.configuredReplicaCount())
@@ -86,7 +89,7 @@ final class StatusReporter {
                 .setAppliedIndex(status.appliedIndex())
                 .setLatencyMicros(latencyProbe.getLatencyMicros())
                 .setProcessId(processId)
-                .setStopping(isStopping))
+                .setStopping(isStopping || diskWatchdog.isStalled()))
         .build();
   }
 

@@ -19,6 +19,7 @@ import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.concurrent.PeriodicTask;
 import dev.mover.runtime.config.NodeConfig;
 import dev.mover.runtime.config.Settings;
+import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.time.IdleBackoff;
@@ -69,6 +70,7 @@ public final class StorageNode implements Closeable {
   private static final HandlerPool.Limits WRITE_LIMITS = new HandlerPool.Limits(512, 64, 8192);
 
   private static final Duration WATCHDOG_INTERVAL = Duration.ofMillis(200);
+  private static final Duration DISK_PROBE_INTERVAL = Duration.ofSeconds(2);
   private static final Duration HOUSEKEEPING_INTERVAL = Duration.ofSeconds(1);
 
   /** A node that restarts more often than scrub.interval would otherwise never scrub. */
@@ -97,6 +99,7 @@ public final class StorageNode implements Closeable {
   private final InspectionService inspector;
   private final ReplicaReclaimer reclaimer;
   private final PayloadCollector payloadCollector;
+  private final DiskWatchdog diskWatchdog;
   private final StatusReporter reporter;
   private final ReadService reads;
   private final ReadBatcher readBatcher;
@@ -139,9 +142,24 @@ public final class StorageNode implements Closeable {
     incarnationCheck =
         new IncarnationCheck(
             config.namespace(), dataDirectory, state::isEstablished, Ticker.systemTicker());
+    diskWatchdog =
+        new DiskWatchdog(
+            group,
+            () -> {
+              Failpoints.reach("storage.probeDisk");
+              var _ = probes.syncProbeFile();
+            },
+            settings.get(Settings.LOG_LEADER_TIMEOUT));
     reporter =
         new StatusReporter(
-            config.namespace(), group, incarnationCheck, state, replicas, repairer, diskSpace);
+            config.namespace(),
+            group,
+            incarnationCheck,
+            state,
+            replicas,
+            repairer,
+            diskSpace,
+            diskWatchdog);
   }
 
   /** Starts the node. The caller holds the lock on the data directory and owns the RPC objects. */
@@ -165,9 +183,13 @@ public final class StorageNode implements Closeable {
     RaftOptions options =
         RaftOptions.fromConfig(config, () -> namespaces.fetchRecord(config.namespace()));
     node.group.attachLog(RaftLog.start(options, node.state, server, client));
-    server.setCallGuard(node.incarnationCheck::checkCall);
+    server.setCallGuard(
+        method -> {
+          node.diskWatchdog.checkCall();
+          node.incarnationCheck.checkCall(method);
+        });
     node.registerMethods(server, secret);
-    node.startTasks(reportSink);
+    node.startTasks(server, reportSink);
     server.register(StorageMethods.ERASE_LOG, id -> node.eraseLog(id.getValue(), eraser));
     return node;
   }
@@ -179,6 +201,7 @@ public final class StorageNode implements Closeable {
     }
     isClosed = true;
     reporter.markStopping();
+    diskWatchdog.stopWaiting();
     // Leadership moves first, so that no new read starts here.
     group.getLog().close();
     readBatcher.close();
@@ -260,7 +283,7 @@ public final class StorageNode implements Closeable {
         server, new StorageMetrics(replicas, layout, payloads, state::getLogPinningCount));
   }
 
-  private void startTasks(ReportSink reportSink) {
+  private void startTasks(RpcServer server, ReportSink reportSink) {
     CutoverWatchdog watchdog =
         new CutoverWatchdog(group, state, namespaces, settings.get(Settings.MOVE_MAX_PAUSE));
     ReplicaMaintenance maintenance =
@@ -294,6 +317,12 @@ public final class StorageNode implements Closeable {
             }));
     tasks.add(
         PeriodicTask.start("close-idle", HOUSEKEEPING_INTERVAL, maintenance::closeIdleReplicas));
+    tasks.add(
+        PeriodicTask.start(
+            "disk-watchdog",
+            DISK_PROBE_INTERVAL,
+            DISK_PROBE_INTERVAL,
+            () -> diskWatchdog.checkDisk(server)));
     List<PeriodicTask> frequentTasks = List.copyOf(tasks);
     tasks.addAll(probes.startTasks());
     Duration scrubInterval = settings.get(Settings.SCRUB_INTERVAL);

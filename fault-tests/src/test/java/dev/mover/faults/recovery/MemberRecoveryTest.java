@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.faults.fixture.Processes;
 import dev.mover.faults.injection.FaultCluster;
+import dev.mover.faults.injection.NodeFailpoints;
 import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
 import dev.mover.protocol.GroupStatus;
@@ -45,6 +46,22 @@ final class MemberRecoveryTest extends RecoveryTestBase {
       assertThat(readLog(nodeId)).contains(STATE_TRANSFER_MESSAGE);
       group.electLeader(nodeId);
     }
+  }
+
+  @Test
+  void leaderWhoseDiskHangsRefusesCallsUntilTheDiskResponds() throws IOException {
+    TestResource resource = createResource(TestResource.Kind.REPOSITORY, source, 4096);
+    String hungId = source.awaitLeader();
+    cluster.getFailpoints(hungId).setAction("storage.probeDisk", NodeFailpoints.Action.BLOCK);
+
+    awaitLogMessage(hungId, "refuses every call");
+    waitUntil(hungId + " refuses calls", () -> cluster.findGroupStatus(hungId).isEmpty());
+    assertThat(source.awaitLeader()).isNotEqualTo(hungId);
+    resource.completeWrite();
+
+    cluster.getFailpoints(hungId).clearAction("storage.probeDisk");
+    source.startMembers();
+    awaitCompleteReplicas(resource, source);
   }
 
   @ParameterizedTest

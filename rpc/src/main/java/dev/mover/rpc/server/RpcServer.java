@@ -157,6 +157,11 @@ public final class RpcServer implements Closeable {
     return HostAndPort.fromParts(listener.getInetAddress().getHostAddress(), getPort()).toString();
   }
 
+  /** Closes all current connections, so that their calls fail with an unknown outcome. */
+  public void closeConnections() {
+    sessions.forEach(ServerSession::close);
+  }
+
   /** Waits up to {@code timeout} until no call is in progress. */
   public void awaitIdle(Duration timeout) {
     Conditions.waitUntil(() -> sessions.stream().noneMatch(ServerSession::isServingCall), timeout);
@@ -170,7 +175,7 @@ public final class RpcServer implements Closeable {
   public void close() {
     Connection.closeSocket(listener);
     Uninterruptibles.joinUninterruptibly(acceptor);
-    sessions.forEach(ServerSession::close);
+    closeConnections();
     timer.close();
   }
 

@@ -113,13 +113,18 @@ public final class DelayProbes {
 
   private void probeDisk() throws IOException {
     if (scheduler.needsSyncSample(DISK_INTERVAL)) {
-      try (FileChannel channel =
-          FileChannel.open(probeFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-        long startNanos = System.nanoTime();
-        channel.write(ByteBuffer.allocate(4096), 0);
-        channel.force(false);
-        scheduler.recordSync(System.nanoTime() - startNanos);
-      }
+      scheduler.recordSync(syncProbeFile());
+    }
+  }
+
+  /** Writes and syncs one block, and returns the duration in nanoseconds. */
+  public long syncProbeFile() throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(probeFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      long startNanos = System.nanoTime();
+      channel.write(ByteBuffer.allocate(4096), 0);
+      channel.force(false);
+      return System.nanoTime() - startNanos;
     }
   }
 

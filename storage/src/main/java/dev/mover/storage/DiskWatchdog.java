@@ -1,0 +1,129 @@
+package dev.mover.storage;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.mover.protocol.NodeAddress;
+import dev.mover.protocol.StorageReport;
+import dev.mover.replication.context.Lifecycle;
+import dev.mover.rpc.RpcException;
+import dev.mover.rpc.server.RpcServer;
+import dev.mover.runtime.concurrent.WorkerThreads;
+import dev.mover.storage.peer.NamespaceGroup;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a member whose disk hangs look like one that is down. Its process still sends heartbeats
+ * and keepalives, so callers would otherwise wait for it instead of using another member.
+ *
+ * <p>It isolates the member only if the others have a majority with working disks, so a stall of
+ * storage that they share interrupts no call. Thread-safe.
+ */
+final class DiskWatchdog {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskWatchdog.class);
+  private static final int ISOLATION_TIMEOUT_COUNT = 4;
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(1);
+
+  private final NamespaceGroup group;
+  private final Lifecycle.IoAction probe;
+  private final Duration probeTimeout;
+  private volatile boolean isStalled;
+  private volatile boolean isIsolated;
+  private volatile boolean isStopped;
+
+  /** {@code probe} writes and syncs a file. */
+  DiskWatchdog(NamespaceGroup group, Lifecycle.IoAction probe, Duration probeTimeout) {
+    this.group = group;
+    this.probe = probe;
+    this.probeTimeout = probeTimeout;
+  }
+
+  /** Returns whether the current probe has exceeded its timeout. */
+  boolean isStalled() {
+    return isStalled;
+  }
+
+  boolean isIsolated() {
+    return isIsolated;
+  }
+
+  void checkCall() throws RpcException {
+    if (isIsolated) {
+      throw new RpcException(
+          RpcException.Status.UNAVAILABLE, "the disk of node " + group.getNodeId() + " hangs");
+    }
+  }
+
+  /** Makes {@link #checkDisk} return at its next timeout. */
+  void stopWaiting() {
+    isStopped = true;
+  }
+
+  /**
+   * Runs one probe. It counts timeouts, not elapsed time, so a pause of the process is no stall.
+   */
+  void checkDisk(RpcServer server) {
+    CountDownLatch finished = new CountDownLatch(1);
+    WorkerThreads.startTask(
+        () -> {
+          try {
+            probe.run();
+          } catch (IOException e) {
+            LOG.debug("The disk answered the probe with an error", e);
+          } finally {
+            finished.countDown();
+          }
+        });
+    for (int timeoutCount = 1;
+        !Uninterruptibles.awaitUninterruptibly(finished, probeTimeout) && !isStopped;
+        timeoutCount++) {
+      isStalled = true;
+      if (timeoutCount >= ISOLATION_TIMEOUT_COUNT && !isIsolated) {
+        isolateIfReplaceable(server);
+      }
+    }
+    if (isIsolated && !isStopped) {
+      LOG.info("The disk responds again, and so does this node");
+    }
+    isStalled = false;
+    isIsolated = false;
+  }
+
+  private void isolateIfReplaceable(RpcServer server) {
+    List<String> healthyIds = listHealthyVoterIds();
+    if (healthyIds.size() <= group.getStatus().voterCount() / 2) {
+      return;
+    }
+    LOG.error(
+        "A sync has not returned for {} ms. This node refuses every call until it does",
+        probeTimeout.multipliedBy(ISOLATION_TIMEOUT_COUNT).toMillis());
+    if (group.getStatus().leader()) {
+      try {
+        group.getLog().transferLeadership(healthyIds.getFirst());
+      } catch (IOException e) {
+        LOG.debug("The handover is unconfirmed; the isolation causes an election", e);
+      }
+    }
+    isIsolated = true;
+    server.closeConnections();
+  }
+
+  private List<String> listHealthyVoterIds() {
+    List<String> nodeIds = new ArrayList<>();
+    for (NodeAddress peer : group.getPeers()) {
+      try {
+        StorageReport report = group.fetchReport(peer, REPORT_TIMEOUT);
+        if (report.getReady() && !report.getLearner() && !report.getLeadership().getStopping()) {
+          nodeIds.add(peer.getNodeId());
+        }
+      } catch (IOException e) {
+        LOG.debug("Node {} did not report its status", peer.getNodeId(), e);
+      }
+    }
+    return nodeIds;
+  }
+}

@@ -30,6 +30,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One member's copy of the directory: {@link DirectoryStateMachine} over RocksDB. The replicated
@@ -39,6 +41,7 @@ import org.rocksdb.RocksDB;
  * is completed under {@code temporary} and then renamed, so a crash leaves the old or the new one.
  */
 final class DirectoryStore implements ReplicatedStateMachine<DirectoryResults>, Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(DirectoryStore.class);
   private static final String STATE_PREFIX = "state-";
 
   @FunctionalInterface
@@ -64,6 +67,7 @@ final class DirectoryStore implements ReplicatedStateMachine<DirectoryResults>, 
   private long generation;
   private volatile long durableIndex;
   private volatile boolean initialized;
+  private volatile boolean damaged;
   private volatile AppliedPosition storedPosition = new AppliedPosition(0, 0);
 
   /** The position of the last command that the log delivered, whether applied or skipped. */
@@ -148,6 +152,11 @@ final class DirectoryStore implements ReplicatedStateMachine<DirectoryResults>, 
     } finally {
       DurableFiles.deleteRecursively(received);
     }
+  }
+
+  @Override
+  public boolean isDamaged() {
+    return damaged;
   }
 
   void sendCheckpoint(long minimumIndex, RpcExchange<DirectoryCheckpoint> exchange)
@@ -268,6 +277,7 @@ final class DirectoryStore implements ReplicatedStateMachine<DirectoryResults>, 
         database.close();
       }
       database = replacement;
+      damaged = false;
     } finally {
       databaseLock.writeLock().unlock();
     }
@@ -287,9 +297,19 @@ final class DirectoryStore implements ReplicatedStateMachine<DirectoryResults>, 
     try (Transaction transaction = getOpenDatabase().beginTransaction()) {
       return function.apply(transaction);
     } catch (UncheckedIOException e) {
+      getOpenDatabase().findCorruption().ifPresent(this::markDamaged);
       throw new IOException(e.getMessage(), e);
     } finally {
       databaseLock.readLock().unlock();
+    }
+  }
+
+  private void markDamaged(String corruption) {
+    if (!damaged) {
+      damaged = true;
+      LOG.error(
+          "The directory's database is damaged ({}). If the other members are ready, move this node's data directory away and restart it",
+          corruption);
     }
   }
 

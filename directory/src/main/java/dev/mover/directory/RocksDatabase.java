@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
@@ -28,6 +29,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatchWithIndex;
 import org.rocksdb.WriteOptions;
 
@@ -51,6 +53,7 @@ final class RocksDatabase implements Closeable {
   private final Options options;
   private final Path path;
   private final RocksDB database;
+  private volatile @Nullable String corruption;
 
   RocksDatabase(Path path, boolean createIfMissing) throws IOException {
     this.path = path;
@@ -97,6 +100,11 @@ final class RocksDatabase implements Closeable {
     }
   }
 
+  /** Returns the message of the last operation that found a file damaged. */
+  Optional<String> findCorruption() {
+    return Optional.ofNullable(corruption);
+  }
+
   void verifyChecksums() throws IOException {
     try {
       database.verifyChecksum();
@@ -119,6 +127,10 @@ final class RocksDatabase implements Closeable {
   }
 
   private IOException wrapException(RocksDBException cause) {
+    Status status = cause.getStatus();
+    if (status != null && status.getCode() == Status.Code.Corruption) {
+      corruption = String.valueOf(cause.getMessage());
+    }
     return new IOException("database " + path + ": " + cause.getMessage(), cause);
   }
 

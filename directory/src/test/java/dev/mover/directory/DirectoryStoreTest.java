@@ -100,6 +100,23 @@ class DirectoryStoreTest {
   }
 
   @Test
+  void readOfADamagedTableMarksTheStore() throws IOException {
+    try (DirectoryStore store = DirectoryStore.open(root, client)) {
+      applyEvents(store, 1, "a");
+      store.beginCheckpoint(2).persist();
+      assertThat(store.isDamaged()).isFalse();
+      for (Path file : listFiles(root.resolve("state-1"))) {
+        if (file.toString().endsWith(".sst")) {
+          Files.write(file, new byte[] {-1, -1, -1, -1}, StandardOpenOption.WRITE);
+        }
+      }
+
+      assertThatThrownBy(() -> listEvents(store)).hasMessageContaining("checksum");
+      assertThat(store.isDamaged()).isTrue();
+    }
+  }
+
+  @Test
   void unknownFormatVersionIsRefused() throws IOException {
     DirectoryStore.open(root, client).close();
     try (RocksDatabase database = new RocksDatabase(root.resolve("state-1"), false);

@@ -72,4 +72,11 @@ public interface ReplicatedStateMachine<R> {
   default List<String> listMissingData() throws IOException {
     return List.of();
   }
+
+  /**
+   * Returns whether damage makes some reads fail, so that another member should lead. Never blocks.
+   */
+  default boolean isDamaged() {
+    return false;
+  }
 }

@@ -14,6 +14,7 @@ import dev.mover.replication.recovery.Prober;
 import dev.mover.replication.recovery.RecoveryBarrier;
 import dev.mover.replication.store.LogStore;
 import dev.mover.rpc.service.GroupMethods;
+import dev.mover.rpc.service.GroupStatuses;
 import dev.mover.runtime.config.Settings;
 import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
@@ -101,6 +102,36 @@ class RecoveryTest {
       follower.crash();
       follower.start();
       group.waitForNames(expected);
+    }
+  }
+
+  @Test
+  void stateComesFromAnotherVoterIfTheLeaderCannotSupplyIt() throws IOException {
+    try (TestGroup group = TestGroup.start(directory, 3, NO_RETENTION)) {
+      TestNode leader = group.waitForLeader();
+      TestNode follower = group.getOtherMembers(leader).getFirst();
+      follower.crash();
+      List<String> expected = group.proposeNames("a", 45);
+      group.waitUntil(
+          "the log is compacted", () -> leader.getLog().getStatus().firstRetainedIndex() > 45);
+
+      follower.start(state -> state.damagedPeerId = leader.id);
+
+      group.waitForNames(expected);
+    }
+  }
+
+  @Test
+  void damagedLeaderHandsOverToAnIntactVoter() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      TestNode leader = group.waitForLeader();
+      TestNode intact = group.getOtherMembers(leader).getLast();
+      group.getOtherMembers(intact).forEach(node -> node.getState().damaged = true);
+
+      group.waitUntil("the intact voter leads", () -> intact.getLog().getStatus().leader());
+
+      assertThat(GroupStatuses.isReadyVoter(group.getStatus(leader))).isFalse();
+      group.waitForNames(group.proposeNames("a", 1));
     }
   }
 

@@ -29,6 +29,8 @@ final class TestStateMachine implements ReplicatedStateMachine<Integer> {
   final Set<String> ensuredNames = ConcurrentHashMap.newKeySet();
   volatile boolean payloadsPresent = true;
   volatile boolean transferFails;
+  volatile String damagedPeerId = "";
+  volatile boolean damaged;
   volatile boolean applyFails;
   volatile boolean checkpointGivesUp;
   volatile Supplier<List<String>> missingData = List::of;
@@ -97,7 +99,7 @@ final class TestStateMachine implements ReplicatedStateMachine<Integer> {
   @Override
   public void transferState(NodeAddress peer, long minimumIndex) throws IOException {
     transferCount.incrementAndGet();
-    if (transferFails) {
+    if (transferFails || peer.getNodeId().equals(damagedPeerId)) {
       throw new IOException("injected transfer failure");
     }
     String content = Files.readString(checkpointFileOfNode.apply(peer.getNodeId()));
@@ -111,6 +113,11 @@ final class TestStateMachine implements ReplicatedStateMachine<Integer> {
   @Override
   public List<String> listMissingData() {
     return missingData.get();
+  }
+
+  @Override
+  public boolean isDamaged() {
+    return damaged;
   }
 
   private synchronized void loadCheckpoint() throws IOException {

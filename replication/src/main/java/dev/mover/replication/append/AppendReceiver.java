@@ -1,5 +1,6 @@
 package dev.mover.replication.append;
 
+import dev.mover.protocol.NodeAddress;
 import dev.mover.replication.apply.Applier;
 import dev.mover.replication.apply.Batches;
 import dev.mover.replication.context.Memberships;
@@ -14,6 +15,8 @@ import dev.mover.replication.store.LogStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,7 @@ public final class AppendReceiver {
   /** The withheld suffix of a request. To Raft, delivering it later is a delayed message. */
   private record Deferred(Endpoint leader, int term, AppendRequest request) {}
 
+  private final String nodeId;
   private final LogStore store;
   private final RaftCore core;
   private final RaftExecutor executor;
@@ -37,7 +41,9 @@ public final class AppendReceiver {
   private boolean retryScheduled;
   private boolean awaitingState;
 
-  public AppendReceiver(LogStore store, RaftCore core, RaftExecutor executor, Applier<?> applier) {
+  public AppendReceiver(
+      String nodeId, LogStore store, RaftCore core, RaftExecutor executor, Applier<?> applier) {
+    this.nodeId = nodeId;
     this.store = store;
     this.core = core;
     this.executor = executor;
@@ -79,9 +85,19 @@ public final class AppendReceiver {
       awaitingState = false;
       core.handleMessage(MessageCodec.decodeSnapshotRequest(leader, term, request));
     } else {
-      applier.requestTransfer(Memberships.toNodeAddress(leader.member()), index);
+      applier.requestTransfer(listStateSources(leader, request), index);
       deliverPrefix(leader, term, request, 0);
     }
+  }
+
+  /** Returns the leader, then the other voters. Every checkpoint holds only committed entries. */
+  private List<NodeAddress> listStateSources(Endpoint leader, AppendRequest request) {
+    return Stream.concat(
+            Stream.of(leader.member()), request.getSnapshotMembership().getVotersList().stream())
+        .filter(member -> !member.getNodeId().equals(nodeId))
+        .map(Memberships::toNodeAddress)
+        .distinct()
+        .toList();
   }
 
   /** Checks every entry, so that all missing payloads are fetched concurrently. */

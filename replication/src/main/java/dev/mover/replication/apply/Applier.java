@@ -35,7 +35,7 @@ public final class Applier<R> implements Closeable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
   private static final long MAX_STEP_BYTES = 1 << 20;
 
-  private record Transfer(NodeAddress peer, long minimumIndex) {}
+  private record Transfer(List<NodeAddress> peers, long minimumIndex) {}
 
   private final MemberContext context;
   private final ReplicatedStateMachine<R> stateMachine;
@@ -47,6 +47,9 @@ public final class Applier<R> implements Closeable {
   private volatile @Nullable Transfer requestedTransfer;
   private volatile @Nullable Thread thread;
   private volatile long appliedIndex;
+
+  /** Counts consecutive failures. Confined to the apply thread. */
+  private int failedTransferCount;
 
   public Applier(
       MemberContext context, ReplicatedStateMachine<R> stateMachine, ProposalQueue<R> proposals) {
@@ -85,9 +88,11 @@ public final class Applier<R> implements Closeable {
     wakeUp();
   }
 
-  /** Asks for one attempt to copy the state of {@code peer}. */
-  public void requestTransfer(NodeAddress peer, long minimumIndex) {
-    requestedTransfer = new Transfer(peer, minimumIndex);
+  /**
+   * Asks for one attempt to copy the state of one of {@code peers}: the next after each failure.
+   */
+  public void requestTransfer(List<NodeAddress> peers, long minimumIndex) {
+    requestedTransfer = new Transfer(peers, minimumIndex);
     wakeUp();
   }
 
@@ -197,15 +202,16 @@ public final class Applier<R> implements Closeable {
       return;
     }
     checkpointer.awaitCompletion();
+    NodeAddress peer = transfer.peers().get(failedTransferCount % transfer.peers().size());
     LOG.info(
         "{} copies the state of {}: applied index {} is below the leader's log, which starts after {}",
         context.getNodeId(),
-        transfer.peer().getNodeId(),
+        peer.getNodeId(),
         appliedIndex,
         transfer.minimumIndex());
     try {
       reportUncommittedCommands();
-      stateMachine.transferState(transfer.peer(), transfer.minimumIndex());
+      stateMachine.transferState(peer, transfer.minimumIndex());
       long index = checkpointer.refreshDurableIndex();
       Preconditions.checkState(
           index >= transfer.minimumIndex(),
@@ -213,11 +219,13 @@ public final class Applier<R> implements Closeable {
           index,
           transfer.minimumIndex());
       appliedIndex = index;
+      failedTransferCount = 0;
       completeWaiters();
     } catch (IOException e) {
+      failedTransferCount++;
       LOG.warn(
           "The state transfer from {} failed and will be retried: {}",
-          transfer.peer().getNodeId(),
+          peer.getNodeId(),
           e.toString());
       Uninterruptibles.sleepUninterruptibly(IDLE_INTERVAL);
     }

@@ -24,6 +24,7 @@ import dev.mover.replication.transport.PeerTransport;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcException.Status;
 import dev.mover.rpc.service.GroupMethods;
+import dev.mover.rpc.service.GroupStatuses;
 import io.microraft.MembershipChangeMode;
 import java.io.IOException;
 import java.time.Duration;
@@ -215,6 +216,22 @@ final class MembershipManager {
       member.transferLeadership(successor.get().member(), TRANSFER_TIMEOUT);
       // The transfer completes inside the task that goes on to store and send this member's vote.
       var _ = member.callCore(RaftCore::getTerm);
+    }
+  }
+
+  /**
+   * Hands leadership to a ready voter that has found no damage, if this member leads and there is
+   * one.
+   */
+  void handOverToIntactVoter() throws IOException {
+    if (!status.getStatus().leader()) {
+      return;
+    }
+    for (Member voter : getLeaderMembership().getVotersList()) {
+      if (fetchStatus(voter).filter(GroupStatuses::isReadyVoter).isPresent()) {
+        member.transferLeadership(voter, TRANSFER_TIMEOUT);
+        return;
+      }
     }
   }
 

@@ -299,6 +299,9 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
             () -> {
               joiner.joinIfNeeded();
               features.raiseLevelIfSupported();
+              if (applier.getStateMachine().isDamaged()) {
+                membership.handOverToIntactVoter();
+              }
               membership.advanceReplacements();
             });
     applier.start();

@@ -104,7 +104,8 @@ public final class RaftMember implements PeerTransport.Receiver, Closeable {
             parts.transport(),
             parts.retention(),
             parts.proposals()::getUrgentIndex);
-    appendReceiver = new AppendReceiver(store, core, executor, parts.applier());
+    appendReceiver =
+        new AppendReceiver(context.getNodeId(), store, core, executor, parts.applier());
     flusher = new LeaderFlusher(context, core, executor);
   }
 

@@ -155,6 +155,7 @@ public final class StatusTracker {
         .setIncarnationId(getIncarnationId())
         .setFeatureLevel(context.getFeatureLevel())
         .setSupportedFeatureLevel(FeatureLevel.CURRENT)
+        .setDamaged(applier.getStateMachine().isDamaged())
         .setLogSizeBytes(store.getSizeBytes(0, Long.MAX_VALUE))
         .build();
   }

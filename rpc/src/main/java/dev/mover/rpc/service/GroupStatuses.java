@@ -11,6 +11,7 @@ public final class GroupStatuses {
    */
   public static boolean isReadyVoter(GroupStatus status) {
     return status.getPhase() == GroupStatus.Phase.READY
+        && !status.getDamaged()
         && status.getMembersList().stream()
             .anyMatch(member -> member.getVoter() && member.getDiskId().equals(status.getDiskId()));
   }

@@ -35,6 +35,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -52,6 +53,7 @@ final class DirectoryService implements Closeable {
   private final HeartbeatRegistry heartbeats;
   private final IncarnationService incarnations;
   private final BackupService backups;
+  private final RedundancyCheck redundancyCheck;
   private final InstantSource clock;
   private volatile @Nullable MembershipView memberships;
 
@@ -68,6 +70,7 @@ final class DirectoryService implements Closeable {
     this.heartbeats = heartbeats;
     this.incarnations = new IncarnationService(store, log, heartbeats, this::executeCommand);
     this.clock = clock;
+    this.redundancyCheck = new RedundancyCheck(store, heartbeats, client);
     this.backups =
         new BackupService(new LocalDirectory(store, log, heartbeats, client, this::executeBatch));
   }
@@ -108,8 +111,7 @@ final class DirectoryService implements Closeable {
     }
     validateBatch(batch);
     checkFeatureLevel(batch);
-    DirectoryResults results =
-        new RedundancyCheck(store, heartbeats).executePermitted(batch, this::executeBatch);
+    DirectoryResults results = redundancyCheck.executePermitted(batch, this::executeBatch);
     backups.recordBatch(batch, results);
     return results;
   }
@@ -205,7 +207,9 @@ final class DirectoryService implements Closeable {
     if (!open.isEmpty() && open.stream().noneMatch(NamespaceStatus::getAvailable)) {
       throw new RpcException(Status.UNAVAILABLE, "no open namespace has reported a leader");
     }
-    Placement placement = new Placement(open);
+    boolean hasCandidate = new Placement(open).chooseNamespace(0, _ -> true).isPresent();
+    Placement placement =
+        new Placement(hasCandidate ? open : redundancyCheck.confirmShortages(open));
     for (DirectoryCommand.Builder command : unassigned) {
       placement
           .chooseNamespace(0, _ -> true)
@@ -285,6 +289,8 @@ final class DirectoryService implements Closeable {
   }
 
   private ClusterView getClusterView() throws IOException {
+    // Read before the namespaces too, which are incomplete if a rebuild finishes meanwhile.
+    Optional<String> earlierLoss = incarnations.describeLoss();
     List<NamespaceStatus> namespaces = listNamespaces();
     List<NodeHeartbeat> gateways = heartbeats.listNodes(NodeRole.GATEWAY);
     Set<String> silentGatewayIds = new TreeSet<>(store.read(DirectoryStateMachine::listGatewayIds));
@@ -300,7 +306,7 @@ final class DirectoryService implements Closeable {
         .setDirectoryFeatureLevel(log.getStatus().featureLevel())
         .setDirectoryLeaderId(nodeId)
         .putAllBuilds(heartbeats.listBuilds())
-        .setDirectoryLoss(incarnations.describeLoss().orElse(""))
+        .setDirectoryLoss(incarnations.describeLoss().or(() -> earlierLoss).orElse(""))
         .addAllReadyDirectoryMemberIds(
             Stream.concat(
                     Stream.of(nodeId),

@@ -6,18 +6,27 @@ import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.DirectoryResults;
+import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.directory.Redundancy;
+import dev.mover.rpc.client.RpcClient;
+import dev.mover.rpc.service.NamespaceProber;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Rejects the commands that would place a copy in a namespace with fewer replicas than configured.
- * The counts come from heartbeats, so the leader decides before the entry is appended.
+ * The counts come from heartbeats, so the leader decides before the entry is appended. A heartbeat
+ * can predate a promotion, so the members themselves confirm a shortage.
  */
-record RedundancyCheck(DirectoryStore store, HeartbeatRegistry heartbeats) {
+record RedundancyCheck(DirectoryStore store, HeartbeatRegistry heartbeats, RpcClient client) {
   /** Commits a batch and returns one result for each command. */
   @FunctionalInterface
   interface BatchExecutor {
@@ -29,8 +38,9 @@ record RedundancyCheck(DirectoryStore store, HeartbeatRegistry heartbeats) {
       throws IOException {
     List<Optional<String>> rejections = new ArrayList<>();
     DirectoryBatch.Builder permitted = DirectoryBatch.newBuilder();
+    Map<String, Optional<String>> shortages = new HashMap<>();
     for (DirectoryCommand command : batch.getCommandsList()) {
-      rejections.add(findRejection(command));
+      rejections.add(findRejection(command, shortages));
       if (rejections.getLast().isEmpty()) {
         permitted.addCommands(command);
       }
@@ -48,14 +58,43 @@ record RedundancyCheck(DirectoryStore store, HeartbeatRegistry heartbeats) {
     return results.build();
   }
 
-  private Optional<String> findRejection(DirectoryCommand command) throws IOException {
+  /** Returns {@code namespaces}, with the members' current reports for those that are not full. */
+  List<NamespaceStatus> confirmShortages(List<NamespaceStatus> namespaces) throws IOException {
+    Set<String> names =
+        namespaces.stream()
+            .filter(status -> !Redundancy.ofNamespace(status).isFull())
+            .map(status -> status.getRecord().getName())
+            .collect(Collectors.toSet());
+    if (names.isEmpty()) {
+      return namespaces;
+    }
+    List<NamespaceStatus> probed =
+        NamespaceProber.probeNamespaces(client, namespaces, names::contains);
+    // Without any report, a namespace would count as full.
+    return IntStream.range(0, probed.size())
+        .mapToObj(
+            index -> (probed.get(index).getReportsCount() > 0 ? probed : namespaces).get(index))
+        .toList();
+  }
+
+  private Optional<String> findShortage(String name) throws IOException {
+    List<NamespaceStatus> reported =
+        store.read(state -> state.findNamespace(name)).map(heartbeats::getStatus).stream().toList();
+    return confirmShortages(reported).stream()
+        .map(Redundancy::ofNamespace)
+        .filter(redundancy -> !redundancy.isFull())
+        .map(redundancy -> redundancy.describeShortage(name))
+        .findFirst();
+  }
+
+  /** {@code shortages} caches the result for each namespace during one batch. */
+  private Optional<String> findRejection(
+      DirectoryCommand command, Map<String, Optional<String>> shortages) throws IOException {
     for (String name : listDestinations(command)) {
-      Optional<String> shortage =
-          store
-              .read(state -> state.findNamespace(name))
-              .map(namespace -> Redundancy.ofNamespace(heartbeats.getStatus(namespace)))
-              .filter(redundancy -> !redundancy.isFull())
-              .map(redundancy -> redundancy.describeShortage(name));
+      if (!shortages.containsKey(name)) {
+        shortages.put(name, findShortage(name));
+      }
+      Optional<String> shortage = shortages.getOrDefault(name, Optional.empty());
       if (shortage.isPresent() && !isRepeated(command)) {
         return shortage;
       }

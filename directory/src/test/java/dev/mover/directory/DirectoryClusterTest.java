@@ -17,6 +17,8 @@ import dev.mover.protocol.IncarnationVerdict;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.StorageReport;
 import dev.mover.rpc.RpcException;
+import dev.mover.rpc.server.RpcServer;
+import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.RandomIds;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.concurrent.PeriodicTask;
@@ -231,6 +233,39 @@ class DirectoryClusterTest {
       assertThatThrownBy(client.withTimeout(Duration.ofSeconds(3))::getCompleteClusterView)
           .isInstanceOf(RpcException.class);
       assertThat(verdicts).containsOnly(IncarnationVerdict.UNDECIDED);
+    }
+  }
+
+  @Test
+  void createIsRefusedOnlyIfTheMembersConfirmAShortage() throws IOException {
+    try (RpcServer member = RpcServer.start("127.0.0.1:0", cluster.secret)) {
+      StorageReport.Builder report =
+          createReport("ns-1")
+              .setMembershipIndex(100)
+              .setConfiguredReplicaCount(3)
+              .setVoterCount(2);
+      report.getMembersBuilder(0).setAddress(member.getAddress());
+      report.addMembersBuilder().setNodeId("ns-1-2").setAddress(member.getAddress());
+      report.addMembersBuilder().setNodeId("ns-1-3").setAddress(member.getAddress());
+      StorageReport heartbeat = report.build();
+      AtomicInteger voterCount = new AtomicInteger(2);
+      member.register(
+          StorageMethods.GET_STATUS,
+          _ -> heartbeat.toBuilder().setVoterCount(voterCount.get()).build());
+      try (PeriodicTask _ = startReports(heartbeat, _ -> {});
+          Topology topology = Topology.start(cluster.rpcClient, client)) {
+        waitUntil(() -> topology.getMembers("ns-1").size() == 3);
+        assertThat(
+                client
+                    .execute(createResource(RandomIds.generateId(), "refused", "ns-1").getFirst())
+                    .getRejection())
+            .contains("2 of 3 replicas");
+
+        voterCount.set(3);
+
+        assertAccepted(client, createResource(RandomIds.generateId(), "named", "ns-1"));
+        assertAccepted(client, createResource(RandomIds.generateId(), "placed", ""));
+      }
     }
   }
 

@@ -19,7 +19,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.MethodOrderer;
@@ -238,11 +237,6 @@ final class FeedFaultTest extends RecoveryTestBase {
   }
 
   private void assertFeedContinues(FeedConsumer feed) throws IOException {
-    // The directory counts an erased member again only after its next heartbeats.
-    Map<String, ?> volume =
-        Map.of("name", "test/" + UUID.randomUUID(), "namespace", "ns-1", "sizeBytes", MEBIBYTE);
-    waitUntil(
-        "ns-1 accepts a create", () -> gateway.tryPostJson("/volumes", volume).statusCode() == 200);
     TestResource resource = createResource(Kind.REPOSITORY, source, 100);
     assertThat(feed.readItems()).contains("UPDATED " + resource.getName());
   }

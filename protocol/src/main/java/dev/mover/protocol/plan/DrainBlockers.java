@@ -142,7 +142,10 @@ final class DrainBlockers {
               "a move was started with --hold",
               "mover move release " + move.getId()));
     }
-    return Optional.empty();
+    boolean isInbound = move.getDestination().getNamespace().equals(name);
+    return isInbound && !drain.getPartial()
+        ? health.findOutage(move.getSource().getNamespace())
+        : Optional.empty();
   }
 
   /** One usable destination is enough, but a move cannot leave the one that it has chosen. */

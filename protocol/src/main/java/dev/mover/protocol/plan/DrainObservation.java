@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * DrainEvidence.Scan} that finds nothing, or a finished removal, gives the verdict EMPTY.
  *
  * @param namespaces every namespace that is not removed
- * @param moves the HELD and DIVERGED moves out of the namespace
+ * @param moves the HELD and DIVERGED moves out of the namespace, and the unfinished ones into it
  */
 public record DrainObservation(
     DrainRecord drain,

@@ -73,6 +73,9 @@ final class MovePlanner {
     if (Copies.isSealedFor(view.source(), epoch)) {
       return planActivation();
     }
+    if (view.source().getPurged() && !move.getCancelRequested() && !view.purgeReported()) {
+      return planRecordPurge();
+    }
     if (Copies.isAbortedFor(view.source(), epoch)) {
       // If the destination is unreachable, the sweep discards its copy later.
       return isDiscarded() || view.discardAttempted() ? planAbortMove() : destination.planDiscard();
@@ -222,6 +225,17 @@ final class MovePlanner {
     return Plan.updateDirectory(
         DirectoryCommand.newBuilder()
             .setRecordRetired(RecordRetired.newBuilder().setMoveId(move.getId())));
+  }
+
+  /** Until the directory knows of the purge, a drain would retry the resource and then fail. */
+  private Plan planRecordPurge() {
+    return Plan.updateDirectory(
+        DirectoryCommand.newBuilder()
+            .setRecordDeleted(
+                DirectoryCommand.RecordDeleted.newBuilder()
+                    .setCopy(source.id())
+                    .setPurged(true)
+                    .setReplicasRemain(true)));
   }
 
   private Plan planAbortMove() {

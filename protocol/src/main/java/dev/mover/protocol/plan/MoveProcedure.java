@@ -32,10 +32,16 @@ public final class MoveProcedure {
   private boolean sealRejectedInPause;
   private int sealMismatchCount;
   private boolean discardAttempted;
+  private boolean purgeReported;
   private String abortReason = "";
   private boolean permanentFailure;
   private String failure = "";
   private long lastTransferAtMillis;
+
+  /** A round has failed, and none has made progress since. */
+  private boolean isStalled;
+
+  private long lastTransferredBytes;
 
   public MoveProcedure(MoveRecord move, MovePolicy policy, long nowMillis) {
     this.move = move;
@@ -58,6 +64,7 @@ public final class MoveProcedure {
             abortReason,
             permanentFailure,
             discardAttempted,
+            purgeReported,
             getProgress());
     Plan plan = MovePlanner.planMove(view, nowMillis);
     failure = "";
@@ -77,6 +84,7 @@ public final class MoveProcedure {
       case Reply.TransferReply(TransferRoundResponse response) -> acceptRound(response, nowMillis);
       case Reply.DirectoryReply(DirectoryResult result) -> {
         failure = result.getRejection();
+        purgeReported |= ((Step.UpdateDirectory) step).command().hasRecordDeleted();
         if (result.hasMove() || result.getNotFound()) {
           acceptMove(result.getMove());
         }
@@ -200,9 +208,16 @@ public final class MoveProcedure {
   }
 
   private void acceptRound(TransferRoundResponse response, long nowMillis) {
+    CopyRecord previousDestination = destination;
     if (response.hasRecord()) {
       acceptCopy(response.getRecord(), nowMillis);
     }
+    // The poll of a running round has no failure either, so that alone is no progress.
+    isStalled &=
+        !response.getCaughtUp()
+            && response.getTransferredBytes() <= lastTransferredBytes
+            && destination.getVersion() == previousDestination.getVersion();
+    lastTransferredBytes = response.getTransferredBytes();
     progress
         .setTransferredBytes(
             Math.max(progress.getTransferredBytes(), response.getTransferredBytes()))
@@ -216,7 +231,7 @@ public final class MoveProcedure {
     cannotConverge = response.getCannotConverge();
     if (response.getFailure().isEmpty() || destination.getState() != CopyState.STAGING) {
       transferFailed = false;
-      lastTransferAtMillis = nowMillis;
+      lastTransferAtMillis = isStalled ? lastTransferAtMillis : nowMillis;
       return;
     }
     failure = response.getFailure();
@@ -231,6 +246,7 @@ public final class MoveProcedure {
   private void acceptTransferFailure(long nowMillis) {
     caughtUp = false;
     transferFailed = true;
+    isStalled = true;
     remainingAppendCount = 0;
     if ((!move.getDrainId().isEmpty() || move.hasRecoverySource())
         && nowMillis - lastTransferAtMillis > policy.stallTimeout().toMillis()) {

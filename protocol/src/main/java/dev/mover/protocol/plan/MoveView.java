@@ -27,4 +27,5 @@ record MoveView(
     String abortReason,
     boolean permanentFailure,
     boolean discardAttempted,
+    boolean purgeReported,
     MoveProgress progress) {}

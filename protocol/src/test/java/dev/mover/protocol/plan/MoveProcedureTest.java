@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.MoveRecord;
+import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.TransferRoundResponse;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class MoveProcedureTest {
   private final ScriptedCluster cluster = ScriptedCluster.createWithResource();
@@ -106,6 +109,39 @@ final class MoveProcedureTest {
     assertThat(cluster.runMove(drainMove)).endsWith("ABORT_MOVE");
     assertThat(cluster.readMove(move).getFailureReason())
         .isEqualTo("no progress for 60 s: ns-2 is unreachable");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void pollsOfARunningRoundPostponeTheStallTimeoutOnlyWithProgress(int bytesPerRound) {
+    MoveProcedure drainMove =
+        cluster.createProcedure(
+            move.toBuilder().setState(MoveRecord.State.COPYING).setDrainId("drain").build());
+    assertThat(cluster.runMove(drainMove, 1)).containsExactly("PIN", "STAGE");
+    Step round = new Step.TransferRound("ns-2", cluster.getCopy("ns-2", 2).getId(), 0);
+
+    for (int index = 1; index <= 8; index++) {
+      cluster.nowMillis += 10_000;
+      TransferRoundResponse.Builder response =
+          TransferRoundResponse.newBuilder().setTransferredBytes((long) index * bytesPerRound);
+      drainMove.acceptReply(round, new Reply.TransferReply(response.build()), cluster.nowMillis);
+      response.setFailure("cannot connect");
+      drainMove.acceptReply(round, new Reply.TransferReply(response.build()), cluster.nowMillis);
+    }
+
+    assertThat(cluster.runMove(drainMove))
+        .endsWith(bytesPerRound == 0 ? "ABORT_MOVE" : "RECORD_RETIRED");
+  }
+
+  @Test
+  void recordsAPurgeThatTheDirectoryHasMissedWhenItAborts() {
+    cluster.writeFirstCopy(true);
+    cluster.updateFirstCopy(command -> command.getPurgeBuilder().setVersion(1));
+
+    assertThat(cluster.runMove(procedure)).endsWith("ABORT_MOVE");
+
+    assertThat(cluster.readMove(move).getFailureReason()).isEqualTo("the resource was purged");
+    assertThat(cluster.getResource().getState()).isEqualTo(ResourceRecord.State.PURGED);
   }
 
   @Test

@@ -106,7 +106,7 @@ public final class DrainInspector {
         survey.hasCoordinator(),
         getSweepPolicy(cluster),
         listFailures(name),
-        listWaitingMoves(name),
+        listWaitingMoves(name, cluster),
         survey.moves().values(),
         evidence,
         System.currentTimeMillis());
@@ -132,7 +132,8 @@ public final class DrainInspector {
     return directory.query(query.build()).getDrainFailuresList();
   }
 
-  private List<MoveRecord> listWaitingMoves(String namespace) throws IOException {
+  private List<MoveRecord> listWaitingMoves(String namespace, ClusterView cluster)
+      throws IOException {
     List<MoveRecord> moves = new ArrayList<>();
     for (MoveRecord.State state : List.of(MoveRecord.State.HELD, MoveRecord.State.DIVERGED)) {
       DirectoryQuery.ListMoves.Builder filter =
@@ -140,6 +141,21 @@ public final class DrainInspector {
       directory.forEachPage(
           DirectoryQuery.newBuilder().setMoves(filter).build(),
           page -> moves.addAll(page.getMovesList()));
+    }
+    boolean hasInboundMoves =
+        cluster.getNamespacesList().stream()
+            .map(NamespaceStatus::getRecord)
+            .anyMatch(
+                record -> record.getName().equals(namespace) && record.getInboundMoveCount() > 0);
+    if (hasInboundMoves) {
+      DirectoryQuery.Builder query = DirectoryQuery.newBuilder();
+      query.getMovesBuilder().setUnfinished(true);
+      directory.forEachPage(
+          query.build(),
+          page ->
+              page.getMovesList().stream()
+                  .filter(move -> move.getDestination().getNamespace().equals(namespace))
+                  .forEach(moves::add));
     }
     return moves;
   }

@@ -10,7 +10,6 @@ import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.storage.peer.PeerMethods;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
@@ -56,13 +55,15 @@ final class IncarnationCheck {
   private volatile IncarnationVerdict verdict;
 
   IncarnationCheck(
-      String namespace, Path dataDirectory, BooleanSupplier isEstablished, Ticker ticker) {
+      String namespace, Path dataDirectory, BooleanSupplier isEstablished, Ticker ticker)
+      throws IOException {
     this.namespace = namespace;
     this.fencedFile = dataDirectory.resolve(FENCED_FILE_NAME);
     this.isEstablished = isEstablished;
     this.ticker = ticker;
     startNanos = ticker.read();
-    verdict = Files.exists(fencedFile) ? IncarnationVerdict.FENCED : IncarnationVerdict.UNDECIDED;
+    verdict =
+        DurableFiles.exists(fencedFile) ? IncarnationVerdict.FENCED : IncarnationVerdict.UNDECIDED;
   }
 
   IncarnationVerdict getVerdict() {

@@ -4,7 +4,6 @@ import com.google.common.io.MoreFiles;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -33,8 +32,8 @@ final class LogEraser {
     this.dataDirectory = dataDirectory;
   }
 
-  boolean hasBegun() {
-    return Files.exists(dataDirectory.resolve(MARKER_FILE_NAME));
+  boolean hasBegun() throws IOException {
+    return DurableFiles.exists(dataDirectory.resolve(MARKER_FILE_NAME));
   }
 
   /** Refuses while there are {@code replicaPaths}, since they are unreadable without the log. */

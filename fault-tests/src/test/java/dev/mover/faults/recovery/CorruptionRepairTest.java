@@ -15,7 +15,9 @@ import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Corrupt bytes in a current copy are detected, never copied, and repaired from another member. */
 final class CorruptionRepairTest extends RecoveryTestBase {
@@ -52,6 +54,57 @@ final class CorruptionRepairTest extends RecoveryTestBase {
       sweepOldCopy(movePath, "COMPLETED");
     }
     awaitCompleteReplicas(resource, destination);
+  }
+
+  /** Whether the move reads the damage depends on which member supplies that piece. */
+  @ParameterizedTest
+  @CsvSource({"REPOSITORY,false", "REPOSITORY,true", "VOLUME,false", "VOLUME,true"})
+  void unaidedMoveCopiesNoDamage(Kind kind, boolean isLeader) throws IOException {
+    TestResource resource = createResource(kind, source, RESOURCE_BYTES);
+    String nodeId = isLeader ? source.awaitLeader() : source.awaitFollower();
+    Path replica = corruptReplica(resource, nodeId);
+
+    String movePath;
+    try (var _ = new WriteLoad(List.of(resource))) {
+      movePath = moveResource(resource);
+      waitUntil(
+          "the old copy is swept",
+          () -> {
+            gateway.postJson("/sweeps", Map.of());
+            return !gateway.getJson(movePath).get("state").asText().equals("SWITCHED");
+          });
+    }
+
+    awaitCompleteReplicas(resource, destination);
+    resource.assertContent();
+    if (gateway.getJson(movePath).get("state").asText().equals("DIVERGED")) {
+      assertThat(gateway.getJson(movePath + "/diff").get("replicas"))
+          .filteredOn(report -> report.get("condition").asText().equals("MODIFIED"))
+          .extracting(report -> report.get("node").asText())
+          .containsExactly(nodeId);
+    } else if (kind == Kind.VOLUME) {
+      // A volume's digest covers its data, so only a repair lets the sweep delete it.
+      awaitLogMessage(nodeId, replica.getFileName() + " from ");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "damage that is first found after Seal counts as a modification, so the move diverges",
+      withExceptions = AssertionError.class)
+  void volumeDamageThatTheMoveDoesNotReadIsRepaired() throws IOException {
+    TestResource resource = createResource(Kind.VOLUME, source, RESOURCE_BYTES);
+    String movePath = holdMove(resource);
+    awaitCompleteReplicas(resource, destination);
+    var _ = corruptReplica(resource, source.awaitFollower());
+
+    gateway.postJson(movePath + "/release", Map.of());
+    waitUntil(
+        "the move has switched",
+        () -> gateway.getJson(movePath).get("state").asText().equals("SWITCHED"));
+
+    sweepOldCopy(movePath, "COMPLETED");
   }
 
   @ParameterizedTest
@@ -134,6 +187,24 @@ final class CorruptionRepairTest extends RecoveryTestBase {
 
     source.clearFailpoint("storage.read");
     assertThat(read).succeedsWithin(Duration.ofMinutes(2));
+  }
+
+  @Test
+  void readErrorInAFlushFaultsOnlyItsReplica() throws IOException {
+    TestResource repository = createResource(Kind.REPOSITORY, source, 4096);
+    awaitCompleteReplicas(repository, source);
+    String nodeId = source.awaitFollower();
+    Path replica = locateReplica(repository, nodeId);
+    cluster.getFailpoints(nodeId).setAction("git.commit.packsSynced", Action.EIO);
+
+    repository.completeWrite();
+    waitUntil(
+        "the flush has failed",
+        () -> readLog(nodeId).contains(replica + " is UNREADABLE") || !cluster.isRunning(nodeId));
+
+    assertThat(readLog(nodeId)).doesNotContain("Halting");
+    source.clearFailpoint("git.commit.packsSynced");
+    awaitCompleteReplicas(repository, source);
   }
 
   @Test

@@ -2,8 +2,8 @@ package dev.mover.faults.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.faults.fixture.GitClient;
+import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
 import dev.mover.runtime.config.Settings;
 import dev.mover.runtime.file.DurableFiles;
@@ -62,11 +62,55 @@ final class ModifiedReplicaTest extends RecoveryTestBase {
 
     sweepOldCopy(movePath, "DIVERGED");
     assertThat(resource.hasForeignWrite(replica)).isTrue();
-    JsonNode diff = gateway.getJson(movePath + "/diff");
-    gateway.postJson(
-        movePath + "/resolve",
-        Map.of("action", "discard", "fingerprint", diff.get("fingerprint").asText()));
+    discardOldCopy(movePath);
     assertThat(replica).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void unreadableOldCopyDivergesAndCanBeDiscarded(Kind kind) throws IOException {
+    TestResource resource = createResource(kind, source, 4096);
+    String nodeId = source.awaitFollower();
+    Path replica = locateReplica(resource, nodeId);
+    String movePath = moveResource(resource);
+    source.awaitTruncation();
+    cluster.killNode(nodeId);
+    source.startMembers();
+    for (String failpoint : List.of("storage.openReplica", "storage.hashFile")) {
+      cluster.getFailpoints(nodeId).setAction(failpoint, Action.EIO);
+    }
+
+    sweepOldCopy(movePath, "DIVERGED");
+
+    assertThat(readLog(nodeId)).contains("Input/output error").doesNotContain("Halting");
+    discardOldCopy(movePath);
+    assertThat(replica).doesNotExist();
+  }
+
+  @Test
+  void oldCopyThatWasDamagedOnEveryMemberBeforeSealDiverges() throws IOException {
+    TestResource volume = createResource(Kind.VOLUME, source, MEBIBYTE);
+    String movePath = holdMove(volume);
+    awaitCompleteReplicas(volume, destination);
+    awaitCompleteReplicas(volume, source);
+    source.setFailpoint("storage.serveSnapshot", Action.THROW);
+    for (String nodeId : source.getMemberIds()) {
+      volume.corruptReplica(locateReplica(volume, nodeId));
+    }
+    for (String nodeId : source.getMemberIds()) {
+      awaitLogMessage(nodeId, " is DAMAGED");
+      awaitFailpoint(nodeId, "storage.serveSnapshot");
+    }
+    source.clearFailpoint("storage.serveSnapshot");
+
+    gateway.postJson(movePath + "/release", Map.of());
+    waitUntil(
+        "the move has switched",
+        () -> gateway.getJson(movePath).get("state").asText().equals("SWITCHED"));
+
+    sweepOldCopy(movePath, "DIVERGED");
+    discardOldCopy(movePath);
+    volume.assertContent();
   }
 
   @Test
@@ -169,6 +213,13 @@ final class ModifiedReplicaTest extends RecoveryTestBase {
       assertThat(resource.hasForeignWrite(Path.of(path))).as(path).isTrue();
       DurableFiles.deleteRecursively(Path.of(path));
     }
+  }
+
+  private void discardOldCopy(String movePath) {
+    String fingerprint = gateway.getJson(movePath + "/diff").get("fingerprint").asText();
+    gateway.postJson(
+        movePath + "/resolve", Map.of("action", "discard", "fingerprint", fingerprint));
+    assertMoveState(movePath, "COMPLETED");
   }
 
   private Path getDirectory() {

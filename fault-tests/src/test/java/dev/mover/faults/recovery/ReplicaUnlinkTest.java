@@ -3,6 +3,7 @@ package dev.mover.faults.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
 import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
 import dev.mover.runtime.config.Settings;
@@ -123,6 +124,11 @@ final class ReplicaUnlinkTest extends RecoveryTestBase {
   void unmodifiedReplicaIsUnlinkedWithoutASecondRead(Kind kind) throws IOException {
     TestResource resource = createResource(kind, source, MEBIBYTE);
     source.awaitTruncation(); // A flush after the report would modify the replica.
+    if (kind == Kind.REPOSITORY) {
+      for (String nodeId : source.getMemberIds()) {
+        awaitPayloadUnlinks(locateReplica(resource, nodeId));
+      }
+    }
     String movePath = moveResource(resource);
     CompletableFuture<JsonNode> sweep = sweepUntilReported();
 
@@ -133,6 +139,52 @@ final class ReplicaUnlinkTest extends RecoveryTestBase {
     assertMoveState(movePath, "COMPLETED");
     assertThat(source.getMemberIds())
         .noneMatch(id -> cluster.getFailpoints(id).isReached("storage.verifyReplica"));
+  }
+
+  /** A flush, or the unlink of a payload that a pack is linked to, changes the replica's stamp. */
+  @ParameterizedTest
+  @CsvSource({"REPOSITORY,false", "REPOSITORY,true", "VOLUME,false", "VOLUME,true"})
+  void replicaThatItsMemberChangesAfterTheReportIsUnlinked(Kind kind, boolean defersCheckpoints)
+      throws IOException {
+    if (defersCheckpoints) {
+      source.setFailpoint("storage.optionalFlush", Action.THROW);
+      for (String nodeId : source.getMemberIds()) {
+        blockCheckpoints(nodeId);
+      }
+    }
+    TestResource resource = createResource(kind, source, MEBIBYTE);
+    String movePath = moveResource(resource);
+    CompletableFuture<JsonNode> sweep = sweepUntilReported();
+
+    if (defersCheckpoints) {
+      source.clearFailpoint("storage.writeCheckpoint");
+      source.awaitTruncation();
+    }
+    source.clearFailpoint(RECLAIM_FAILPOINT);
+
+    assertThat(sweep.join().get("divergedCount").asInt()).isZero();
+    sweepOldCopy(movePath, "COMPLETED");
+    resource.assertContent();
+  }
+
+  @Test
+  void replicaThatCannotBeUnlinkedIsAwaitedAcrossARestart() throws IOException {
+    String nodeId = source.awaitFollower();
+    String movePath = moveResource(createResource(Kind.REPOSITORY, source, 4096));
+    cluster.getFailpoints(nodeId).setAction("storage.beforeUnlink", Action.THROW);
+    waitUntil(
+        "the sweep reports the replica",
+        () -> gateway.postJson("/sweeps", Map.of()).toString().contains("unlinked on " + nodeId));
+
+    cluster.killNode(nodeId);
+    source.startMembers();
+
+    JsonNode sweep = gateway.postJson("/sweeps", Map.of());
+    assertThat(sweep.get("kept").toString()).contains("unlinked on " + nodeId);
+    assertMoveState(movePath, "SWITCHED");
+    source.clearFailpoint("storage.beforeUnlink");
+    sweepOldCopy(movePath, "COMPLETED");
+    assertThat(getDataDirectory(nodeId).resolve("trash")).isEmptyDirectory();
   }
 
   @Test
@@ -245,6 +297,15 @@ final class ReplicaUnlinkTest extends RecoveryTestBase {
         CompletableFuture.supplyAsync(() -> gateway.postJson("/sweeps", Map.of()));
     awaitFailpoint(leaderId, RECLAIM_FAILPOINT);
     return sweep;
+  }
+
+  /** A pack shares its inode with its payload, whose unlink sets the pack's change time. */
+  private static void awaitPayloadUnlinks(Path replica) throws IOException {
+    for (Path file : MoreFiles.listFiles(replica.resolve("objects/pack"))) {
+      waitUntil(
+          file + " has no other link",
+          () -> Files.notExists(file) || Files.getAttribute(file, "unix:nlink").equals(1));
+    }
   }
 
   private int discardOldCopy(String movePath) {

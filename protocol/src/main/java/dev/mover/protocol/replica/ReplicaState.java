@@ -143,6 +143,15 @@ public record ReplicaState(
         : this;
   }
 
+  /** Follows the finding that no member can repair an old copy, which has then diverged. */
+  public ReplicaState abandonRepair() {
+    return fault == null || !record.hasSuccessor()
+        ? this
+        : withFault(
+            new ReplicaFault(
+                fault.isCorruption() ? fault.kind() : UNREADABLE, fault.detail(), false));
+  }
+
   /** Precedes the first modification of the files by a restore, or their discarding. */
   public ReplicaState invalidateFiles() {
     return new ReplicaState(record, fault, NO_VERSION, durableVersion, failedRebaseVersion);

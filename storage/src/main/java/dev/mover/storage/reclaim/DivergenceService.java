@@ -13,6 +13,8 @@ import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcMethod;
 import dev.mover.rpc.server.RpcServer;
 import dev.mover.rpc.service.StorageMethods;
+import dev.mover.runtime.failure.Failpoints;
+import dev.mover.storage.replica.DeviceErrors;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.spi.DivergedReplica;
@@ -22,6 +24,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Serves this member's files of DIVERGED copies, so that an operator can compare and save them. */
@@ -45,7 +48,10 @@ public final class DivergenceService {
     registerReader(server, StorageMethods.EXPORT_DIVERGED, DivergedReplica::exportContent);
   }
 
-  /** Hashes the relative path and the content of every file, and the target of every link. */
+  /**
+   * Hashes the relative path and the content of every file, and the target of every link. A file
+   * that fails with EIO counts by its inode, size and change time, so that it can be discarded.
+   */
   static ByteString computeFingerprint(Replica replica) throws IOException {
     Path directory = replica.getPath();
     DivergedReplica files = replica.openDivergedFiles();
@@ -55,7 +61,17 @@ public final class DivergenceService {
       if (Files.isSymbolicLink(path)) {
         content.putBoolean(true).putString(Files.readSymbolicLink(path).toString(), UTF_8);
       } else if (Files.isRegularFile(path)) {
-        files.hashFile(path, content.putBoolean(false));
+        try {
+          Failpoints.reach("storage.hashFile");
+          files.hashFile(path, content.putBoolean(false));
+        } catch (IOException e) {
+          if (!DeviceErrors.isDeviceError(e)) {
+            throw e;
+          }
+          String attributes =
+              new TreeMap<>(Files.readAttributes(path, "unix:ino,size,ctime")).toString();
+          content = Hashing.sha256().newHasher().putString(attributes, UTF_8);
+        }
       } else {
         continue;
       }

@@ -95,7 +95,7 @@ public final class ReconcileService {
 
   private boolean isUnexplained(Path path) {
     return ReplicaLayout.parseEntry(path).flatMap(replicas::findReplica).isEmpty()
-        && Files.exists(path, LinkOption.NOFOLLOW_LINKS);
+        && !Files.notExists(path, LinkOption.NOFOLLOW_LINKS);
   }
 
   private ReconcileResponse callMember(NodeAddress member, ReconcileMemberRequest request) {

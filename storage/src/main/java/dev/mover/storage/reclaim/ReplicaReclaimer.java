@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -147,8 +148,10 @@ public final class ReplicaReclaimer {
           }
         });
     if (!trashedCopies.isEmpty()) {
-      layout.unlinkReplicas(trashedCopies.stream().map(CopyRecord::getId).toList());
-      state.completeDeletions(List.copyOf(trashedCopies));
+      Set<CopyId> remainingIds =
+          layout.unlinkReplicas(trashedCopies.stream().map(CopyRecord::getId).toList());
+      state.completeDeletions(
+          trashedCopies.stream().filter(copy -> !remainingIds.contains(copy.getId())).toList());
     }
   }
 

@@ -24,7 +24,7 @@ final class RebaseDirectory {
   RebaseDirectory(ReplicaLayout layout) throws IOException {
     this.layout = layout;
     directory = layout.getRebaseDirectory();
-    if (Files.isDirectory(directory)) {
+    if (DurableFiles.isDirectory(directory)) {
       for (Path entry : MoreFiles.listFiles(directory)) {
         Optional<CopyId> id = ReplicaLayout.parseName(String.valueOf(entry.getFileName()));
         if (id.isPresent() && Files.notExists(layout.locateReplica(id.get()))) {

@@ -232,6 +232,11 @@ public final class Replica {
     state.applyTransition(current -> current.confirmBeforeSeal(observed));
   }
 
+  /** See {@link ReplicaState#abandonRepair}. */
+  public void abandonRepair() {
+    state.applyTransition(ReplicaState::abandonRepair);
+  }
+
   /** Takes the next record and the changes that led to it. Called by the apply thread. */
   void advance(CopyRecord nextRecord, List<Change> changes) {
     applier.addChanges(changes);

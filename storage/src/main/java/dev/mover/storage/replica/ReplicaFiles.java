@@ -356,6 +356,7 @@ final class ReplicaFiles {
   /** Returns empty only if the directory holds nothing but this member's unfinished work. */
   private Optional<CopyStore> openDirectory() throws IOException {
     try {
+      Failpoints.reach("storage.openReplica", replica.getId().getResourceId());
       Optional<CopyStore> opened = getFormat().open(getPath(), replica.getRecord().getSpec());
       if (opened.isPresent()) {
         context.incompleteMarkers().removeMarker(replica.getId());

@@ -1,5 +1,6 @@
 package dev.mover.storage.replica;
 
+import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
@@ -13,11 +14,16 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The directories of a storage node. A replica is {@code copies/RESOURCE_ID-EPOCH}; it is renamed
@@ -25,6 +31,7 @@ import java.util.regex.Pattern;
  * a crash never leaves a partly deleted replica where the log's redo would open it.
  */
 public final class ReplicaLayout {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaLayout.class);
   private static final Pattern DIRECTORY_NAME =
       Pattern.compile("([0-9a-f]{32})-([1-9][0-9]{0,17})");
   private static final int UNLINK_CONCURRENCY = 12;
@@ -111,7 +118,7 @@ public final class ReplicaLayout {
   void moveToTrash(Path directory) throws IOException {
     Files.move(
         directory,
-        trashDirectory.resolve(UUID.randomUUID().toString()),
+        trashDirectory.resolve(directory.getFileName() + "." + UUID.randomUUID()),
         StandardCopyOption.ATOMIC_MOVE);
   }
 
@@ -137,9 +144,23 @@ public final class ReplicaLayout {
     }
   }
 
-  /** Unlinks the directories that the DELETED copies {@code ids} have in the trash. */
-  public void unlinkReplicas(List<CopyId> ids) throws IOException {
+  /**
+   * Unlinks the directories that the DELETED copies {@code ids} have in the trash, and returns the
+   * copies of which a file remains, also from before a restart.
+   */
+  public Set<CopyId> unlinkReplicas(List<CopyId> ids) throws IOException {
     unlinkEntries(ids.stream().map(this::getTrashPath).filter(Files::exists).toList());
+    if (Collections.disjoint(listTrashedCopies(), ids)) {
+      return Set.of();
+    }
+    emptyTrash();
+    return Sets.intersection(listTrashedCopies(), Set.copyOf(ids));
+  }
+
+  private Set<CopyId> listTrashedCopies() throws IOException {
+    return MoreFiles.listFiles(trashDirectory).stream()
+        .flatMap(entry -> parseName(MoreFiles.getNameWithoutExtension(entry)).stream())
+        .collect(Collectors.toSet());
   }
 
   /** Unlinks the entries of the trash that {@link #unlinkReplicas} is not responsible for. */
@@ -151,8 +172,17 @@ public final class ReplicaLayout {
   private void unlinkEntries(List<Path> entries) throws IOException {
     if (!entries.isEmpty()) {
       DurableFiles.sync(List.of(copiesDirectory, quarantineDirectory, trashDirectory));
+      ParallelTasks.runAll(entries, UNLINK_CONCURRENCY, ReplicaLayout::tryUnlinkEntry);
+    }
+  }
+
+  /** An entry that cannot be unlinked delays no other. */
+  private static void tryUnlinkEntry(Path entry) {
+    try {
       Failpoints.reach("storage.beforeUnlink");
-      ParallelTasks.runAll(entries, UNLINK_CONCURRENCY, DurableFiles::deleteGradually);
+      DurableFiles.deleteGradually(entry);
+    } catch (IOException e) {
+      LOG.warn("Cannot unlink {}: {}", entry, e.toString());
     }
   }
 

@@ -2,6 +2,7 @@ package dev.mover.storage.replica;
 
 import com.google.common.base.Throwables;
 import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.replica.ReplicaFault;
 import dev.mover.protocol.replica.ReplicaState;
 import dev.mover.runtime.failure.Fatal;
@@ -114,19 +115,24 @@ final class ReplicaStateHolder {
 
   /**
    * Like {@link #handleApplyFailure}, but halts if an fsync may have failed, which Java reports as
-   * a plain {@link IOException}. The page cache then no longer says what is on disk.
+   * a plain {@link IOException}. The page cache then no longer says what is on disk. A repository's
+   * failed fsync has halted the node already, so its EIO comes from another call.
    */
   ReplicaUnavailableException handleFlushFailure(Exception failure) {
+    boolean isRepositoryDeviceError =
+        state.record().getSpec().getKind() == ResourceKind.REPOSITORY
+            && DeviceErrors.isDeviceError(failure);
     if (!(failure instanceof CorruptCopyException)
+        && !isRepositoryDeviceError
         && Throwables.getRootCause(failure).getClass() == IOException.class) {
       throw Fatal.halt("cannot update the replica at " + getPath(), failure);
     }
     return handleApplyFailure(failure);
   }
 
-  /** Converts EIO to corruption, except in an old copy, where that would count as divergence. */
+  /** Converts EIO to corruption. An old copy that cannot be read is not known to be unmodified. */
   IOException classifyReadFailure(IOException failure) {
-    return DeviceErrors.isDeviceError(failure) && !state.record().hasSuccessor()
+    return DeviceErrors.isDeviceError(failure)
         ? new CorruptCopyException("a read failed: " + failure.getMessage(), failure)
         : failure;
   }

@@ -45,7 +45,7 @@ final class CheckpointStore {
 
   /** Returns the header of a checkpoint file, or the default one if the file does not exist. */
   static CheckpointHeader readHeader(Path file) throws IOException {
-    return Files.exists(file)
+    return DurableFiles.exists(file)
         ? CheckpointFormat.read(MoreFiles.asByteSource(file), file.toString(), _ -> {})
         : CheckpointHeader.getDefaultInstance();
   }
@@ -109,7 +109,7 @@ final class CheckpointStore {
       return readCheckpoint(
           receivedFile,
           origin,
-          id -> hasReplica.test(id) || Files.exists(layout.locateReplica(id)));
+          id -> hasReplica.test(id) || !Files.notExists(layout.locateReplica(id)));
     } finally {
       Files.deleteIfExists(receivedFile);
     }

@@ -10,6 +10,7 @@ import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.replication.ReplicatedLog;
+import dev.mover.runtime.file.DurableFiles;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.ChangeLog;
 import java.io.IOException;
@@ -33,7 +34,7 @@ public final class RetainedLog implements ChangeLog {
   public void readChanges(CopyId id, ChangeConsumer consumer) throws IOException {
     ChangeFilter filter = new ChangeFilter(CopyRecord.newBuilder().setId(id).build(), consumer);
     long checkpointIndex = 0;
-    if (Files.exists(checkpointFile)) {
+    if (DurableFiles.exists(checkpointFile)) {
       // It is read at once, because the next checkpoint may replace it.
       ByteSource content = ByteSource.wrap(Files.readAllBytes(checkpointFile));
       checkpointIndex =

@@ -32,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,6 +66,9 @@ public final class ReplicaRepairer {
   private final Set<Replica> runningRepairs = ConcurrentHashMap.newKeySet();
   private final Map<Replica, Long> retryNanos = new MapMaker().weakKeys().makeMap();
   private final Queue<CopyId> scheduledChecks = new ConcurrentLinkedQueue<>();
+
+  /** Tried first, so that a silent member does not delay the repair of every replica. */
+  private volatile NodeAddress lastSource = NodeAddress.getDefaultInstance();
 
   public ReplicaRepairer(
       NamespaceGroup group,
@@ -137,8 +141,7 @@ public final class ReplicaRepairer {
             } catch (IOException e) {
               if (DeviceErrors.isUnusableFile(e)) {
                 replica.reportUnusableFiles(e);
-              } else if (!(e instanceof RemoteSnapshot.NoReplicaException
-                  || RemoteSnapshot.isCorruption(e))) {
+              } else if (!isSourceUnusable(e)) {
                 throw e;
               }
               scheduledChecks.add(record.getId());
@@ -169,10 +172,11 @@ public final class ReplicaRepairer {
       long nowNanos = System.nanoTime();
       boolean isRetryDue = nowNanos - retryNanos.getOrDefault(replica, nowNanos) >= 0;
       long costNanos = 0;
+      List<IOException> peerFailures = new ArrayList<>();
       for (RepairSource source : replica.getState().listRepairSources(replica.hasDirectory())) {
         boolean isCostly = source != RepairSource.PEERS || replica.getState().needsVerifiedSource();
         long startNanos = System.nanoTime();
-        if ((isRetryDue || !isCostly) && tryRepair(replica, source)) {
+        if ((isRetryDue || !isCostly) && tryRepair(replica, source, peerFailures::add)) {
           retryNanos.remove(replica);
           return;
         }
@@ -182,6 +186,9 @@ public final class ReplicaRepairer {
         retryNanos.put(
             replica,
             System.nanoTime() + Math.min(RETRY_DELAY_FACTOR * costNanos, MAX_RETRY_DELAY_NANOS));
+        if (isUnrepairable(replica, peerFailures)) {
+          replica.abandonRepair();
+        }
       }
       handover.transferLeadershipIfUnavailable(replica);
     } finally {
@@ -199,8 +206,27 @@ public final class ReplicaRepairer {
     return !replica.getState().needsSealCheck();
   }
 
+  /**
+   * Returns whether every other member has answered that it cannot supply the copy, or the local
+   * files cannot take it, and some replica is corrupt. If none is, the others may only have
+   * unlinked theirs.
+   */
+  private boolean isUnrepairable(Replica replica, List<IOException> peerFailures) {
+    return peerFailures.size() == group.getPeers().size()
+        && peerFailures.stream()
+            .allMatch(e -> isSourceUnusable(e) || DeviceErrors.isUnusableFile(e))
+        && (replica.getState().isCorrupt()
+            || peerFailures.stream().anyMatch(RemoteSnapshot::isCorruption));
+  }
+
+  private static boolean isSourceUnusable(IOException failure) {
+    return failure instanceof RemoteSnapshot.NoReplicaException
+        || RemoteSnapshot.isCorruption(failure);
+  }
+
   /** Returns false if {@code source} did not help. */
-  private boolean tryRepair(Replica replica, RepairSource source) {
+  private boolean tryRepair(
+      Replica replica, RepairSource source, Consumer<IOException> peerFailureListener) {
     CopyRecord record = replica.getRecord();
     return switch (source) {
       case PEER_PATCHES ->
@@ -208,7 +234,7 @@ public final class ReplicaRepairer {
               replica,
               "the other members",
               () -> patchReplica(replica, group.getPeers(), record.getId()));
-      case PEERS -> restoreFromAny(replica, group.getPeers(), record.getId());
+      case PEERS -> restoreFromAny(replica, group.getPeers(), record.getId(), peerFailureListener);
       case LOG -> runRepair(replica, "the log", replica.getRewriter()::redoFromLog);
       case OLD_COPY -> repairFromOldCopy(replica, record);
     };
@@ -218,7 +244,7 @@ public final class ReplicaRepairer {
   private boolean repairFromOldCopy(Replica replica, CopyRecord record) {
     List<NodeAddress> members = namespaces.getMembers(record.getPredecessor().getNamespace());
     CopyId oldCopy = Copies.getPredecessorId(record);
-    return restoreFromAny(replica, members, oldCopy)
+    return restoreFromAny(replica, members, oldCopy, _ -> {})
         || (replica.getState().isUsable()
             && runRepair(
                 replica, "parts of the old copy", () -> patchReplica(replica, members, oldCopy)));
@@ -254,9 +280,15 @@ public final class ReplicaRepairer {
                     diskSpace::checkSpaceForReplication));
   }
 
-  private boolean restoreFromAny(Replica replica, List<NodeAddress> members, CopyId sourceCopy) {
+  private boolean restoreFromAny(
+      Replica replica,
+      List<NodeAddress> members,
+      CopyId sourceCopy,
+      Consumer<IOException> failureListener) {
     TransferObserver observer = new RestoreObserver(replica);
-    for (NodeAddress member : members) {
+    NodeAddress previousSource = lastSource;
+    for (NodeAddress member :
+        members.contains(previousSource) ? preferMember(previousSource, members) : members) {
       try {
         if (replica.needsRepair()) {
           boolean isPeer = sourceCopy.equals(replica.getId());
@@ -275,11 +307,13 @@ public final class ReplicaRepairer {
               isPeer ? requiredVersion : 0,
               version -> version >= requiredVersion,
               observer);
+          lastSource = member;
           LOG.info("Repaired {} from node {}", replica.getPath(), member.getNodeId());
         }
         return true;
       } catch (IOException e) {
         LOG.debug("Cannot repair {} from node {}", replica.getPath(), member.getNodeId(), e);
+        failureListener.accept(e);
         if (DeviceErrors.isUnusableFile(e)) {
           discardIfIntactElsewhere(replica, member, sourceCopy);
         }

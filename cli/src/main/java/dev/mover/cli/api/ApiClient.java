@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,9 @@ public final class ApiClient {
   private final String token;
   private final TlsTrust trust;
   private volatile @Nullable URI selectedUrl;
+
+  /** Where the search for a gateway starts: after the last one that answered 503. */
+  private volatile int preferredIndex;
 
   public ApiClient(List<URI> gatewayUrls, String token) {
     this(gatewayUrls, token, TlsTrust.SYSTEM);
@@ -214,7 +218,9 @@ public final class ApiClient {
   }
 
   private Optional<URI> findGateway(String probePath) {
-    return gatewayUrls.stream()
+    int firstIndex = preferredIndex;
+    return IntStream.range(firstIndex, firstIndex + gatewayUrls.size())
+        .mapToObj(index -> gatewayUrls.get(index % gatewayUrls.size()))
         .filter(url -> isHealthy(URI.create(url + probePath), trust))
         .findFirst();
   }
@@ -226,6 +232,11 @@ public final class ApiClient {
       try {
         return sendRequest(gatewayUrl, target, body, timeout);
       } catch (ApiException e) {
+        if (e.getStatus() == HttpURLConnection.HTTP_UNAVAILABLE) {
+          // A gateway that is cut off from the directory stays ready.
+          preferredIndex = gatewayUrls.indexOf(gatewayUrl) + 1;
+          selectedUrl = null;
+        }
         throw e;
       } catch (SSLHandshakeException e) {
         selectedUrl = null;

@@ -144,7 +144,7 @@ public final class ResourceCreator {
           namespace,
           _ ->
               HttpError.unavailable(
-                  "namespace %s is unavailable (%s), so the outcome is unknown: the resource may still be created"
+                  "namespace %s is unavailable (%s); the operation may have taken effect, and the resource may still be created"
                       .formatted(namespace, e.getMessage())));
     }
   }

@@ -30,6 +30,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -196,6 +197,41 @@ class RouterTest {
     assertThat(cluster.source.writes)
         .extracting(WriteRequest::getKnownVersion)
         .containsExactly(0L, 0L, 90L);
+  }
+
+  @Test
+  void raisesTheKnownVersionAfterAnAttemptWhoseBodyWasCutOff() throws IOException {
+    cluster.source.setReplies(replyWith(Status.RECEIPT_EVICTED, 90), replyWith(Status.OK, 91));
+    AtomicBoolean hasFailed = new AtomicBoolean();
+
+    var _ =
+        router.writeWithAllowance(
+            RESOURCE_ID,
+            output -> {
+              if (!hasFailed.getAndSet(true)) {
+                throw new RpcException(RpcException.Status.DISCONNECTED, "scripted failure");
+              }
+              BODY.writeTo(output);
+            },
+            Duration.ZERO);
+
+    assertThat(cluster.source.writes)
+        .extracting(WriteRequest::getKnownVersion)
+        .containsExactly(0L, 90L);
+  }
+
+  @Test
+  void replaysWithTheKnownVersionOfAReportOfProgress() throws IOException {
+    cluster.source.setReplies(
+        () -> AccessResponse.newBuilder().setWorkMillis(1).setKnownVersion(90).build(),
+        failWith(RpcException.Status.INTERNAL),
+        replyWith(Status.OK, 91));
+
+    sendWrite();
+
+    assertThat(cluster.source.writes)
+        .extracting(WriteRequest::getKnownVersion)
+        .containsExactly(0L, 90L);
   }
 
   @ParameterizedTest

@@ -51,17 +51,26 @@ interface AttemptSender {
 
     /** Like {@link #sendStreaming}, and waits for as long as storage reports progress. */
     CompletableFuture<Answer> streamWrite(
-        WriteRequest.Builder request, ResourceAccess.RequestBody body, HoldTimer timer)
+        WriteRequest.Builder request,
+        ResourceAccess.RequestBody body,
+        HoldTimer timer,
+        RoutedRequest routed)
         throws IOException {
       Duration timeout = timer.getAttemptTimeout();
       request.setTimeoutMillis(timeout.toMillis()).setAcceptsProgress(true);
       long workMillis = 0;
       try (RpcCall<AccessResponse> call =
           group.getRpcClient().open(address, StorageMethods.WRITE, request.build(), timeout)) {
-        body.writeTo(call.getRequestBody());
+        try {
+          body.writeTo(call.getRequestBody());
+        } catch (RpcException e) {
+          routed.recordIncompleteBody();
+          throw e;
+        }
         AccessResponse response = call.awaitResponse();
         while (response.getWorkMillis() > 0) {
           workMillis = response.getWorkMillis();
+          routed.raiseKnownVersion(response.getKnownVersion());
           response = readDelimitedResponse(call.getResponseBody());
         }
         return CompletableFuture.completedFuture(new Answer(response, null, null));

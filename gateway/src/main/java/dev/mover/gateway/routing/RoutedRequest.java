@@ -43,6 +43,7 @@ final class RoutedRequest {
 
   private boolean needsStream;
   private int attemptCount;
+  private boolean hasIncompleteBody;
   private @Nullable GroupClient attemptGroup;
 
   /** The next attempt follows a failure or a redirect, so it does not queue a second time. */
@@ -146,6 +147,18 @@ final class RoutedRequest {
     throw toException(procedure.createTimeoutFailure());
   }
 
+  /** Records that the current attempt has failed before its body ended, so it cannot be applied. */
+  void recordIncompleteBody() {
+    hasIncompleteBody = true;
+  }
+
+  /** Takes {@link AccessResponse#getKnownVersion} of a report of progress. */
+  void raiseKnownVersion(long version) {
+    if (version > 0) {
+      procedure.raiseKnownVersion(version);
+    }
+  }
+
   int getAttemptCount() {
     return attemptCount;
   }
@@ -215,6 +228,7 @@ final class RoutedRequest {
     String address = group.getLeaderAddress();
     long storageTimeMillis = System.currentTimeMillis() + clockOffsetMillis;
     attemptCount++;
+    hasIncompleteBody = false;
     long startNanos = System.nanoTime();
     CompletableFuture<Answer> answer;
     try {
@@ -268,7 +282,10 @@ final class RoutedRequest {
     try {
       return result.join();
     } catch (CompletionException e) {
-      if (e.getCause() instanceof RpcException failure && isWrite && failure.isOutcomeUnknown()) {
+      if (e.getCause() instanceof RpcException failure
+          && isWrite
+          && !hasIncompleteBody
+          && failure.isOutcomeUnknown()) {
         procedure.recordUnknownOutcome();
       }
       if (e.getCause() instanceof IOException failure) {

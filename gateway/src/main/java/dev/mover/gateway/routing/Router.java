@@ -309,10 +309,10 @@ public final class Router implements ResourceAccess {
       return attempt -> {
         WriteRequest.Builder signed = updateRequest(attempt);
         if (attempt.knownVersion() == ReplayProcedure.NO_VERSION) {
-          return attempt.streamWrite(signed, _ -> {}, timer);
+          return attempt.streamWrite(signed, _ -> {}, timer, routed);
         }
         Failpoints.reachUnchecked(AFTER_CREDENTIAL_FAILPOINT, resourceId);
-        return attempt.streamWrite(signed, observedBody, timer);
+        return attempt.streamWrite(signed, observedBody, timer, routed);
       };
     }
 

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * This class keeps three rules:
  *
  * <ol>
- *   <li>After an attempt that may have been applied, the known version never changes. Storage then
- *       either finds the attempt's receipt or refuses the replay.
+ *   <li>After an attempt that may have been applied, the known version changes only by {@link
+ *       #raiseKnownVersion}. Storage then either finds the attempt's receipt or refuses the replay.
  *   <li>After such an attempt, every failure is reported as an unknown outcome, except FENCED:
  *       storage looks for the receipt first, and a fence is never lowered.
  *   <li>A destination is activated only with the version and digest of its sealed source, and
@@ -118,6 +118,11 @@ public final class ReplayProcedure {
     return result.getRecord().getState() == CopyState.STAGING
         ? holdUntilActive()
         : new Action.Replay();
+  }
+
+  /** Takes a version up to which storage has found that no attempt was applied. */
+  public void raiseKnownVersion(long version) {
+    knownVersion = Math.max(knownVersion, version);
   }
 
   /** Records that a write's attempt has no answer. */

@@ -35,6 +35,7 @@ final class WriteDeadline implements ProgressListener {
   private long workStartNanos;
   private long lastReportNanos;
   private boolean needsStream;
+  private volatile long knownVersion;
 
   WriteDeadline(
       WriteRequest request,
@@ -69,6 +70,11 @@ final class WriteDeadline implements ProgressListener {
     };
   }
 
+  /** Sets the known version that later reports of progress offer to the gateway. */
+  void setKnownVersion(long version) {
+    knownVersion = version;
+  }
+
   synchronized boolean isExpired() {
     return hasTimeout && nanoClock.getAsLong() - expiryNanos > 0;
   }
@@ -90,7 +96,11 @@ final class WriteDeadline implements ProgressListener {
     // If the report fails, the gateway has left.
     expiryNanos = nowNanos - 1;
     long workMillis = Math.max(1, Duration.ofNanos(nowNanos - workStartNanos).toMillis());
-    sendMessage(AccessResponse.newBuilder().setWorkMillis(workMillis).build());
+    sendMessage(
+        AccessResponse.newBuilder()
+            .setWorkMillis(workMillis)
+            .setKnownVersion(knownVersion)
+            .build());
     exchange.getResponseBody().flush();
     expiryNanos = nowNanos + usableNanos;
   }

@@ -85,6 +85,7 @@ final class WriteQueue {
     for (PendingWrite write : registeredWrites) {
       if (write.getContent().isEmpty()) {
         write.raiseKnownVersion(state.getRecords().getReceipts(replica.getId()), version);
+        write.getDeadline().setKnownVersion(write.getRequest().getKnownVersion());
       }
     }
     synchronized (this) {

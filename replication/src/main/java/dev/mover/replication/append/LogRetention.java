@@ -6,6 +6,8 @@ import dev.mover.replication.context.MemberContext;
 import dev.mover.replication.microraft.FollowerProgress;
 import dev.mover.replication.store.LogStore;
 import dev.mover.runtime.config.Settings;
+import dev.mover.runtime.file.FileSystemUsage;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.LongSupplier;
 
@@ -55,13 +57,36 @@ public final class LogRetention {
     retentionIndex = index;
   }
 
-  /** Discards the entries that neither this member's state machine nor another member needs. */
-  public void compactLog() {
+  /**
+   * Discards the entries that neither this member's state machine nor another member needs. A
+   * member with less than twice its reserve free keeps at most a quarter of the reserve for others,
+   * so that a follower that responds without progress cannot fill its disk.
+   */
+  public void compactLog() throws IOException {
     LogStore store = context.store();
+    long durableIndex = Math.min(store.getCommitIndex(), durableIndexSupplier.getAsLong());
+    long neededIndex = Math.min(retentionIndex, durableIndex);
+    long reservedBytes = context.getSetting(Settings.STORAGE_RESERVED_SPACE);
+    boolean isShortOfSpace =
+        FileSystemUsage.measurePath(context.options().directory()).usableBytes() / 2
+            < reservedBytes;
     long index =
-        Math.min(
-            Math.min(retentionIndex, store.getCommitIndex()), durableIndexSupplier.getAsLong());
+        isShortOfSpace && exceedsSize(neededIndex, durableIndex, reservedBytes / 4)
+            ? durableIndex
+            : neededIndex;
     context.lifecycle().writeLog(() -> store.compactThrough(index));
+    if (isShortOfSpace) {
+      store.deleteExcessSpares();
+    }
+  }
+
+  /**
+   * Returns whether the retained entries of a range, or their payloads, exceed {@code maxBytes}.
+   */
+  private boolean exceedsSize(long afterIndex, long throughIndex, long maxBytes) {
+    long startIndex = Math.max(afterIndex, context.store().getBaseIndex());
+    return context.store().getSizeBytes(startIndex, throughIndex) > maxBytes
+        || startIndex < stateMachine.findPayloadWindowStart(throughIndex, maxBytes);
   }
 
   /**

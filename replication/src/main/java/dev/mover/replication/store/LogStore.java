@@ -251,6 +251,11 @@ public final class LogStore implements Closeable {
     segments.maintainSpares();
   }
 
+  /** Frees the spare segment files but one. A failure leaves the log usable. */
+  public void deleteExcessSpares() throws IOException {
+    segments.deleteExcessSpares();
+  }
+
   @Override
   public void close() throws IOException {
     cacheUsage.setBytes(0);

@@ -2,6 +2,7 @@ package dev.mover.replication.store;
 
 import dev.mover.runtime.file.DirectIo;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.runtime.file.FullDisk;
 import dev.mover.runtime.file.PageCache;
 import java.io.Closeable;
 import java.io.IOException;
@@ -64,6 +65,11 @@ record SegmentFile(Path path, FileChannel readChannel, FileChannel writeChannel)
     while (source.hasRemaining()) {
       position += writeChannel.write(source, position);
     }
+  }
+
+  /** Like {@link #writeBlocks}, but waits while the disk is full. To Raft, that is a slow disk. */
+  void writeBlocksWithRetry(ByteBuffer source, long offset) throws IOException {
+    FullDisk.retryWrite(path, () -> writeBlocks(source.duplicate(), offset));
   }
 
   void sync() throws IOException {

@@ -127,6 +127,10 @@ final class SegmentLog implements Closeable {
     }
   }
 
+  void deleteExcessSpares() throws IOException {
+    pool.deleteExcessSpares();
+  }
+
   @Override
   public synchronized void close() throws IOException {
     pool.close();

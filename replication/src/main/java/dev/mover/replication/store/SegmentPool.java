@@ -2,6 +2,7 @@ package dev.mover.replication.store;
 
 import dev.mover.runtime.file.DirectIo;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.runtime.file.FullDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -92,7 +93,7 @@ final class SegmentPool implements Closeable {
 
   /** Durably invalidates the header, so that segments released in order leave no gap. */
   void releaseFile(SegmentFile file) throws IOException {
-    file.writeBlocks(ZEROS.slice(0, DirectIo.ALIGNMENT_BYTES), 0);
+    file.writeBlocksWithRetry(ZEROS.slice(0, DirectIo.ALIGNMENT_BYTES), 0);
     file.sync();
     if (spareFiles.size() < MAX_SPARE_COUNT) {
       spareFiles.add(file);
@@ -109,6 +110,13 @@ final class SegmentPool implements Closeable {
     }
   }
 
+  /** Deletes every spare file but one. */
+  void deleteExcessSpares() throws IOException {
+    for (int count = spareFiles.size(); count > 1; count--) {
+      trimSpares();
+    }
+  }
+
   @Override
   public void close() throws IOException {
     for (SegmentFile file : openFiles) {
@@ -117,7 +125,9 @@ final class SegmentPool implements Closeable {
   }
 
   private SegmentFile createFile() throws IOException {
-    SegmentFile file = openFile(directory.resolve(UUID.randomUUID() + SUFFIX));
+    Path path = directory.resolve(UUID.randomUUID() + SUFFIX);
+    FullDisk.retryWrite(path, () -> Files.write(path, new byte[0]));
+    SegmentFile file = openFile(path);
     DurableFiles.syncDirectory(directory);
     return file;
   }

@@ -50,7 +50,7 @@ final class WriteBuffer {
       return;
     }
     buffer.put(PADDING, 0, Math.floorMod(-count, ALIGNMENT_BYTES));
-    Objects.requireNonNull(file).writeBlocks(buffer.flip(), offset);
+    Objects.requireNonNull(file).writeBlocksWithRetry(buffer.flip(), offset);
     writtenBytes = count % ALIGNMENT_BYTES;
     offset += count - writtenBytes;
     buffer.limit(count).position(count - writtenBytes).compact();

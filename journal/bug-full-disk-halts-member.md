@@ -1,0 +1,17 @@
+# A disk without a free block halted its member
+
+**Found by** an independent test by a model.
+
+**Symptom.** When another program filled a member's disk, the next entry without content, vote or compaction halted it, and it stayed stopped after
+the space had returned.
+
+**Cause.** Only entries with content were withheld, and every failure of the log was fatal. ENOSPC from a write, unlike one from an fsync, leaves
+nothing unknown.
+
+**Fix.** `FullDisk` repeats a write that fails with ENOSPC or EDQUOT. The log's block writes, its new segment files and the checkpoint file use it, so
+that to Raft the disk is only slow. A failed fsync still halts.
+
+**Tests.** `DiskSpaceLimitTest.memberWhoseLogCannotGrowWaitsForSpace`.
+
+**Cost.** A waiting member neither votes nor acknowledges, and its shutdown ends at the timeout. Still open: a replica's flush halts if another
+program fills the disk between the check of the space and the flush.

@@ -1,0 +1,52 @@
+package dev.mover.runtime.file;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Recognizes ENOSPC and EDQUOT, and waits until a write that failed with either succeeds. */
+public final class FullDisk {
+  private static final Logger LOG = LoggerFactory.getLogger(FullDisk.class);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+
+  /** Java reports only the C library's message. The launcher fixes the locale. */
+  private static final Pattern MESSAGE =
+      Pattern.compile("No space left on device|Disk quota exceeded");
+
+  /** An idempotent write. */
+  @FunctionalInterface
+  public interface Write {
+    void run() throws IOException;
+  }
+
+  private FullDisk() {}
+
+  public static boolean isNoSpaceError(Throwable failure) {
+    return MESSAGE.matcher(String.valueOf(failure.getMessage())).find();
+  }
+
+  /**
+   * Repeats {@code write} while it fails for lack of space. It must not throw the failure of an
+   * fsync, after which a second fsync of the same file would prove nothing.
+   */
+  public static void retryWrite(Path path, Write write) throws IOException {
+    for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
+      try {
+        write.run();
+        return;
+      } catch (IOException e) {
+        if (!isNoSpaceError(e)) {
+          throw e;
+        }
+        if (isFirstAttempt) {
+          LOG.warn("Waiting for disk space to write {}: {}", path, e.getMessage());
+        }
+      }
+      Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
+    }
+  }
+}

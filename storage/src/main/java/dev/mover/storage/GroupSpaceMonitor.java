@@ -20,45 +20,81 @@ import java.util.Optional;
  * such a majority. Without one, the leader refuses content: an entry that the followers withhold
  * would also block the moves and deletions that free their space.
  */
-final class GroupSpaceMonitor {
+public final class GroupSpaceMonitor {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
 
   private final NamespaceGroup group;
   private final DiskSpace diskSpace;
 
-  GroupSpaceMonitor(NamespaceGroup group, DiskSpace diskSpace) {
+  public GroupSpaceMonitor(NamespaceGroup group, DiskSpace diskSpace) {
     this.group = group;
     this.diskSpace = diskSpace;
   }
 
+  /** A follower with critical space also checks, to learn whether the others can commit alone. */
   void checkVoters() throws IOException {
     LogStatus status = group.getStatus();
-    if (!status.leader()) {
+    if (!status.leader() && !diskSpace.isCritical()) {
       diskSpace.setMajorityFull(false);
       return;
     }
-    List<NodeAddress> followers =
+    List<StorageReport> reports = fetchVoterReports(status);
+    List<StorageReport> reportsWithSpace = selectWithSpace(reports, 0);
+    boolean isFull = diskSpace.getFreeBytes() == 0;
+    boolean hasMajorityWithSpace = isMajority(reportsWithSpace.size() + (isFull ? 0 : 1), status);
+    diskSpace.setMajorityFull(
+        !hasMajorityWithSpace && (isFull || reportsWithSpace.size() < reports.size()));
+    if (status.leader() && isFull && hasMajorityWithSpace) {
+      transferLeadership(reportsWithSpace);
+    }
+  }
+
+  /**
+   * Hands over if the followers are a majority with space for a write of {@code sizeBytes}, for
+   * which this member has none. Returns whether it did.
+   */
+  public boolean handOverForWrite(long sizeBytes) throws IOException {
+    LogStatus status = group.getStatus();
+    List<StorageReport> reportsWithSpace =
+        selectWithSpace(fetchVoterReports(status), Math.max(sizeBytes, diskSpace.getFreeBytes()));
+    if (!isMajority(reportsWithSpace.size(), status)) {
+      return false;
+    }
+    transferLeadership(reportsWithSpace);
+    return true;
+  }
+
+  /** Returns whether so many followers report too little space that no majority remains. */
+  public boolean isTooLargeForFollowers(long sizeBytes) {
+    LogStatus status = group.getStatus();
+    List<StorageReport> reports = fetchVoterReports(status);
+    int fullCount = reports.size() - selectWithSpace(reports, sizeBytes).size();
+    return !isMajority(status.voterIds().size() - fullCount, status);
+  }
+
+  private static boolean isMajority(int voterCount, LogStatus status) {
+    return voterCount * 2 > status.voterIds().size();
+  }
+
+  private static List<StorageReport> selectWithSpace(List<StorageReport> reports, long sizeBytes) {
+    return reports.stream().filter(report -> report.getFreeBytes() > sizeBytes).toList();
+  }
+
+  private void transferLeadership(List<StorageReport> candidates) throws IOException {
+    StorageReport successor =
+        Collections.max(candidates, Comparator.comparingLong(StorageReport::getFreeBytes));
+    group.getLog().transferLeadership(successor.getNodeId());
+  }
+
+  /** Returns the reports of the other voters that respond. */
+  private List<StorageReport> fetchVoterReports(LogStatus status) {
+    List<NodeAddress> voters =
         group.getPeers().stream()
             .filter(peer -> status.voterIds().contains(peer.getNodeId()))
             .toList();
-    List<StorageReport> reports =
-        NamespaceGroup.startCalls(followers, this::fetchReport).stream()
-            .flatMap(call -> call.join().stream())
-            .toList();
-    List<StorageReport> reportsWithSpace =
-        reports.stream().filter(report -> report.getFreeBytes() > 0).toList();
-    boolean isLeaderFull = diskSpace.getFreeBytes() == 0;
-    boolean hasMajorityWithSpace =
-        (reportsWithSpace.size() + (isLeaderFull ? 0 : 1)) * 2 > status.voterIds().size();
-    diskSpace.setMajorityFull(!hasMajorityWithSpace && reportsWithSpace.size() < reports.size());
-    if (isLeaderFull && hasMajorityWithSpace) {
-      group
-          .getLog()
-          .transferLeadership(
-              Collections.max(
-                      reportsWithSpace, Comparator.comparingLong(StorageReport::getFreeBytes))
-                  .getNodeId());
-    }
+    return NamespaceGroup.startCalls(voters, this::fetchReport).stream()
+        .flatMap(call -> call.join().stream())
+        .toList();
   }
 
   private Optional<StorageReport> fetchReport(NodeAddress member) {

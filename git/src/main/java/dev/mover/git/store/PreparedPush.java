@@ -70,8 +70,8 @@ final class PreparedPush implements RepositoryWrite {
       ProgressListener progressListener)
       throws IOException {
     view.reader().setProgressListener(progressListener);
-    try (PackReceiver receiver = new PackReceiver(view.reader(), files::allocateTemporaryPath)) {
-      RefUpdateSpool updates = new RefUpdateSpool(receiver::allocateTemporaryPath);
+    try (PackReceiver receiver = new PackReceiver(view.reader(), files)) {
+      RefUpdateSpool updates = new RefUpdateSpool(receiver);
       PushRequest request;
       try (updates) {
         RefTable refs = view.state().refState().refs();

@@ -4,6 +4,7 @@ import dev.mover.git.refs.RefUpdate;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.background.ProcessorMeter;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.storage.spi.TemporaryStorage;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -18,7 +19,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The ref updates of a push as they arrive: in a list, or in a file once they are large. */
@@ -29,7 +29,7 @@ final class RefUpdateSpool implements Closeable {
     void visitUpdate(int index, RefUpdate update) throws IOException;
   }
 
-  private final Supplier<Path> temporaryPaths;
+  private final TemporaryStorage temporaryStorage;
   private final List<RefUpdate> updates = new ArrayList<>();
   private @Nullable Path file;
   private @Nullable FileChannel channel;
@@ -37,8 +37,8 @@ final class RefUpdateSpool implements Closeable {
   private int updateCount;
   private long encodedBytes;
 
-  RefUpdateSpool(Supplier<Path> temporaryPaths) {
-    this.temporaryPaths = temporaryPaths;
+  RefUpdateSpool(TemporaryStorage temporaryStorage) {
+    this.temporaryStorage = temporaryStorage;
   }
 
   void addUpdate(RefUpdate update) throws IOException {
@@ -46,12 +46,13 @@ final class RefUpdateSpool implements Closeable {
     updateCount++;
     encodedBytes += update.getEncodedBytes();
     if (output == null && getSize().isLarge()) {
-      file = temporaryPaths.get();
+      file = temporaryStorage.allocateTemporaryPath();
       channel = FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
       output = new BufferedOutputStream(Channels.newOutputStream(channel));
     }
     if (output != null) {
       for (RefUpdate pending : updates) {
+        temporaryStorage.chargeSpace(pending.getEncodedBytes());
         pending.writeTo(output);
       }
       updates.clear();

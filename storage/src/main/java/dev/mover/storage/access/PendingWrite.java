@@ -8,7 +8,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A write request between its arrival at the leader and its response. */
 final class PendingWrite {
+  /** What is known about the last entry that included the write. */
+  enum ProposalState {
+    NOT_PROPOSED,
+    OUTCOME_UNKNOWN,
+    /** This member has applied the entry, whether or not the state machine rejected it. */
+    APPLIED
+  }
+
   private final WriteDeadline deadline;
+  private volatile ProposalState proposalState = ProposalState.NOT_PROPOSED;
   private volatile WriteRequest request;
   private volatile @Nullable PreparedWrite content;
 
@@ -32,6 +41,14 @@ final class PendingWrite {
 
   void setContent(PreparedWrite preparedWrite) {
     content = preparedWrite;
+  }
+
+  ProposalState getProposalState() {
+    return proposalState;
+  }
+
+  void setProposalState(ProposalState state) {
+    proposalState = state;
   }
 
   int getMaxBodyBytes() {

@@ -61,8 +61,10 @@ final class WriteBatch {
       write.addChanges(change);
       verdicts.put(accepted.submission(), new Admission.Replayed(change.getReceipt()));
     }
+    setProposalStates(PendingWrite.ProposalState.OUTCOME_UNKNOWN);
     CommandResult result =
         group.propose(NamespaceCommand.newBuilder().setCopy(baseRecord.getId()).setWrite(write));
+    setProposalStates(PendingWrite.ProposalState.APPLIED);
     if (!result.getRejection().isEmpty()) {
       completeWithRetry();
       return;
@@ -72,6 +74,10 @@ final class WriteBatch {
             submission
                 .response()
                 .complete(AccessResponses.fromVerdict(verdict, result.getRecord())));
+  }
+
+  private void setProposalStates(PendingWrite.ProposalState state) {
+    acceptedWrites.forEach(accepted -> accepted.submission().write().setProposalState(state));
   }
 
   private void admitWrites(ReceiptLog receipts) {

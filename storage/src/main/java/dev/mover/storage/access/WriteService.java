@@ -1,11 +1,13 @@
 package dev.mover.storage.access;
 
+import com.google.common.io.ByteStreams;
 import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.Payload;
+import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.namespace.Admission;
 import dev.mover.protocol.namespace.Copies;
@@ -14,9 +16,11 @@ import dev.mover.rpc.RpcException;
 import dev.mover.rpc.server.RpcExchange;
 import dev.mover.rpc.server.RpcServer;
 import dev.mover.runtime.failure.Failpoints;
+import dev.mover.runtime.file.FullDisk;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.runtime.memory.MemoryReservation;
+import dev.mover.storage.GroupSpaceMonitor;
 import dev.mover.storage.WriteCredentials;
 import dev.mover.storage.payload.PayloadReplicator;
 import dev.mover.storage.payload.PayloadStore;
@@ -27,11 +31,13 @@ import dev.mover.storage.replica.ReplicaHandle;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.ReplicaUnavailableException;
 import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.InsufficientSpaceException;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.RetryableException;
 import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +60,7 @@ public final class WriteService {
   private final WriteCredentials credentials;
   private final WriterThrottle throttle;
   private final DiskSpace diskSpace;
+  private final GroupSpaceMonitor spaceMonitor;
   private final Map<CopyId, WriteQueue> queues = new ConcurrentHashMap<>();
   private final BatchSizeLimit batchSizeLimit = new BatchSizeLimit();
 
@@ -74,6 +81,7 @@ public final class WriteService {
     this.credentials = credentials;
     this.throttle = throttle;
     this.diskSpace = diskSpace;
+    this.spaceMonitor = new GroupSpaceMonitor(group, diskSpace);
   }
 
   public void handleWrite(WriteRequest request, RpcExchange<AccessResponse> exchange)
@@ -146,7 +154,10 @@ public final class WriteService {
       return Optional.of(
           createRetry(record, "a rename needs every member of the namespace to be upgraded"));
     }
-    if (request.getOperation() == WriteRequest.Operation.CONTENT && !diskSpace.acceptsContent()) {
+    // Only its body tells whether a write to a volume needs space.
+    if (request.getOperation() == WriteRequest.Operation.CONTENT
+        && record.getSpec().getKind() != ResourceKind.VOLUME
+        && !diskSpace.acceptsContent()) {
       return Optional.of(createRetry(record, NO_SPACE_MESSAGE));
     }
     return Optional.empty();
@@ -188,41 +199,67 @@ public final class WriteService {
 
   private AccessResponse writeContent(Replica replica, WriteQueue queue, PendingWrite write)
       throws IOException, InterruptedException {
-    try (ReplicaHandle handle = replica.acquireHandle();
-        PreparedWrite content = prepareContent(handle, write.getDeadline());
+    WritePayloads files = new WritePayloads(payloads, diskSpace, write, _ -> {});
+    InputStream body = write.getDeadline().openBody();
+    try (files;
+        ReplicaHandle handle = replica.acquireHandle();
+        PreparedWrite content = prepareContent(handle, body, files, write.getDeadline());
         MemoryReservation _ = reserveMemory(replica, content)) {
-      List<Payload> files = content.getPayloads();
-      payloads.holdPayloads(files);
-      try {
-        write.getDeadline().reportStreamProgress();
-        diskSpace.expectBytes(content.getMaxBodyBytes());
-        if (!diskSpace.acceptsContent()) {
-          return createRetry(replica.getRecord(), NO_SPACE_MESSAGE);
-        }
-        if (!files.isEmpty()
-            && !payloadReplicator.replicatePayloads(
-                files, write.getDeadline()::reportStreamProgress)) {
-          return createRetry(
-              replica.getRecord(), "a majority of the storage nodes could not store the data");
-        }
-        throttle.delayWrite(
-            replica,
-            content.getMaxBodyBytes() + files.stream().mapToLong(Payload::getSizeBytes).sum(),
-            !files.isEmpty());
-        write.setContent(content);
-        return commitWrite(replica, queue, write);
-      } finally {
-        payloads.releasePayloads(files);
-      }
+      return commitContent(replica, queue, write, content);
+    } catch (InsufficientSpaceException _) {
+      long sizeBytes = files.getChargedBytes() + ByteStreams.exhaust(body);
+      return refuseOversizedWrite(replica.getRecord(), sizeBytes);
     }
   }
 
+  private AccessResponse commitContent(
+      Replica replica, WriteQueue queue, PendingWrite write, PreparedWrite content)
+      throws IOException, InterruptedException {
+    List<Payload> files = content.getPayloads();
+    long payloadBytes = files.stream().mapToLong(Payload::getSizeBytes).sum();
+    write.getDeadline().reportStreamProgress();
+    diskSpace.expectBytes(content.getMaxBodyBytes());
+    if (content.needsSpace() && !diskSpace.acceptsContent()) {
+      return createRetry(replica.getRecord(), NO_SPACE_MESSAGE);
+    }
+    if (!files.isEmpty()
+        && !payloadReplicator.replicatePayloads(files, write.getDeadline()::reportStreamProgress)) {
+      return spaceMonitor.isTooLargeForFollowers(payloadBytes)
+          ? createSpaceRefusal(replica.getRecord(), payloadBytes)
+          : createRetry(
+              replica.getRecord(), "a majority of the storage nodes could not store the data");
+    }
+    throttle.delayWrite(replica, content.getMaxBodyBytes() + payloadBytes, !files.isEmpty());
+    write.setContent(content);
+    return commitWrite(replica, queue, write);
+  }
+
+  /**
+   * The refusal is final, because each replay would write the body again, unless the next attempt
+   * goes to a leader with more space or is refused before its body.
+   */
+  private AccessResponse refuseOversizedWrite(CopyRecord record, long sizeBytes)
+      throws IOException {
+    diskSpace.refresh();
+    return !diskSpace.acceptsContent() || spaceMonitor.handOverForWrite(sizeBytes)
+        ? createRetry(record, NO_SPACE_MESSAGE)
+        : createSpaceRefusal(record, sizeBytes);
+  }
+
+  private static AccessResponse createSpaceRefusal(CopyRecord record, long sizeBytes) {
+    return AccessResponses.create(
+        AccessResponse.Status.INVALID,
+        record,
+        NO_SPACE_MESSAGE + " for a write of at least " + sizeBytes + " bytes");
+  }
+
   /** A body that a deposed leader finds invalid may be valid against the current state. */
-  private PreparedWrite prepareContent(ReplicaHandle handle, WriteDeadline deadline)
+  private PreparedWrite prepareContent(
+      ReplicaHandle handle, InputStream body, WritePayloads files, WriteDeadline deadline)
       throws IOException {
     long term = group.getStatus().term();
     try {
-      return handle.getStore().prepareWrite(deadline.openBody(), payloads, deadline);
+      return handle.getStore().prepareWrite(body, files, deadline);
     } catch (InvalidRequestException e) {
       group.getLog().awaitReadIndex();
       if (group.getStatus().term() != term) {
@@ -230,6 +267,9 @@ public final class WriteService {
             RpcException.Status.UNAVAILABLE, "the leader changed during validation", e);
       }
       throw e;
+    } catch (IOException e) {
+      // Another program or a quota can exhaust the space between two measurements.
+      throw FullDisk.isNoSpaceError(e) ? new InsufficientSpaceException(e.toString()) : e;
     }
   }
 

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.base.Preconditions;
+import com.google.common.base.Ticker;
 import com.google.common.io.MoreFiles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.protocol.Payload;
@@ -39,6 +40,7 @@ public final class PayloadStore implements PayloadFiles {
   private record Reference(String id, long index, long sizeBytes, long createdNanos) {}
 
   private final Path directory;
+  private final Ticker ticker;
   private final Map<String, Reference> references = new ConcurrentHashMap<>();
 
   /** The values of {@link #references} whose index is known. */
@@ -53,6 +55,11 @@ public final class PayloadStore implements PayloadFiles {
   private final Set<String> heldIds = ConcurrentHashMap.newKeySet();
 
   public PayloadStore(Path dataDirectory) throws IOException {
+    this(dataDirectory, Ticker.systemTicker());
+  }
+
+  PayloadStore(Path dataDirectory, Ticker ticker) throws IOException {
+    this.ticker = ticker;
     directory = dataDirectory.resolve("payloads");
     DurableFiles.createDirectories(directory);
     for (Path file : MoreFiles.listFiles(directory)) {
@@ -60,7 +67,7 @@ public final class PayloadStore implements PayloadFiles {
       if (name.endsWith(TEMPORARY_SUFFIX)) {
         Files.delete(file);
       } else {
-        references.put(name, new Reference(name, 0, Files.size(file), System.nanoTime()));
+        references.put(name, new Reference(name, 0, Files.size(file), ticker.read()));
       }
     }
     DurableFiles.syncDirectory(directory);
@@ -114,7 +121,7 @@ public final class PayloadStore implements PayloadFiles {
       }
       Reference reference = entry.getValue();
       if (reference.index() == 0) {
-        if (System.nanoTime() - reference.createdNanos() > UNREFERENCED_TIMEOUT_NANOS) {
+        if (ticker.read() - reference.createdNanos() > UNREFERENCED_TIMEOUT_NANOS) {
           // Any uncommitted entry may refer to it, so it is kept as long as the last of them.
           references.computeIfPresent(
               entry.getKey(),
@@ -165,6 +172,33 @@ public final class PayloadStore implements PayloadFiles {
     payloads.forEach(payload -> heldIds.remove(payload.getId()));
   }
 
+  /** Deletes {@code payloads}, which no entry refers to or ever will. */
+  public synchronized void discardPayloads(List<Payload> payloads) throws IOException {
+    for (Payload payload : payloads) {
+      Reference reference = references.get(payload.getId());
+      if (reference != null
+          && reference.index() == 0
+          && references.remove(payload.getId(), reference)) {
+        Files.deleteIfExists(getPath(payload));
+      }
+    }
+  }
+
+  /**
+   * Treats {@code payloads} as newly stored, because an entry whose index is unknown may refer to
+   * them. The index of an earlier, rejected entry would have them deleted too soon.
+   */
+  public void resetReferences(List<Payload> payloads) {
+    for (Payload payload : payloads) {
+      references.computeIfPresent(
+          payload.getId(),
+          (id, reference) -> {
+            referencesByIndex.remove(reference);
+            return new Reference(id, 0, reference.sizeBytes(), ticker.read());
+          });
+    }
+  }
+
   /** Stores a payload that another member sends. */
   void receivePayload(Payload payload, InputStream content) throws IOException {
     Path temporaryFile = allocateTemporaryPath();
@@ -205,8 +239,7 @@ public final class PayloadStore implements PayloadFiles {
   private void publishFile(Path temporaryFile, Payload payload) throws IOException {
     DurableFiles.rename(temporaryFile, getPath(payload));
     references.putIfAbsent(
-        payload.getId(),
-        new Reference(payload.getId(), 0, payload.getSizeBytes(), System.nanoTime()));
+        payload.getId(), new Reference(payload.getId(), 0, payload.getSizeBytes(), ticker.read()));
   }
 
   private static Payload copyContent(String id, InputStream input, OutputStream output)

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * below the reserve              new content and inbound moves are refused
- * below half (256 MiB at most)   critical: a follower accepts no content, and lags
+ * below half (256 MiB at most)   critical: a follower lags if the others can commit
  * below a quarter of that        replica writes and checkpoints wait
  * </pre>
  *
@@ -119,6 +119,16 @@ public final class DiskSpace {
 
   public boolean isCritical() {
     return usableBytes < criticalBytes || usableInodeCount < reservedInodeCount / 2;
+  }
+
+  /**
+   * Returns whether this member, as a follower, may append an entry with content. While a majority
+   * is full, the leader proposes no more of them, but those in its log block every later entry
+   * until a follower with critical space appends them.
+   */
+  public boolean acceptsEntry(long sizeBytes) {
+    return !isCritical()
+        || (isMajorityFull && isWritable() && usableBytes - sizeBytes >= criticalBytes / 4);
   }
 
   /**

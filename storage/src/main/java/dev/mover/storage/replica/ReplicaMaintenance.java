@@ -1,5 +1,6 @@
 package dev.mover.storage.replica;
 
+import com.google.common.annotations.VisibleForTesting;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.runtime.background.BackgroundScheduler;
@@ -9,6 +10,7 @@ import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.memory.MeasuredUsage;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.time.Duration;
@@ -19,6 +21,7 @@ import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +38,10 @@ public final class ReplicaMaintenance {
   private static final int CLOSE_CONCURRENCY = 16;
   private static final int COMPACTION_CONCURRENCY = 4;
 
+  /** The most that a store writes before it deletes the files that the output replaces. */
+  private static final long MAX_COMPACTION_BYTES = 512 << 20;
+
+  private final AtomicLong compactionBytes = new AtomicLong();
   private final ReplicaSet replicas;
   private final int maxOpenReplicas;
   private final MeasuredUsage heapUsage;
@@ -131,11 +138,26 @@ public final class ReplicaMaintenance {
     }
   }
 
-  private void compactReplica(Replica replica) {
+  /** A compaction that could use the reserved space is left until after the next flush. */
+  private void compactIfSpaceSuffices(CopyStore store, boolean isPinned) throws IOException {
+    long sizeBytes = Math.min(store.getSizeBytes(), MAX_COMPACTION_BYTES);
+    long totalBytes = compactionBytes.addAndGet(sizeBytes);
+    try {
+      if (replicas.getDiskSpace().hasSpaceFor(totalBytes)) {
+        store.runMaintenance(isPinned);
+      }
+    } finally {
+      compactionBytes.addAndGet(-sizeBytes);
+    }
+  }
+
+  @VisibleForTesting
+  void compactReplica(Replica replica) {
     try (ReplicaHandle handle = replica.acquireHandle()) {
       CopyRecord record = replica.getRecord();
       if ((Copies.isCurrent(record) || Copies.isVerified(record)) && replica.getFault().isEmpty()) {
-        handle.getStore().runMaintenance(record.getPinEpoch() != 0 || Copies.isVerified(record));
+        compactIfSpaceSuffices(
+            handle.getStore(), record.getPinEpoch() != 0 || Copies.isVerified(record));
       }
     } catch (CorruptCopyException e) {
       replica.reportDamage(e);

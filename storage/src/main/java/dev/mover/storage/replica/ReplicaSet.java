@@ -44,6 +44,10 @@ public final class ReplicaSet {
             ConcurrentHashMap.newKeySet());
   }
 
+  DiskSpace getDiskSpace() {
+    return context.diskSpace();
+  }
+
   public Optional<Replica> findReplica(CopyId id) {
     return Optional.ofNullable(replicas.get(id));
   }

@@ -5,8 +5,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 
 /** The immutable files that changes refer to. They are on the same file system as the replicas. */
-public interface PayloadFiles {
+public interface PayloadFiles extends TemporaryStorage {
   /** Returns an unused path. The caller passes the file to {@link #addPayload} or deletes it. */
+  @Override
   Path allocateTemporaryPath();
 
   /** Takes over a temporary file: checksums it, fsyncs it and renames it to {@link #getPath}. */

@@ -14,6 +14,11 @@ public interface PreparedWrite extends AutoCloseable {
   /** Returns the files that the decision's body may refer to. They are replicated before it. */
   List<Payload> getPayloads();
 
+  /** Returns false if the write stores no data, so that a full namespace accepts it. */
+  default boolean needsSpace() {
+    return true;
+  }
+
   @Override
   void close();
 }

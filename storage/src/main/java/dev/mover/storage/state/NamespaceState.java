@@ -25,6 +25,7 @@ import dev.mover.rpc.client.RpcCall;
 import dev.mover.rpc.server.RpcServer;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.failure.Fatal;
+import dev.mover.runtime.file.FullDisk;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.storage.payload.PayloadCollector;
 import dev.mover.storage.payload.PayloadReplicator;
@@ -196,7 +197,9 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     boolean isComplete = true;
     try {
       for (Change change : Copies.getChanges(parseWithoutCopying(bytes))) {
-        if (diskSpace.isCritical() && group.isLogStarted() && !change.getBody().isEmpty()) {
+        if (!diskSpace.acceptsEntry(bytes.size())
+            && group.isLogStarted()
+            && !change.getBody().isEmpty()) {
           return false;
         }
         for (Payload payload : change.getPayloadsList()) {
@@ -297,7 +300,9 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     diskSpace.refresh();
     diskSpace.awaitWritable();
     Failpoints.reach("storage.writeCheckpoint");
-    checkpoints.saveCheckpoint(checkpoint);
+    // A failed fsync halts the process before it could be retried.
+    FullDisk.retryWrite(
+        Path.of(CheckpointStore.FILE_NAME), () -> checkpoints.saveCheckpoint(checkpoint));
     durableIndex = index;
     return checkpoint;
   }

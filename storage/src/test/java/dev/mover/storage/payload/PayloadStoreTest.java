@@ -3,6 +3,7 @@ package dev.mover.storage.payload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Payload;
 import dev.mover.runtime.background.BackgroundScheduler;
@@ -10,6 +11,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,10 +21,19 @@ import org.junit.jupiter.api.io.TempDir;
 final class PayloadStoreTest {
   private PayloadStore store;
   private Payload payload;
+  private long nowNanos;
 
   @BeforeEach
   void addPayload(@TempDir Path directory) throws IOException {
-    store = new PayloadStore(directory);
+    store =
+        new PayloadStore(
+            directory,
+            new Ticker() {
+              @Override
+              public long read() {
+                return nowNanos;
+              }
+            });
     payload = store.addPayload(Files.writeString(store.allocateTemporaryPath(), "content"));
   }
 
@@ -48,6 +59,40 @@ final class PayloadStoreTest {
     store.releasePayloads(List.of(payload));
     store.deleteUnusedPayloads(8, 10);
     assertThat(store.getPath(payload)).doesNotExist();
+  }
+
+  @Test
+  void unreferencedPayloadIsKeptAsLongAsTheLastUncommittedEntry() throws IOException {
+    nowNanos += Duration.ofMinutes(6).toNanos();
+    store.deleteUnusedPayloads(5, 20);
+
+    store.deleteUnusedPayloads(21, 30);
+    assertThat(store.getPath(payload)).hasContent("content");
+    store.deleteUnusedPayloads(22, 30);
+    assertThat(store.getPath(payload)).doesNotExist();
+  }
+
+  @Test
+  void payloadOfAProposalWithUnknownOutcomeOutlivesItsRejectedEntry() throws IOException {
+    store.retainPayload(payload, 5);
+
+    store.resetReferences(List.of(payload));
+
+    store.deleteUnusedPayloads(8, 10);
+    assertThat(store.retainPayload(payload, 9)).isTrue();
+    store.deleteUnusedPayloads(10, 10);
+    assertThat(store.getPath(payload)).doesNotExist();
+  }
+
+  @Test
+  void onlyAPayloadWithoutAnEntryIsDiscarded() throws IOException {
+    Payload unused = store.addPayload(Files.writeString(store.allocateTemporaryPath(), "unused"));
+    store.retainPayload(payload, 5);
+
+    store.discardPayloads(List.of(payload, unused));
+
+    assertThat(store.getPath(payload)).hasContent("content");
+    assertThat(store.getPath(unused)).doesNotExist();
   }
 
   @Test

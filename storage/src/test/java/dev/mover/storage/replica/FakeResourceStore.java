@@ -24,6 +24,8 @@ import java.util.Optional;
 public final class FakeResourceStore implements ResourceStore {
   long storedVersion = -1;
   long heapBytes;
+  long sizeBytes;
+  int maintenanceCount;
   volatile Runnable applyHook = () -> {};
   volatile Runnable flushHook = () -> {};
 
@@ -83,7 +85,7 @@ public final class FakeResourceStore implements ResourceStore {
 
     @Override
     public long getSizeBytes() {
-      return 0;
+      return sizeBytes;
     }
 
     @Override
@@ -126,7 +128,9 @@ public final class FakeResourceStore implements ResourceStore {
     public void verify(boolean checkContent) {}
 
     @Override
-    public void runMaintenance(boolean pinned) {}
+    public void runMaintenance(boolean pinned) {
+      maintenanceCount++;
+    }
 
     @Override
     public void close() {}

@@ -7,6 +7,7 @@ import dev.mover.protocol.CopyState;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.runtime.file.FileSystemUsage;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import java.io.IOException;
@@ -15,9 +16,33 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class ReplicaMaintenanceTest {
   @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource({"99, 101, 1", "102, 101, 0", "4000, 513, 1"})
+  void compactsOnlyIfTheOutputFitsAboveTheReserve(long sizeMib, long freeMib, int expectedCount)
+      throws IOException {
+    FakeResourceStore format = new FakeResourceStore();
+    format.sizeBytes = sizeMib << 20;
+    DiskSpace diskSpace =
+        new DiskSpace(() -> new FileSystemUsage((1024 + freeMib) << 20, 1L << 40, 0, 0), 1 << 30);
+    ReplicaSet replicas = TestReplicas.createReplicaSet(directory, diskSpace, format);
+    CopyRecord record =
+        CopyRecord.newBuilder()
+            .setId(Copies.createId("0".repeat(32), 1))
+            .setSpec(ResourceSpec.newBuilder().setKind(ResourceKind.VOLUME))
+            .setState(CopyState.ACTIVE)
+            .build();
+
+    new ReplicaMaintenance(replicas, 100, new MemoryBudget(1 << 30))
+        .compactReplica(replicas.advanceReplica(record, List.of()));
+
+    assertThat(format.maintenanceCount).isEqualTo(expectedCount);
+  }
 
   @Test
   void closesTheLeastRecentlyUsedReplicasThatExceedTheirPool() throws IOException {

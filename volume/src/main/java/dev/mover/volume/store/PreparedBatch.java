@@ -12,7 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A batch of block writes whose whole chunks are hashed, so that little remains to be decided. */
-record PreparedBatch(List<PreparedBatch.Step> steps, int maxBodyBytes) implements PreparedWrite {
+record PreparedBatch(List<PreparedBatch.Step> steps, int maxBodyBytes, boolean needsSpace)
+    implements PreparedWrite {
   sealed interface Step {}
 
   record WholeChunks(ChunkRun run) implements Step {}
@@ -24,10 +25,13 @@ record PreparedBatch(List<PreparedBatch.Step> steps, int maxBodyBytes) implement
       throws IOException {
     BlockWrite.BatchSize size = new BlockWrite.BatchSize();
     List<Step> steps = new ArrayList<>();
+    boolean needsSpace = false;
     for (BlockWrite write : BlockWrite.readBatch(body, geometry, size)) {
+      needsSpace |=
+          !write.isZeroing() || (write.offset() | write.getEndOffset()) % CHUNK_BYTES != 0;
       addSteps(write, hasher, steps);
     }
-    return new PreparedBatch(steps, size.getMaxChangeBytes());
+    return new PreparedBatch(steps, size.getMaxChangeBytes(), needsSpace);
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.mover.git.pack.PackData;
 import dev.mover.git.pack.io.ByteCursor;
 import dev.mover.git.pack.io.ByteSource;
 import dev.mover.git.pack.write.PackEncoder;
+import dev.mover.storage.spi.TemporaryStorage;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -26,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +46,7 @@ final class LargeDeltaExpander implements Closeable {
 
   private final ByteSource data;
   private final ObjectReader repository;
-  private final Supplier<Path> temporaryPaths;
+  private final TemporaryStorage temporaryStorage;
   private final ByteCursor cursor;
   private final ByteCursor baseCursor = new ByteCursor();
   private final Set<Long> largeOffsets = new HashSet<>();
@@ -55,11 +55,11 @@ final class LargeDeltaExpander implements Closeable {
   private long inflatedBaseBytes;
 
   /** {@code data} is the pushed pack without its trailer. */
-  LargeDeltaExpander(ByteSource data, ObjectReader repository, Supplier<Path> temporaryPaths) {
+  LargeDeltaExpander(ByteSource data, ObjectReader repository, TemporaryStorage temporaryStorage) {
     this.data = data;
     this.repository = repository;
     this.cursor = repository.createCursor();
-    this.temporaryPaths = temporaryPaths;
+    this.temporaryStorage = temporaryStorage;
   }
 
   /** Discards the results of an earlier attempt to index the pack. */
@@ -99,8 +99,8 @@ final class LargeDeltaExpander implements Closeable {
    * @param baseOffset the offset of the base in {@code pack}, or -1 if the repository has it
    */
   ObjectId expandDelta(PackData pack, EntryHeader header, long baseOffset) throws IOException {
-    Path baseFile = temporaryPaths.get();
-    try (OutputStream content = Files.newOutputStream(baseFile)) {
+    Path baseFile = temporaryStorage.allocateTemporaryPath();
+    try (OutputStream content = temporaryStorage.openChargedOutput(baseFile)) {
       copyBase(pack, header, baseOffset, content);
     }
     ByteSource base = ByteSource.openFile(baseFile);
@@ -171,7 +171,7 @@ final class LargeDeltaExpander implements Closeable {
 
   private PackSpool openOutput() throws IOException {
     if (output == null) {
-      output = new PackSpool(temporaryPaths, 0);
+      output = new PackSpool(temporaryStorage, 0);
       output.write(PackEncoder.encodePackHeader(0));
     }
     return output;

@@ -14,6 +14,7 @@ import dev.mover.git.pack.object.TreeDifference;
 import dev.mover.git.pack.write.PackEncoder;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
+import dev.mover.storage.spi.TemporaryStorage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -26,13 +27,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.function.Supplier;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.util.NB;
 
 /** Validates the pack of one push against a repository, and completes it if it is thin. */
-public final class PackReceiver implements Closeable {
+public final class PackReceiver implements TemporaryStorage, Closeable {
   private static final int MAX_INLINE_OBJECT_COUNT = 20_000;
 
   /** A header and an empty zlib stream. */
@@ -43,13 +43,13 @@ public final class PackReceiver implements Closeable {
       ObjectId.fromString("4b825dc642cb6eb9a060e54bf8d69288fbee4904");
 
   private final ObjectReader repository;
-  private final Supplier<Path> temporaryPaths;
+  private final TemporaryStorage temporaryStorage;
   private final List<Path> temporaryFiles = new ArrayList<>();
   private ReceivedObjects objects;
 
-  public PackReceiver(ObjectReader repository, Supplier<Path> temporaryPaths) {
+  public PackReceiver(ObjectReader repository, TemporaryStorage temporaryStorage) {
     this.repository = repository;
-    this.temporaryPaths = temporaryPaths;
+    this.temporaryStorage = temporaryStorage;
     this.objects = new ReceivedObjects(repository);
   }
 
@@ -65,8 +65,7 @@ public final class PackReceiver implements Closeable {
       return acceptNoObjects(callerBytes);
     }
     int objectCount = parseObjectCount(header);
-    try (PackSpool spool =
-        new PackSpool(this::allocateTemporaryPath, (long) header.length + input.available())) {
+    try (PackSpool spool = new PackSpool(this, (long) header.length + input.available())) {
       spool.write(header);
       spool.appendStream(input);
       byte[] checksum = removeTrailer(spool);
@@ -98,10 +97,16 @@ public final class PackReceiver implements Closeable {
   }
 
   /** Returns an unused path, at which {@link #close} deletes any file. */
+  @Override
   public Path allocateTemporaryPath() {
-    Path path = temporaryPaths.get();
+    Path path = temporaryStorage.allocateTemporaryPath();
     temporaryFiles.add(path);
     return path;
+  }
+
+  @Override
+  public void chargeSpace(long byteCount) throws IOException {
+    temporaryStorage.chargeSpace(byteCount);
   }
 
   private static int parseObjectCount(byte[] header) throws InvalidRequestException {
@@ -133,8 +138,7 @@ public final class PackReceiver implements Closeable {
       PackSpool received, int objectCount, byte[] receivedChecksum, long callerBytes)
       throws IOException {
     ByteSource data = received.getContent();
-    try (LargeDeltaExpander expander =
-        new LargeDeltaExpander(data, repository, this::allocateTemporaryPath)) {
+    try (LargeDeltaExpander expander = new LargeDeltaExpander(data, repository, this)) {
       objects =
           repository.runRestartable(() -> indexObjects(data, objectCount, expander, callerBytes));
       PackSpool spool =
@@ -215,7 +219,7 @@ public final class PackReceiver implements Closeable {
           UnsafeByteOperations.unsafeWrap(PackEncoder.encodeCompactIndex(packed)));
     }
     Path indexFile = allocateTemporaryPath();
-    try (OutputStream output = Files.newOutputStream(indexFile)) {
+    try (OutputStream output = openChargedOutput(indexFile)) {
       PackEncoder.writeGitIndex(packed, checksum, output);
     }
     return new ReceivedPack.InFiles(spool.spillToFile(), indexFile, packed.size());

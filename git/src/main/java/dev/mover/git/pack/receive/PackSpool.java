@@ -5,26 +5,26 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.mover.git.pack.PackLimits;
 import dev.mover.git.pack.io.ByteSource;
 import dev.mover.runtime.BulkOutputStream;
+import dev.mover.storage.spi.TemporaryStorage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Holds a pushed pack in memory, or in a temporary file once it outgrows the inline limit. */
 final class PackSpool extends BulkOutputStream {
   private static final int MAX_MEMORY_BYTES = 1 << 20;
 
-  private final Supplier<Path> temporaryPaths;
+  private final TemporaryStorage temporaryStorage;
   private byte[] buffer;
   private @Nullable Path path;
   private @Nullable RandomAccessFile file;
   private long sizeBytes;
 
-  PackSpool(Supplier<Path> temporaryPaths, long expectedBytes) {
-    this.temporaryPaths = temporaryPaths;
+  PackSpool(TemporaryStorage temporaryStorage, long expectedBytes) {
+    this.temporaryStorage = temporaryStorage;
     this.buffer = new byte[(int) Math.min(expectedBytes, MAX_MEMORY_BYTES)];
   }
 
@@ -79,7 +79,8 @@ final class PackSpool extends BulkOutputStream {
   /** Moves the content to a file, if it is not in one yet, and returns the path. */
   Path spillToFile() throws IOException {
     if (path == null) {
-      path = temporaryPaths.get();
+      temporaryStorage.chargeSpace(sizeBytes);
+      path = temporaryStorage.allocateTemporaryPath();
       file = new RandomAccessFile(path.toFile(), "rw");
       file.write(buffer, 0, (int) sizeBytes);
     }
@@ -110,6 +111,7 @@ final class PackSpool extends BulkOutputStream {
     if (file == null) {
       System.arraycopy(bytes, offset, buffer, (int) position, length);
     } else {
+      temporaryStorage.chargeSpace(length);
       file.seek(position);
       file.write(bytes, offset, length);
     }

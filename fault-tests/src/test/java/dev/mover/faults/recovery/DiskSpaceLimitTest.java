@@ -1,0 +1,200 @@
+package dev.mover.faults.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.google.common.io.Closer;
+import com.google.common.io.MoreFiles;
+import dev.mover.faults.fixture.Processes;
+import dev.mover.faults.injection.NodeFailpoints.Action;
+import dev.mover.faults.recovery.TestResource.Kind;
+import dev.mover.runtime.config.Settings;
+import dev.mover.volume.nbd.NbdClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Writes that exceed the free space, and disks without a free block. The reserve is 16 MiB. */
+final class DiskSpaceLimitTest extends RecoveryTestBase {
+  private final Map<String, SmallFileSystem> fileSystems = new HashMap<>();
+  private Closer mounts = Closer.create();
+
+  @Override
+  Settings createSettings() {
+    return super.createSettings().with("leaders.stabilityPeriod", "0s");
+  }
+
+  @BeforeEach
+  void requireMounts(@TempDir Path mountPoint) {
+    assumeTrue(SmallFileSystem.isSupported(mountPoint), "requires root and Linux 6.6 or later");
+  }
+
+  @AfterEach
+  void unmountFileSystems() throws IOException {
+    try (var _ = mounts) {
+      mounts = Closer.create();
+      fileSystems.clear();
+    }
+  }
+
+  @Test
+  void memberWhoseLogCannotGrowWaitsForSpace() throws IOException {
+    TestVolume volume = (TestVolume) createResource(Kind.VOLUME, destination, 4096);
+    String nodeId = destination.awaitFollower();
+    // A new log has no preallocated segment.
+    destination.awaitTruncation();
+    cluster.killNode(nodeId);
+    cluster.getDisk(nodeId).wipeData();
+    mountFileSystems(destination, List.of(nodeId));
+
+    getFileSystem(nodeId).exhaustSpace();
+    waitUntil(
+        nodeId + " waits for space or halts",
+        () -> {
+          volume.attachAgain(gateway);
+          getFileSystem(nodeId).exhaustSpace();
+          return !cluster.isRunning(nodeId) || readLog(nodeId).contains(".segment: No space left");
+        });
+    assertThat(readLog(nodeId)).doesNotContain("Halting");
+    volume.completeWrite();
+    getFileSystem(nodeId).releaseSpace();
+
+    awaitCompleteReplicas(volume, destination);
+    assertThat(readLog(nodeId)).doesNotContain("Halting");
+  }
+
+  @Test
+  void pushThatFitsOnNoMemberIsRefusedAndFreesItsSpace() throws IOException {
+    TestRepository large = createRepository();
+    TestRepository small = createRepository();
+    mountFileSystems(destination, destination.getMemberIds());
+    destination.forEachMember(id -> getFileSystem(id).reduceSpace(32 * MEBIBYTE));
+
+    assertRefusedForSize(large.pushCommit(24 * MEBIBYTE));
+
+    for (String nodeId : destination.getMemberIds()) {
+      assertThat(measurePayloadBytes(nodeId)).isZero();
+    }
+    small.writeData(2 * MEBIBYTE);
+    assertRefusedForSize(large.pushCommit(16 * MEBIBYTE));
+    destination.forEachMember(
+        id -> assertThat(readLog(id)).doesNotContain("Halting", "No space left"));
+  }
+
+  @Test
+  void pushThatFitsOnlyOnTheFollowersSucceeds() throws IOException {
+    TestRepository repository = createRepository();
+    mountFileSystems(destination, destination.getMemberIds());
+    String leaderId = destination.awaitLeader();
+    getFileSystem(leaderId).reduceSpace(24 * MEBIBYTE);
+
+    repository.writeData(32 * MEBIBYTE);
+
+    repository.assertContent();
+    assertThat(readLog(leaderId)).doesNotContain("Halting", "No space left");
+  }
+
+  @Test
+  void pushThatFitsOnlyOnOneMemberIsRefusedAndFreesItsSpace() throws IOException {
+    TestRepository repository = createRepository();
+    mountFileSystems(destination, destination.getMemberIds());
+    String leaderId = destination.awaitLeader();
+    for (String nodeId : destination.getPeerIds(leaderId)) {
+      getFileSystem(nodeId).reduceSpace(24 * MEBIBYTE);
+    }
+
+    assertRefusedForSize(repository.pushCommit(32 * MEBIBYTE));
+
+    assertThat(measurePayloadBytes(leaderId)).isZero();
+  }
+
+  @Test
+  void entryProposedBeforeBothFollowersFilledDoesNotBlockAnOutboundMove() throws IOException {
+    TestRepository repository = createRepository();
+    TestRepository moved = createRepository();
+    mountFileSystems(destination, destination.getMemberIds());
+    String leaderId = destination.awaitLeader();
+    destination.setFailpoint("storage.beforePropose.WRITE", Action.BLOCK);
+    CompletableFuture<Boolean> write =
+        CompletableFuture.supplyAsync(repository::tryWrite, Thread::startVirtualThread);
+    awaitFailpoint(leaderId, "storage.beforePropose.WRITE");
+    for (String nodeId : destination.getPeerIds(leaderId)) {
+      getFileSystem(nodeId).reduceSpace(6 * MEBIBYTE);
+      awaitLogMessage(nodeId, "bytes of disk space are free");
+    }
+
+    destination.clearFailpoint("storage.beforePropose.WRITE");
+    var _ = write.join();
+
+    awaitMove(startMove(moved, source), "SWITCHED");
+    moved.assertContent();
+  }
+
+  @Test
+  void logIsNotRetainedForAFullFollowerAtTheExpenseOfTheReserve() throws IOException {
+    TestVolume volume = (TestVolume) createResource(Kind.VOLUME, destination, MEBIBYTE);
+    mountFileSystems(destination, destination.getMemberIds());
+    String followerId = destination.awaitFollower();
+    getFileSystem(followerId).reduceSpace(4 * MEBIBYTE);
+    awaitLogMessage(followerId, "bytes of disk space are free");
+
+    // More than the 256 MiB of a file system.
+    for (int count = 0; count < 272; count++) {
+      volume.overwriteFirstExtent();
+    }
+
+    getFileSystem(followerId).releaseSpace();
+    awaitCompleteReplicas(volume, destination);
+  }
+
+  @Test
+  void fullNamespaceAcceptsASecondConnectionAndATrim() throws IOException {
+    TestVolume volume = (TestVolume) createResource(Kind.VOLUME, destination, MEBIBYTE);
+    mountFileSystems(destination, destination.getMemberIds());
+    try (NbdClient first = volume.openConnection()) {
+      destination.forEachMember(id -> getFileSystem(id).reduceSpace(7 * MEBIBYTE));
+      destination.forEachMember(id -> awaitLogMessage(id, "bytes of disk space are free"));
+
+      volume.assertContent();
+
+      first.trim(0, MEBIBYTE);
+      assertThat(first.read(0, 4096)).containsOnly(0);
+    }
+  }
+
+  private TestRepository createRepository() throws IOException {
+    return (TestRepository) createResource(Kind.REPOSITORY, destination, 4096);
+  }
+
+  private void mountFileSystems(TestGroup group, List<String> nodeIds) throws IOException {
+    for (String nodeId : nodeIds) {
+      fileSystems.put(nodeId, mounts.register(new SmallFileSystem(cluster, nodeId)));
+    }
+    group.startMembers();
+  }
+
+  private SmallFileSystem getFileSystem(String nodeId) {
+    return Objects.requireNonNull(fileSystems.get(nodeId));
+  }
+
+  private long measurePayloadBytes(String nodeId) throws IOException {
+    return MoreFiles.listFiles(getDataDirectory(nodeId).resolve("payloads")).stream()
+        .mapToLong(file -> file.toFile().length())
+        .sum();
+  }
+
+  /** A refusal that the gateway has replayed ends in a timeout instead. */
+  private static void assertRefusedForSize(Processes.Result push) {
+    assertThat(push.assertFailure())
+        .contains("out of disk space for a write of at least")
+        .doesNotContain("timed out");
+  }
+}

@@ -53,6 +53,7 @@ final class DiskSpaceLimitTest extends RecoveryTestBase {
     destination.awaitTruncation();
     cluster.killNode(nodeId);
     cluster.getDisk(nodeId).wipeData();
+    destination.startMembers();
     mountFileSystems(destination, List.of(nodeId));
 
     getFileSystem(nodeId).exhaustSpace();

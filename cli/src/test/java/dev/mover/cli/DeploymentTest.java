@@ -57,6 +57,18 @@ class DeploymentTest {
     }
   }
 
+  @Test
+  void repeatReplacesASettingThatIsNoLongerValid() throws IOException {
+    CommandRunner runner = new CommandRunner(directory);
+    runner.runJson(prepareCommand("", ""));
+    Path file = directory.resolve("output/hosts/host-2.example.com/ns-1-b.json");
+    Files.writeString(file, Files.readString(file).replace("\"6h\"", "\"15M\""));
+
+    runner.runJson(prepareCommand("6h", "15m"));
+
+    assertThat(NodeConfig.load(file).settings().getOverrides()).containsValue("15m");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -69,7 +69,7 @@ public final class DeploymentWriter {
     Path file = getConfigFile(config);
     checkArgument(
         !Files.exists(file)
-            || Set.copyOf(NodeConfig.load(file).peers()).equals(Set.copyOf(config.peers())),
+            || Set.copyOf(NodeConfig.loadPeers(file)).equals(Set.copyOf(config.peers())),
         "the peers of node %s differ from those in %s; to change a member, keep its entry and append a node with 'replaces', or use a new --output for a new cluster",
         config.id(),
         file);

@@ -90,6 +90,12 @@ public record NodeConfig(
     return NodeConfigFile.read(file);
   }
 
+  /** Validates no other field, so it also reads a file whose settings this version refuses. */
+  public static List<Peer> loadPeers(Path file) throws IOException {
+    List<Peer> peers = JsonFiles.read(file, NodeConfigFile.class).peers();
+    return peers == null ? List.of() : peers;
+  }
+
   /** Does the one-time work of {@link #load}. */
   public static void preloadReader() {
     JsonFiles.preloadReader(NodeConfigFile.class);

@@ -33,6 +33,9 @@ public final class ObjectReader implements AutoCloseable {
   /** A base, a delta and a result. */
   private static final int LIVE_OBJECT_COUNT = 3;
 
+  /** Above the depth of the chains that git and merges produce by default. */
+  private static final int STORED_CHAIN_DIVISOR = 64;
+
   private final List<Pack> packs;
   private final List<MemoryPacks.View> memoryPacks;
   private final WorkingMemory memory;
@@ -245,7 +248,10 @@ public final class ObjectReader implements AutoCloseable {
     return location.pack().getOffset(location.position(), indexCursor);
   }
 
-  /** Returns the total size of everything decoded so far, a measure of CPU time. */
+  /**
+   * Returns the total size of everything decoded so far, a measure of CPU time. The ancestors of a
+   * stored delta count only with a fraction, since the client has not chosen their number.
+   */
   public long getDecodedBytes() {
     return decodedBytes;
   }
@@ -255,6 +261,7 @@ public final class ObjectReader implements AutoCloseable {
     long sourceId = pack.getData().getId();
     List<EntryHeader> deltas = new ArrayList<>();
     long offset = entryOffset;
+    long startBytes = decodedBytes;
     GitObject object;
     while ((object = cache.get(new EntryKey(sourceId, offset))) == null) {
       EntryHeader header = readHeader(pack, offset, dataCursor);
@@ -284,6 +291,10 @@ public final class ObjectReader implements AutoCloseable {
         cache.put(new EntryKey(sourceId, header.offset()), object);
       }
       dataCursor.yieldPeriodically(delta.getResultBytes());
+    }
+    if (pack instanceof Pack && !deltas.isEmpty()) {
+      decodedBytes =
+          startBytes + object.content().length + (decodedBytes - startBytes) / STORED_CHAIN_DIVISOR;
     }
     return object;
   }

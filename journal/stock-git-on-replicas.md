@@ -28,8 +28,4 @@ The fence now creates the file first.
 `extensions.preciousObjects` does not bind `git multi-pack-index expire`, so each pack has a `.keep` file. A replica
 written by 0.1.0 gets them with its first maintenance.
 
-## Remaining race
-
-Git unlinks a loose ref if it still has the value that git packed. If, between git's rename and that unlink, one flush
-changes the packed value and a second writes the first value back as a loose file, the second update is lost from the
-files. The digest detects that, and the replica is repaired from another member.
+A race with git's pruning remained, and was [closed later](bug-k10-pack-refs-reverts-branch.md).

@@ -75,6 +75,24 @@ final class StockMaintenanceTest extends RepositoryFixture {
   }
 
   @Test
+  void pruningByASuspendedPackRefsRevertsNoBranch() throws IOException {
+    String packedValue = replica.runScript("git rev-parse main");
+    replica.runScript("git pack-refs --all --no-prune");
+    client.runScript("git push -q origin main main:refs/tags/t{1..4}");
+    repository.store.flush();
+    repository.restartStore();
+    client.runScript("git push -q -f origin main~1:main");
+    repository.store.flush();
+
+    // The last step of pack-refs, which compares only the loose value.
+    replica.runScript(
+        "if grep -qs " + packedValue + " refs/heads/main; then rm refs/heads/main; fi");
+
+    assertThat(replica.runScript("git rev-parse main")).isEqualTo(packedValue);
+    assertReplicaIsIntact();
+  }
+
+  @Test
   void locksOfAKilledGitBlockNoFlush() throws IOException {
     replica.runScript("touch packed-refs.lock packed-refs.new refs/heads/main.lock");
     client.runScript("git push -q origin main :topic/a");
@@ -141,6 +159,7 @@ final class StockMaintenanceTest extends RepositoryFixture {
   }
 
   private void assertReplicaIsIntact() throws IOException {
+    repository.store.verifyOverwrittenData();
     String expectedRefs = client.listRefs("origin");
     repository.verifyFiles();
     repository.restartStore();

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayDeque;
@@ -30,6 +31,9 @@ final class PackedRefsFile {
   static final String TEMPORARY_NAME = "packed-refs.tmp";
 
   private static final String HEADER = "# pack-refs with: sorted \n";
+
+  /** Records that git has once written the file. Git ignores an unknown trait. */
+  private static final String HEADER_AFTER_GIT = "# pack-refs with: sorted packed-by-git \n";
 
   private final Path path;
 
@@ -86,6 +90,18 @@ final class PackedRefsFile {
     }
   }
 
+  /**
+   * Returns whether git has written this file or one from which {@link #rewriteFile} derived it.
+   */
+  boolean wasWrittenByGit() throws IOException {
+    try (InputStream input = Files.newInputStream(path)) {
+      String header = new String(input.readNBytes(HEADER.length()), ISO_8859_1);
+      return !header.isEmpty() && !header.equals(HEADER);
+    } catch (NoSuchFileException e) {
+      return false;
+    }
+  }
+
   /** Returns the value of {@code name}, or the zero id, by binary search. */
   ObjectId findValue(String name) throws IOException {
     if (!DurableFiles.exists(path)) {
@@ -122,7 +138,7 @@ final class PackedRefsFile {
     var remaining = new ArrayDeque<>(edits.entrySet());
     try (PackedRefsReader reader = openReader();
         OutputStream output = new BufferedOutputStream(Files.newOutputStream(temporaryFile))) {
-      writeHeader(output);
+      output.write((wasWrittenByGit() ? HEADER_AFTER_GIT : HEADER).getBytes(ISO_8859_1));
       boolean hasLine = reader.readRefLine();
       while (hasLine || !remaining.isEmpty()) {
         Ref ref = !hasLine || remaining.isEmpty() ? null : reader.parseRef();

@@ -138,16 +138,21 @@ public final class RefFiles {
     String storedTarget = readHeadTarget();
     if (oldTarget.equals(storedTarget)
         || newTarget.equals(storedTarget)
-        || !Files.exists(headFile)) {
+        || !DurableFiles.exists(headFile)) {
       Path temporaryFile = directory.resolve("HEAD.tmp");
       LooseRefs.writeContent(temporaryFile, SYMBOLIC_PREFIX + newTarget);
       DurableFiles.syncAndRename(temporaryFile, headFile);
     }
   }
 
-  /** Durably writes {@code updates} to a repository that has about {@code refCount} refs. */
+  /**
+   * Durably writes {@code updates} to a repository that has about {@code refCount} refs. Once git
+   * has packed the refs, no loose ref is written: that process may be suspended, and will unlink a
+   * loose ref that has the value that it packed, whatever packed-refs holds by then.
+   */
   public void writeUpdates(List<RefUpdate> updates, int refCount) throws IOException {
     if (updates.size() >= MIN_UPDATES_FOR_REWRITE + refCount / PACKED_REFS_PER_LOOSE_REF
+        || packedRefs.wasWrittenByGit()
         || !tryWriteLooseRefs(updates)) {
       rewritePackedRefs(updates, false);
     }

@@ -10,6 +10,8 @@ import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +60,32 @@ class DivergenceTest extends RepositoryFixture {
     repository.restartStore();
     assertThatThrownBy(() -> repository.store.verify(false))
         .isInstanceOf(CorruptCopyException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "git worktree add -q --detach ../tree main; git -C ../tree commit -q --allow-empty -m x, worktrees/tree/HEAD",
+    "git -C ../client commit -q --allow-empty -m x; git fetch -q ../client main, FETCH_HEAD",
+    "git rev-parse main main~1 > MERGE_HEAD, MERGE_HEAD.2",
+    "echo data | git hash-object -w --stdin, dangling/",
+    "echo data | git hash-object -w --stdin | git pack-objects -q objects/pack/pack; git prune-packed, dangling/",
+    "echo data > objects/pack/other.pack, other.pack has no index",
+    "mkdir lfs; echo data > lfs/object, lfs/object is not a file of a repository"
+  })
+  void dataOutsideTheRefsIsADifferenceOfAnOldCopy(String script, String expectedEntry)
+      throws IOException {
+    replica.runScript(script);
+
+    repository.store.verify(true);
+    assertThatThrownBy(repository.store::verifyOverwrittenData)
+        .isInstanceOf(CorruptCopyException.class);
+    assertThatThrownBy(() -> repository.store.verifyBeforeRedo(List.of()))
+        .isInstanceOf(CorruptCopyException.class);
+    List<String> entries = new ArrayList<>();
+    TestRepository.RESOURCE_STORE
+        .openDiverged(repository.directory, TestRepository.SPEC)
+        .listEntries(entry -> entries.add(entry.getRefName().toStringUtf8() + entry.getProblem()));
+    assertThat(entries).anyMatch(entry -> entry.contains(expectedEntry));
   }
 
   @Test

@@ -13,6 +13,8 @@ import dev.mover.git.proto.Manifest;
 import dev.mover.git.refs.RefFiles;
 import dev.mover.git.wire.PacketLines;
 import dev.mover.protocol.DivergedEntry;
+import dev.mover.runtime.file.DurableFiles;
+import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.DivergedReplica;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -25,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.eclipse.jgit.lib.Constants;
@@ -47,7 +48,12 @@ record DivergedRepository(Path directory) implements DivergedReplica {
   @Override
   public void listEntries(EntryConsumer consumer) throws IOException {
     List<String> problems = new ArrayList<>();
-    Map<String, String> refs = readRootRefs();
+    ForeignFiles foreignFiles = ForeignFiles.list(directory);
+    Map<String, String> refs = foreignFiles.readRefs();
+    foreignFiles
+        .listUnknownFiles()
+        .forEach(
+            name -> problems.add(PacketLines.encodeText(name) + " is not a file of a repository"));
     RefFiles refFiles = new RefFiles(directory);
     refFiles.scanRefs(ref -> refs.put(ref.getName(), ref.getId().name()), problems::add);
     String headTarget = refFiles.readHeadTarget();
@@ -81,20 +87,6 @@ record DivergedRepository(Path directory) implements DivergedReplica {
     }
   }
 
-  /** Reads a detached HEAD, ORIG_HEAD and any other top-level file that holds one object id. */
-  private Map<String, String> readRootRefs() throws IOException {
-    Map<String, String> refs = new TreeMap<>();
-    for (Path file : MoreFiles.listFiles(directory)) {
-      if (Files.isRegularFile(file) && Files.size(file) <= Constants.OBJECT_ID_STRING_LENGTH + 2) {
-        String content = Files.readString(file, ISO_8859_1).strip();
-        if (ObjectId.isId(content)) {
-          refs.put(PacketLines.encodeText(String.valueOf(file.getFileName())), content);
-        }
-      }
-    }
-    return refs;
-  }
-
   private ForeignObjects openForeignObjects(Consumer<String> problems) throws IOException {
     RepositoryFiles files = new RepositoryFiles(directory);
     Set<String> listedIndexes =
@@ -106,12 +98,14 @@ record DivergedRepository(Path directory) implements DivergedReplica {
     Path packDirectory = files.getPacks().getDirectory();
     List<Pack> packs = new ArrayList<>();
     for (Path file :
-        Files.isDirectory(packDirectory) ? MoreFiles.listFiles(packDirectory) : List.<Path>of()) {
+        DurableFiles.isDirectory(packDirectory)
+            ? MoreFiles.listFiles(packDirectory)
+            : List.<Path>of()) {
       String indexName = MoreFiles.getNameWithoutExtension(file) + ".idx";
       if (!MoreFiles.getFileExtension(file).equals("pack") || listedIndexes.contains(indexName)) {
         continue;
       }
-      if (Files.exists(file.resolveSibling(indexName))) {
+      if (DurableFiles.exists(file.resolveSibling(indexName))) {
         packs.add(openPack(file, file.resolveSibling(indexName)));
       } else {
         problems.accept(file.getFileName() + " has no index");
@@ -120,10 +114,10 @@ record DivergedRepository(Path directory) implements DivergedReplica {
     return new ForeignObjects(directory.resolve(Constants.OBJECTS), packs, problems);
   }
 
-  private static Pack openPack(Path dataFile, Path indexFile) throws IOException {
+  static Pack openPack(Path dataFile, Path indexFile) throws IOException {
     try (DataInputStream index = new DataInputStream(Files.newInputStream(indexFile))) {
       if (index.readLong() != INDEX_SIGNATURE_AND_VERSION) {
-        throw new IOException(indexFile + " is not a pack index of version 2");
+        throw new CorruptCopyException(indexFile + " is not a pack index of version 2");
       }
       index.skipNBytes((FAN_OUT_ENTRY_COUNT - 1L) * Integer.BYTES);
       return Pack.withGitIndex(

@@ -43,6 +43,7 @@ final class GitCopyStore implements BufferingCopyStore {
   private static final int OVERHEAD_BYTES = 4 << 10;
   private static final int MAX_SNAPSHOT_MEMORY_BYTES = 1 << 20;
 
+  private final Path directory;
   private final MemoryAccount account;
   private final AppliedState applied;
   private final Flusher flusher;
@@ -61,6 +62,7 @@ final class GitCopyStore implements BufferingCopyStore {
       MemoryBudget budget) {
     this.account =
         budget.getAccount(MemoryPool.WORK, String.valueOf(files.getDirectory().getFileName()));
+    this.directory = files.getDirectory();
     this.applied = new AppliedState(state, files.getPacks(), account);
     this.flusher = new Flusher(files, applied, account);
     this.mismatch = mismatch;
@@ -196,6 +198,19 @@ final class GitCopyStore implements BufferingCopyStore {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
+  }
+
+  @Override
+  public void verifyOverwrittenData() throws IOException {
+    try (AppliedState.View view = applied.openView()) {
+      ForeignFiles.list(directory).verifyRedundant(view.reader());
+    }
+  }
+
+  @Override
+  public void verifyBeforeRedo(List<Change> uncommittedChanges) throws IOException {
+    verify(false);
+    verifyOverwrittenData();
   }
 
   @Override

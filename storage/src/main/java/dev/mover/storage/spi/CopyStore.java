@@ -113,10 +113,12 @@ public interface CopyStore extends Closeable {
 
   /**
    * Checks that no applied change has replaced data that the replica did not write. A store that
-   * cannot leave such data in place saves it, because the copy may already be sealed.
+   * cannot leave such data in place saves it, because the copy may already be sealed. Also checks
+   * that the replica holds no data of another program that {@link #verify} does not cover, which
+   * only a deletion would lose.
    *
-   * @throws CorruptCopyException if data was saved. In a sealed copy this is a divergence; in a
-   *     current one, the change has repaired the damage
+   * @throws CorruptCopyException if there is such data. In a sealed copy this is a divergence; a
+   *     current one is intact
    */
   default void verifyOverwrittenData() throws IOException {}
 

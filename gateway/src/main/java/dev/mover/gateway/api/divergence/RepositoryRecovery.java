@@ -10,11 +10,14 @@ import com.google.protobuf.Empty;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.routing.Router;
 import dev.mover.git.proto.PushOutcome;
+import dev.mover.git.refs.RefDigests;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.git.wire.PacketLines;
 import dev.mover.git.wire.PushRequest;
+import dev.mover.protocol.Digest;
 import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.routing.FailureReason;
+import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.RpcCall;
 import dev.mover.storage.spi.AccessException;
 import dev.mover.storage.spi.ResourceAccess;
@@ -32,6 +35,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Saves a replica's differing refs with an ordinary atomic push to the current repository, so they
@@ -50,10 +54,8 @@ record RepositoryRecovery(
 
   static RepositoryRecovery loadBaseline(DivergedCopy copy, Router router) throws IOException {
     for (ReplicaReport replica : copy.getReports()) {
-      if (copy.matchesSeal(replica)) {
-        Map<String, String> refs = readRefs(copy, replica, _ -> {});
-        // The digest does not cover dangling objects, so the move did not carry them.
-        refs.keySet().removeIf(name -> name.startsWith("dangling/"));
+      Map<String, String> refs = findSealedRefs(copy, replica);
+      if (refs != null) {
         return new RepositoryRecovery(
             copy, router, "the sealed refs, read from " + replica.getNodeId(), refs);
       }
@@ -125,6 +127,38 @@ record RepositoryRecovery(
                   .toList());
     }
     return Optional.of(new SavedView(replica.getNodeId(), prefix + "*"));
+  }
+
+  /** Returns null unless {@code replica} has the sealed refs, whatever else it holds. */
+  private static @Nullable Map<String, String> findSealedRefs(
+      DivergedCopy copy, ReplicaReport replica) throws IOException {
+    if (!DivergedCopy.hasFiles(replica)) {
+      return null;
+    }
+    Map<String, String> refs;
+    try {
+      refs = readRefs(copy, replica, _ -> {});
+    } catch (RpcException e) {
+      // The comparison of this replica reports the failure.
+      return null;
+    }
+    // The digest covers no dangling object and no ref outside refs/, so the move did not carry
+    // them.
+    refs.keySet()
+        .removeIf(name -> !name.startsWith(Constants.R_REFS) && !name.equals(Constants.HEAD));
+    Digest digest = Digest.EMPTY;
+    for (Map.Entry<String, String> ref : refs.entrySet()) {
+      digest =
+          digest.plus(
+              ObjectId.isId(ref.getValue())
+                  ? RefDigests.hashRef(ref.getKey(), ObjectId.fromString(ref.getValue()))
+                  : RefDigests.hashHead(
+                      PacketLines.encodeText(ref.getValue().substring("ref: ".length()))));
+    }
+    return copy.matchesSeal(replica)
+            || digest.toBytes().equals(copy.inspection().getRecord().getDigest())
+        ? refs
+        : null;
   }
 
   private ByteString sendPush(ResourceAccess.RequestBody body) throws IOException {

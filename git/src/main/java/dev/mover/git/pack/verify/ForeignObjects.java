@@ -12,6 +12,7 @@ import dev.mover.git.pack.object.GitObject;
 import dev.mover.git.pack.object.ObjectParser;
 import dev.mover.git.pack.object.TreeDifference;
 import dev.mover.git.pack.write.PackEncoder;
+import dev.mover.runtime.file.DurableFiles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -102,7 +103,7 @@ public final class ForeignObjects implements AutoCloseable {
 
   private void addLooseObjects(Path directory, Consumer<String> problems) throws IOException {
     for (Path file :
-        Files.isDirectory(directory) ? MoreFiles.listFiles(directory) : List.<Path>of()) {
+        DurableFiles.isDirectory(directory) ? MoreFiles.listFiles(directory) : List.<Path>of()) {
       String name = String.valueOf(directory.getFileName()) + file.getFileName();
       if (ObjectId.isId(name)) {
         ObjectId id = ObjectId.fromString(name);

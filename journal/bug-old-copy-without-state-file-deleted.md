@@ -12,5 +12,5 @@ directory to `ID-EPOCH.saved-RANDOM`, which every sweep reports. A path that can
 
 **Test.** `ModifiedReplicaTest.oldCopyWithoutAStateFileDiverges`.
 
-**Cost.** One more empty file is created and deleted for each create and restore; not measured. Earlier releases wrote no markers, so a replica
-that one of them had not finished when it stopped is saved needlessly, or makes its move DIVERGED.
+**Cost.** One more empty file is created and deleted for each create and restore; not measured. The first start [adds the markers](bug-upgrade-diverges-unflushed-volume.md)
+that earlier releases did not write.

@@ -11,9 +11,11 @@ replica was repaired and deleted. The move was COMPLETED instead of DIVERGED.
 without one, the fault is a divergence as soon as the member learns of the seal.
 
 One case still rests on the member's record: damage that a restore has read from it. The move that found it would otherwise always diverge
-when that member is cut off, since its `Seal` follows at once. If the restore was a later one, the repair of a repository saves what it overwrites.
+when that member is cut off, since its `Seal` follows at once. If the restore was a later one, or another program writes between the
+finding and the repair, the repair saves what it overwrites: a repository's [whole replica](bug-repair-overwrites-foreign-ref.md), or a volume's unexpected chunks in `saved/`.
 
-**Tests.** `ModifiedReplicaTest.modificationThatAPartitionedMemberFindsIsDivergence`, `ReplicaStateTest`.
+**Tests.** `ModifiedReplicaTest.modificationThatAPartitionedMemberFindsIsDivergence`, `ReplicaStateTest`,
+`CorruptionRepairTest.repairOfAnOldVolumeSavesAWriteThatFollowedItsDamage`.
 
 **Cost.** A corrupt replica is not repaired while its member reaches no leader. Damage that a read or the scrub finds within about a second
 before `Seal` makes the move DIVERGED.

@@ -42,6 +42,24 @@ final class CorruptionRepairTest extends RecoveryTestBase {
     resource.assertContent();
   }
 
+  @Test
+  void repairOfAnOldVolumeSavesAWriteThatFollowedItsDamage() throws IOException {
+    TestResource volume = createResource(Kind.VOLUME, source, RESOURCE_BYTES);
+    String nodeId = source.awaitFollower();
+    Path replica = corruptReplica(volume, nodeId);
+    network.partitionNodes(List.of(nodeId), source.getPeerIds(nodeId));
+    String movePath = moveFromCorruptReplica(volume, nodeId, replica);
+
+    volume.addForeignWrite(replica);
+    network.healAllLinks();
+    awaitLogMessage(nodeId, "Repaired " + replica);
+
+    Path saved = getDataDirectory(nodeId).resolve("saved").resolve(replica.getFileName());
+    assertThat(readLog(nodeId)).contains(saved.toString());
+    assertThat(volume.hasForeignWrite(saved)).isTrue();
+    sweepOldCopy(movePath, "COMPLETED");
+  }
+
   @ParameterizedTest
   @EnumSource
   void corruptSourceLeaderIsBypassedUnderWrites(Kind kind) throws IOException {

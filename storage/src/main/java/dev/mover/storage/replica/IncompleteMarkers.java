@@ -6,6 +6,8 @@ import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,7 +25,9 @@ final class IncompleteMarkers {
   IncompleteMarkers(ReplicaLayout layout) throws IOException {
     this.layout = layout;
     directory = layout.getMarkerDirectory();
-    DurableFiles.createDirectories(directory);
+    if (!DurableFiles.exists(directory)) {
+      markEarlierReplicas();
+    }
   }
 
   /**
@@ -49,6 +53,39 @@ final class IncompleteMarkers {
       Files.deleteIfExists(getPath(id));
     } catch (IOException e) {
       LOG.warn("Cannot delete {}: {}", getPath(id), e.toString());
+    }
+  }
+
+  /** Releases before 0.3.0 wrote no markers. The rename makes this migration atomic. */
+  private void markEarlierReplicas() throws IOException {
+    Path temporaryDirectory = directory.resolveSibling(directory.getFileName() + ".tmp");
+    DurableFiles.createDirectories(temporaryDirectory);
+    for (Path entry : layout.listEntries()) {
+      Optional<CopyId> id = ReplicaLayout.parseEntry(entry);
+      if (id.isPresent() && isUnfinishedEarlierReplica(entry)) {
+        Files.write(temporaryDirectory.resolve(Copies.formatId(id.get())), new byte[0]);
+      }
+    }
+    DurableFiles.syncDirectory(temporaryDirectory);
+    DurableFiles.rename(temporaryDirectory, directory);
+  }
+
+  /**
+   * Those releases wrote a volume's {@code state} last. A repository had only objects, until its
+   * {@code HEAD} and an empty {@code mover-state} were written together. An unreadable entry gets
+   * no marker.
+   */
+  private static boolean isUnfinishedEarlierReplica(Path entry) {
+    try {
+      Optional<BasicFileAttributes> repositoryState =
+          DurableFiles.findAttributes(entry.resolve("mover-state"));
+      return repositoryState.isPresent()
+          ? repositoryState.get().size() == 0
+          : !DurableFiles.exists(entry.resolve("state"))
+              && !DurableFiles.exists(entry.resolve("HEAD"));
+    } catch (IOException e) {
+      LOG.warn("Cannot examine {}: {}", entry, e.toString());
+      return false;
     }
   }
 

@@ -249,6 +249,14 @@ final class ReplicaFiles {
     }
   }
 
+  /** See {@link ReplicaRewriter#saveModifiedData}. */
+  void saveModifiedData() throws IOException {
+    Path target = context.layout().getSavedDataPath(replica.getId());
+    if (openDiverged().copyModifiedData(target)) {
+      LOG.warn("Saved the unexpected data of the old copy {} in {}", getPath(), target);
+    }
+  }
+
   /** Returns whether the open store can be renamed and verified with its changes unflushed. */
   boolean canDeferFlush() {
     return store instanceof BufferingCopyStore

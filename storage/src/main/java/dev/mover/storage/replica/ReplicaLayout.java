@@ -100,6 +100,11 @@ public final class ReplicaLayout {
     return copiesDirectory.resolveSibling("rebase");
   }
 
+  /** Returns where the repair of an old copy saves the data that it overwrites in place. */
+  Path getSavedDataPath(CopyId id) {
+    return copiesDirectory.resolveSibling("saved").resolve(Copies.formatId(id));
+  }
+
   Path getMarkerDirectory() {
     return copiesDirectory.resolveSibling("incomplete");
   }

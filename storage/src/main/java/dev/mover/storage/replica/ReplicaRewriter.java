@@ -79,6 +79,14 @@ public final class ReplicaRewriter {
     replica.applyPendingChanges();
   }
 
+  /**
+   * Precedes the repair of a corrupt old copy. Its damage was found before Seal, but another
+   * program may have written to it since.
+   */
+  public void saveModifiedData() throws IOException {
+    files.saveModifiedData();
+  }
+
   /** Runs {@code patch} while the store serves requests, and clears the damage if none remains. */
   public void patchStore(Patch patch) throws IOException {
     try (ReplicaHandle handle = replica.acquireHandle()) {

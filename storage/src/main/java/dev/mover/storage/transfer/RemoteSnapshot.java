@@ -19,7 +19,6 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,6 +79,11 @@ final class RemoteSnapshot {
       throw new RpcException(
           RpcException.Status.CORRUPT, "the local replica is a modified old copy");
     }
+    boolean isSealed =
+        replica.getRecord().hasSuccessor() || (isSameCopy && snapshot.getRecord().hasSuccessor());
+    if (isSealed && replica.getState().isCorrupt()) {
+      replica.getRewriter().saveModifiedData();
+    }
     Failpoints.reach("storage.beforeRestore");
     try {
       replica
@@ -99,15 +103,13 @@ final class RemoteSnapshot {
   /**
    * Rewrites the damaged parts of {@code store} in place from {@code members}, which may be damaged
    * in other parts. The caller holds the store open and verifies it afterwards.
-   *
-   * @param isPermitted takes a member's record, which may show that the copy is sealed
    */
   static void patchStore(
       RelayService relays,
+      Replica replica,
       CopyStore store,
       CopyId copy,
       List<NodeAddress> members,
-      Predicate<CopyRecord> isPermitted,
       TransferObserver observer)
       throws IOException {
     List<SnapshotSessions> peers = new ArrayList<>();
@@ -123,15 +125,19 @@ final class RemoteSnapshot {
         }
       }
       List<SnapshotSource> sources = new ArrayList<>();
+      CopyRecord record = replica.getRecord();
       for (SnapshotSessions peer : peers) {
-        if (!isPermitted.test(peer.getSnapshot().getRecord())) {
-          return;
+        if (copy.equals(replica.getId()) && peer.getSnapshot().getRecord().hasSuccessor()) {
+          record = peer.getSnapshot().getRecord();
         }
         sources.add(
             new RelayedSnapshot(
                 peer.getPlan(), peer.getSnapshot(), relays.createRelay(peer.getPlan()), observer));
       }
-      if (!sources.isEmpty()) {
+      if (!sources.isEmpty() && !replica.getState().isDiverged(record)) {
+        if (record.hasSuccessor()) {
+          replica.getRewriter().saveModifiedData();
+        }
         store.patchDamage(sources);
       }
     } finally {

@@ -266,17 +266,16 @@ public final class ReplicaRepairer {
 
   private void patchReplica(Replica replica, List<NodeAddress> members, CopyId sourceCopy)
       throws IOException {
-    boolean isPeer = sourceCopy.equals(replica.getId());
     replica
         .getRewriter()
         .patchStore(
             store ->
                 RemoteSnapshot.patchStore(
                     relays,
+                    replica,
                     store,
                     sourceCopy,
                     members,
-                    record -> !replica.getState().isDiverged(isPeer ? record : replica.getRecord()),
                     diskSpace::checkSpaceForReplication));
   }
 

@@ -19,6 +19,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class ReplicaRestoreTest {
   private final FakeResourceStore format = new FakeResourceStore();
@@ -77,6 +79,30 @@ final class ReplicaRestoreTest {
     assertThat(replica.getFault()).map(ReplicaFault::kind).contains(ReplicaFault.Kind.INCOMPLETE);
     restoreVersion(replica, 11);
     assertThat(replica.getFault()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "data,true,false",
+    "objects,true,false",
+    "mover-state,true,false",
+    "HEAD,true,true",
+    "data,false,true"
+  })
+  void filesWithoutAStateAreCorruptUnlessAnEarlierReleaseLeftThemUnfinished(
+      String fileName, boolean isFirstStart, boolean isCorrupt) throws IOException {
+    if (!isFirstStart) {
+      var _ = loadReplica();
+    }
+    Path path = Files.createDirectories(directory.resolve("copies", "0".repeat(32) + "-2"));
+    Files.createFile(path.resolve(fileName));
+    Replica replica = loadReplica();
+    replica.advance(replica.getRecord().toBuilder().setState(CopyState.ACTIVE).build(), List.of());
+
+    replica.applyPendingChanges();
+
+    assertThat(replica.getState().isCorrupt()).isEqualTo(isCorrupt);
+    assertThat(Files.exists(path.resolve(fileName))).isEqualTo(isCorrupt);
   }
 
   private void restoreVersion(Replica replica, long version) throws IOException {

@@ -6,6 +6,7 @@ import static dev.mover.volume.VolumeGeometry.GROUP_CHUNKS;
 import static dev.mover.volume.store.ChunkHashes.PAGE_BYTES;
 
 import com.google.common.hash.Hasher;
+import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.mover.protocol.DivergedEntry;
@@ -16,9 +17,13 @@ import dev.mover.volume.file.SparseFile;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -132,6 +137,37 @@ record DivergedVolume(Path directory, VolumeGeometry geometry, ChunkHasher chunk
           });
     }
     fields.writeLong(-1);
+  }
+
+  /** The copy is a sparse image that holds only the modified chunks. */
+  @Override
+  public boolean copyModifiedData(Path targetDirectory) throws IOException {
+    List<ChunkRange> ranges = new ArrayList<>();
+    listEntries(
+        entry -> {
+          long offset = entry.getOffsetBytes();
+          if (entry.getLengthBytes() > 0) {
+            ranges.add(ChunkRange.ofBytes(offset, offset + entry.getLengthBytes()));
+          }
+        });
+    if (ranges.isEmpty()) {
+      return false;
+    }
+    DurableFiles.createDirectories(targetDirectory);
+    Path targetFile = targetDirectory.resolve(VolumeFiles.DATA_FILE);
+    try (FileChannel input = FileChannel.open(directory.resolve(VolumeFiles.DATA_FILE));
+        FileChannel output =
+            FileChannel.open(targetFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      for (ChunkRange range : ranges) {
+        ByteStreams.copy(
+            ByteStreams.limit(
+                Channels.newInputStream(input.position(range.getOffsetBytes())),
+                range.getLengthBytes()),
+            Channels.newOutputStream(output.position(range.getOffsetBytes())));
+      }
+    }
+    DurableFiles.sync(List.of(targetFile, targetDirectory));
+    return true;
   }
 
   private void listModifiedRanges(Image data, SparseFile hashes, EntryConsumer consumer)

@@ -41,6 +41,24 @@ class PageCacheRecoveryTest extends RepositoryFixture {
   }
 
   @Test
+  void recordWithoutAMarkIsOpenedOnAFullDisk() throws IOException {
+    String expectedRefs = client.listRefs("origin");
+    // A merge's record and the first one have no pending ref writes, which would need space.
+    Path copy = temporaryDirectory.resolve("copy");
+    new TestSource(repository.store).restoreTo(copy, false).close();
+    Path file = copy.resolve("mover-state");
+    byte[] content = Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - MARK_BYTES);
+    Files.write(file, content);
+    Files.createSymbolicLink(copy.resolve("mover-state.tmp"), Path.of("/dev/full"));
+
+    repository.store.close();
+    repository.store = TestRepository.RESOURCE_STORE.open(copy, TestRepository.SPEC).orElseThrow();
+
+    assertThat(client.listRefs("origin")).isEqualTo(expectedRefs);
+    assertThat(file).hasBinaryContent(content);
+  }
+
+  @Test
   void maintenanceKeepsAnUnlistedPackWhileAListedOneIsMissing() throws IOException {
     Path file = repository.directory.resolve("mover-state");
     byte[] contentBeforeMerge = Files.readAllBytes(file);

@@ -8,6 +8,7 @@ import dev.mover.git.proto.StateRecord;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -50,12 +51,32 @@ final class StateFile {
     byte[] content = readContent();
     StateRecord record = parseRecord(ByteBuffer.wrap(content));
     if (record != null && !isCompleted) {
-      replaceContent(content);
-      if (record.equals(wrapManifest(record.getManifest())) && validBytes == content.length) {
-        appendFrame(StateRecord.getDefaultInstance(), false);
+      try {
+        replaceContent(content);
+        if (record.equals(wrapManifest(record.getManifest())) && validBytes == content.length) {
+          appendFrame(StateRecord.getDefaultInstance(), false);
+        }
+      } catch (IOException e) {
+        overwriteContent(content);
       }
     }
     return record;
+  }
+
+  /**
+   * Needs no free block, so a full disk stops no read. It leaves no mark, because a file system may
+   * not repair the mapping of a block whose first writeback failed.
+   */
+  private void overwriteContent(byte[] content) throws IOException {
+    Files.deleteIfExists(getTemporaryPath());
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.write(content);
+      DurableFiles.syncFile(file.getChannel(), path);
+    }
+  }
+
+  private Path getTemporaryPath() {
+    return path.resolveSibling("mover-state.tmp");
   }
 
   /** Returns the last record, or null if there is none. A torn tail is ignored. */
@@ -119,7 +140,7 @@ final class StateFile {
   }
 
   private void replaceContent(byte[] content) throws IOException {
-    DurableFiles.syncAndRename(Files.write(path.resolveSibling("mover-state.tmp"), content), path);
+    DurableFiles.syncAndRename(Files.write(getTemporaryPath(), content), path);
   }
 
   private void appendFrame(StateRecord body, boolean durable) throws IOException {

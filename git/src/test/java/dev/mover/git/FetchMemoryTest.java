@@ -3,6 +3,7 @@ package dev.mover.git;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import dev.mover.git.store.GitResourceStore;
 import dev.mover.git.wire.GitRequests;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
@@ -26,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a fetch keeps while its client does not read is in the memory budget. */
 class FetchMemoryTest {
@@ -106,6 +109,52 @@ class FetchMemoryTest {
         .asString(ISO_8859_1)
         .containsOnlyOnce("ACK " + tip.name())
         .containsOnlyOnce("packfile");
+  }
+
+  /** Three times the larger size exceeds the response pool. */
+  @ParameterizedTest
+  @ValueSource(ints = {20 << 20, 31 << 20})
+  void clientHoldsOneCopyOfADecodedObjectAndNoWorkingMemory(int sizeBytes) throws IOException {
+    RequestBody request = pushDeltaWithUnreachableBase(new byte[sizeBytes], 1 << 20);
+
+    assertThat(measureUsage(MemoryPool.WORK, request)).isZero();
+    assertThat(measureUsage(MemoryPool.RESPONSE_OBJECTS, request))
+        .isLessThan(sizeBytes + (1L << 20));
+  }
+
+  @Test
+  void decodedObjectIsSentInSlicesWhileThePoolIsHalfFull() throws IOException {
+    RequestBody request = pushDeltaWithUnreachableBase(new byte[9 << 20], 9 << 20);
+    String expected = removeKeepalives(repository.readResponse(request));
+    long otherBytes = budget.getMaxBytes(MemoryPool.RESPONSE_OBJECTS) / 2;
+    budget.addUsage(MemoryPool.RESPONSE_OBJECTS, otherBytes);
+    try {
+      assertThat(measureUsage(MemoryPool.RESPONSE_OBJECTS, request))
+          .isLessThan(otherBytes + (4 << 20));
+      assertThat(removeKeepalives(repository.readResponse(request)).equals(expected)).isTrue();
+      new GitClient(directory)
+          .runScript("git clone -q --bare " + repository.url + " clone; git -C clone fsck");
+    } finally {
+      budget.addUsage(MemoryPool.RESPONSE_OBJECTS, -otherBytes);
+    }
+  }
+
+  private RequestBody pushDeltaWithUnreachableBase(byte[] base, int randomBytes)
+      throws IOException {
+    Random random = new Random(1);
+    for (int offset = 0; offset < randomBytes; offset++) {
+      base[offset] = (byte) random.nextInt(2, 256);
+    }
+    PushBuilder push = new PushBuilder();
+    push.addObject(OBJ_BLOB, base);
+    ObjectId commit =
+        push.addCommitOfBlob(push.addDelta(OBJ_BLOB, base, new byte[] {2}), ObjectId.zeroId());
+    assertThat(repository.commitPush(push.createRef("refs/heads/large", commit).build())).isEmpty();
+    return encodeRequest("fetch", List.of("want " + commit.name(), "done"));
+  }
+
+  private static String removeKeepalives(byte[] response) {
+    return new String(response, ISO_8859_1).replace("0005\1", "");
   }
 
   /** Returns the highest usage of {@code pool} during a write that could wait for the client. */

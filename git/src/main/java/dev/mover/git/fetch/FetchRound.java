@@ -159,6 +159,7 @@ final class FetchRound {
   private void sendPack(PackResponse response, PackResponse.Content content) throws IOException {
     boolean offsetDeltas = request.hasOption("ofs-delta");
     var writer = response.createWriter(content, offsetDeltas);
+    reader.setResponseWaitListener(keepalive::sendIfDue);
     int objectCount = content.plan().getObjectCount();
     if (sideband && !request.hasOption("no-progress")) {
       String message = "Enumerating objects: " + objectCount + ", done.\n";

@@ -33,6 +33,9 @@ public final class ObjectReader implements AutoCloseable {
   /** A base, a delta and a result. */
   private static final int LIVE_OBJECT_COUNT = 3;
 
+  /** A response decodes a larger object with working memory, which it holds for no client. */
+  private static final int MAX_RESPONSE_OBJECT_BYTES = 1 << 20;
+
   /** Above the depth of the chains that git and merges produce by default. */
   private static final int STORED_CHAIN_DIVISOR = 64;
 
@@ -53,6 +56,8 @@ public final class ObjectReader implements AutoCloseable {
   private boolean isRestartable;
   private ProgressListener progressListener = ProgressListener.NONE;
   private boolean verifiesEntries;
+  private boolean isResponding;
+  private ProgressListener responseWaitListener = ProgressListener.NONE;
   private boolean indexesVerified;
 
   private record EntryKey(long sourceId, long offset) {}
@@ -119,9 +124,33 @@ public final class ObjectReader implements AutoCloseable {
 
   /** Releases the working memory. What is decoded later may be held for a slow client. */
   public void beginResponse() {
+    isResponding = true;
     setProgressListener(ProgressListener.NONE);
     memory.switchAccount(memory.getAccount().withPool(MemoryPool.RESPONSE_OBJECTS));
     releaseMemory();
+  }
+
+  /**
+   * {@code listener} is called while a response waits for memory that other clients hold. It may
+   * wait for the client, so it is not called during a wait for working memory.
+   */
+  public void setResponseWaitListener(ProgressListener listener) {
+    responseWaitListener = listener;
+  }
+
+  public ProgressListener getResponseWaitListener() {
+    return responseWaitListener;
+  }
+
+  /** Decodes with working memory until the next {@link #beginResponse}. */
+  public void switchToWorkPool() {
+    memory.switchAccount(memory.getAccount().withPool(MemoryPool.WORK));
+    releaseMemory();
+  }
+
+  /** Returns whether {@link #beginResponse} must be repeated before a write to the client. */
+  public boolean isResponseInWorkPool() {
+    return isResponding && memory.getAccount().pool() == MemoryPool.WORK;
   }
 
   /**
@@ -354,16 +383,19 @@ public final class ObjectReader implements AutoCloseable {
   /** Outside a restartable operation, the reader's own buffers are all that it holds. */
   private void reserveOrAwaitObject(long sizeBytes) throws IOException {
     long totalBytes = LIVE_OBJECT_COUNT * sizeBytes;
-    if (totalBytes > memory.getAccount().getMaxReservationBytes()) {
-      releaseMemory();
-      memory.switchAccount(memory.getAccount().withPool(MemoryPool.WORK));
-      memory.checkFits(totalBytes);
+    if (memory.getAccount().pool() != MemoryPool.WORK
+        && (sizeBytes > MAX_RESPONSE_OBJECT_BYTES
+            || totalBytes > memory.getAccount().getMaxReservationBytes())) {
+      switchToWorkPool();
     }
+    memory.checkFits(totalBytes);
     try {
       memory.reserveBytes(totalBytes - LIVE_OBJECT_COUNT * largestObjectBytes);
     } catch (WorkingMemory.ShortageException e) {
       releaseMemory();
-      memory.awaitBytes(totalBytes, progressListener);
+      memory.awaitBytes(
+          totalBytes,
+          memory.getAccount().pool() == MemoryPool.WORK ? progressListener : responseWaitListener);
       memory.reserveBytes(totalBytes);
     }
   }

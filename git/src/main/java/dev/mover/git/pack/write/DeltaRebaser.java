@@ -66,11 +66,13 @@ final class DeltaRebaser {
    */
   @Nullable NewDelta createDelta(int index, EntryHeader header, GitObject object)
       throws IOException {
+    int baseIndex = object.content().length > MAX_OBJECT_BYTES ? -1 : findBase(index, header);
+    return baseIndex < 0 ? null : encodeDelta(baseIndex, object);
+  }
+
+  /** Repeats the result of {@link #createDelta} that has {@code baseIndex}. */
+  @Nullable NewDelta encodeDelta(int baseIndex, GitObject object) throws IOException {
     byte[] content = object.content();
-    int baseIndex = content.length > MAX_OBJECT_BYTES ? -1 : findBase(index, header);
-    if (baseIndex < 0) {
-      return null;
-    }
     Pack basePack = plan.getPack(baseIndex);
     ObjectLocation baseLocation =
         new ObjectLocation(

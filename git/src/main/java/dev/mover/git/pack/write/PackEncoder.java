@@ -103,7 +103,7 @@ public final class PackEncoder extends BulkOutputStream {
     return openDeflater(bufferBytes);
   }
 
-  private DeflaterOutputStream openDeflater(int bufferBytes) {
+  DeflaterOutputStream openDeflater(int bufferBytes) {
     if (deflater == null) {
       deflater = new Deflater(Deflater.BEST_SPEED);
     } else {

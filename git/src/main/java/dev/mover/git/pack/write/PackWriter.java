@@ -21,7 +21,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.zip.DeflaterOutputStream;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,9 @@ public final class PackWriter {
 
     void recordEntry(ObjectId id, long offset, int checksum);
   }
+
+  /** A whole object, or a new delta against the written entry {@code base}. */
+  private record DecodedEntry(int type, int base, @Nullable ObjectId baseId, DecodedData data) {}
 
   private final ObjectReader reader;
   private final PackPlan plan;
@@ -118,6 +123,9 @@ public final class PackWriter {
       if (insideEntry) {
         throw e;
       }
+      if (reader.isResponseInWorkPool()) {
+        reader.beginResponse();
+      }
       fallback.writeEntries(e, listUnwrittenIds(), output);
     }
   }
@@ -165,37 +173,68 @@ public final class PackWriter {
       return base;
     }
     boolean baseUnavailable = baseId != null && base == NO_ENTRY && !receiverHas.test(baseId);
-    GitObject whole = baseUnavailable ? reader.readEntry(pack, header.offset()) : null;
-    DeltaRebaser.NewDelta delta = whole == null ? null : rebaser.createDelta(index, header, whole);
-    long sizeBytes = header.sizeBytes();
-    if (delta != null) {
-      base = delta.baseIndex();
-      baseId = readId(plan.getPack(base), plan.getRank(base));
-      sizeBytes = delta.instructions().length;
-    }
     long offset = encoder.getPosition();
-    insideEntry = true;
-    if (whole != null && delta == null) {
-      encoder.writeWholeObject(whole);
+    if (baseUnavailable) {
+      writeDecodedEntry(decodeEntry(index, header), encoder);
     } else {
-      if (base != NO_ENTRY && offsets != null) {
-        encoder.beginEntry(OBJ_OFS_DELTA, sizeBytes);
-        encoder.writeBaseDistance(offset - offsets[base]);
-      } else if (baseId != null) {
-        encoder.beginEntry(OBJ_REF_DELTA, sizeBytes);
-        baseId.copyRawTo(encoder);
-      } else {
-        encoder.beginEntry(header.type(), sizeBytes);
-      }
-      if (delta != null) {
-        encoder.writeDeflated(delta.instructions());
-      } else {
-        dataCursor.copyTo(encoder, order.getOffset(rank + 1));
-      }
+      insideEntry = true;
+      writeHeader(header.type(), header.sizeBytes(), base, baseId, encoder);
+      dataCursor.copyTo(encoder, order.getOffset(rank + 1));
     }
     insideEntry = false;
     recordEntry(index, offset, encoder.getEntryChecksum());
     return NO_ENTRY;
+  }
+
+  private DecodedEntry decodeEntry(int index, EntryHeader header) throws IOException {
+    Pack pack = plan.getPack(index);
+    GitObject whole = reader.readEntry(pack, header.offset());
+    DeltaRebaser.NewDelta delta = rebaser.createDelta(index, header, whole);
+    if (delta == null) {
+      return new DecodedEntry(
+          whole.type(),
+          NO_ENTRY,
+          null,
+          new DecodedData(
+              reader, whole.content(), () -> reader.readEntry(pack, header.offset()).content()));
+    }
+    int base = delta.baseIndex();
+    return new DecodedEntry(
+        whole.type(),
+        base,
+        readId(plan.getPack(base), plan.getRank(base)),
+        new DecodedData(
+            reader,
+            delta.instructions(),
+            () ->
+                Objects.requireNonNull(
+                        rebaser.encodeDelta(base, reader.readEntry(pack, header.offset())))
+                    .instructions()));
+  }
+
+  private void writeDecodedEntry(DecodedEntry entry, PackEncoder encoder) throws IOException {
+    try (DecodedData data = entry.data()) {
+      insideEntry = true;
+      writeHeader(entry.type(), data.getSizeBytes(), entry.base(), entry.baseId(), encoder);
+      DeflaterOutputStream compressed = encoder.openDeflater(4096);
+      data.writeTo(compressed);
+      compressed.finish();
+    }
+  }
+
+  private void writeHeader(
+      int type, long sizeBytes, int base, @Nullable ObjectId baseId, PackEncoder encoder)
+      throws IOException {
+    long offset = encoder.getPosition();
+    if (base != NO_ENTRY && offsets != null) {
+      encoder.beginEntry(OBJ_OFS_DELTA, sizeBytes);
+      encoder.writeBaseDistance(offset - offsets[base]);
+    } else if (baseId != null) {
+      encoder.beginEntry(OBJ_REF_DELTA, sizeBytes);
+      baseId.copyRawTo(encoder);
+    } else {
+      encoder.beginEntry(type, sizeBytes);
+    }
   }
 
   private void recordEntry(int index, long offset, int checksum) throws IOException {

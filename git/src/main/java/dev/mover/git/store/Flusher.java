@@ -98,7 +98,7 @@ final class Flusher {
           // After damage to a merge's record, the unlisted pack is the only one with its objects.
           packs.verifySizes(flushed.packs());
           applied.deleteUnlistedPacks();
-          // A crash can lose a .keep file, and version 0.1.0 wrote none.
+          // A crash can lose a .keep file.
           packs.markKept(flushed.packs());
           unlistedPacksPossible = false;
         }

@@ -18,6 +18,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /** Stores each replica of a repository as a bare repository. See docs/repositories.md. */
@@ -100,6 +101,13 @@ public final class GitResourceStore implements ResourceStore {
         response)) {
       throw new NoSuchFileException(range.getFileName());
     }
+  }
+
+  /** Version 0.1.0 wrote no .keep files. */
+  @Override
+  public List<Path> upgradeReplica(Path directory) throws IOException {
+    PackDirectory packs = new PackDirectory(directory);
+    return packs.markAllKept() ? List.of(packs.getDirectory()) : List.of();
   }
 
   @Override

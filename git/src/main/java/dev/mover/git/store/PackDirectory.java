@@ -1,6 +1,7 @@
 package dev.mover.git.store;
 
 import com.google.common.base.Preconditions;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.git.pack.Pack;
 import dev.mover.git.pack.io.ByteSource;
 import dev.mover.git.pack.verify.MergeProof;
@@ -117,10 +118,22 @@ final class PackDirectory {
     }
   }
 
-  private void markKept(String packId) throws IOException {
-    if (!Files.exists(getKeepFile(packId))) {
+  /** Marks each pack that this store wrote, and returns whether any lacked its .keep file. */
+  boolean markAllKept() throws IOException {
+    boolean isModified = false;
+    for (String id : listPackIds()) {
+      isModified |= markKept(id);
+    }
+    return isModified;
+  }
+
+  @CanIgnoreReturnValue
+  private boolean markKept(String packId) throws IOException {
+    boolean isMissing = !Files.exists(getKeepFile(packId));
+    if (isMissing) {
       Files.write(getKeepFile(packId), new byte[0]);
     }
+    return isMissing;
   }
 
   private Path getKeepFile(String packId) {

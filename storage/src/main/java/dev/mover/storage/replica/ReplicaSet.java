@@ -30,6 +30,7 @@ public final class ReplicaSet {
       DiskSpace diskSpace,
       BooleanSupplier memberReadiness)
       throws IOException {
+    ReplicaUpgrade.upgradeReplicas(layout, stores);
     context =
         new ReplicaContext(
             layout,

@@ -6,6 +6,7 @@ import dev.mover.protocol.ResourceSpec;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -67,6 +68,14 @@ public interface ResourceStore {
    */
   void readStoredPiece(Path directory, ResourceSpec spec, ByteString request, OutputStream response)
       throws IOException;
+
+  /**
+   * Adds to a closed replica of any kind what earlier releases of this store did not write, and
+   * returns the paths that the caller syncs.
+   */
+  default List<Path> upgradeReplica(Path directory) throws IOException {
+    return List.of();
+  }
 
   /** Returns a reader of {@code directory} that trusts no file. A store may be open meanwhile. */
   DivergedReplica openDiverged(Path directory, ResourceSpec spec);

@@ -291,6 +291,25 @@ final class BackupRestoreTest extends ImportTestBase {
     assertExportMatches("web", source);
   }
 
+  @Test
+  void keepsBothExportsOfARepositoryThatIsNotSelected() throws Exception {
+    Path source = importRepository("web");
+    exportAll(prefix + "web");
+    runScript(directory, "cp -a backup/%sweb.git .".formatted(prefix));
+    renameRepository("web", "site");
+    pushCommit(source, "site");
+    exportAll(prefix + "site");
+    // Version 0.2.0 left the export of the former name, and a git gc makes it look newer.
+    runScript(directory, "touch -d tomorrow web.git; mv web.git backup/" + prefix);
+    importRepository("other");
+
+    exportAll(prefix + "other");
+
+    assertExportMatches("site", source);
+    exportAll("");
+    assertThat(restoreBackup(backup.resolve(prefix))).containsExactly("other", "site");
+  }
+
   private Path importRepository(String name) throws Exception {
     Path source = createRepository("sources/" + name);
     runner.runJson("repo import %s --name %s%s".formatted(source, prefix, name));

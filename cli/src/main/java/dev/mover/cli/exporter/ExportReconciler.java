@@ -77,6 +77,19 @@ final class ExportReconciler {
     for (Collection<RepositoryIdentity> sameRepository :
         Multimaps.index(exports, RepositoryIdentity::id).asMap().values()) {
       RepositoryIdentity export = selectLatestExport(sameRepository);
+      if (sameRepository.size() > 1) {
+        // The choice may be wrong, which is harmless only if this run then updates the export.
+        if (firstListing.containsKey(export.id())) {
+          renamedIds.add(export.id());
+        } else {
+          if (!repositoriesById.containsKey(export.id())) {
+            for (RepositoryIdentity obsolete : sameRepository) {
+              results.add(reconcileObsoleteExport(obsolete, liveNames, archivesObsolete));
+            }
+          }
+          continue;
+        }
+      }
       RepositoryIdentity current = repositoriesById.get(export.id());
       try {
         for (RepositoryIdentity duplicate : sameRepository) {
@@ -87,9 +100,7 @@ final class ExportReconciler {
           }
         }
         if (current == null && !firstListing.containsKey(export.id())) {
-          results.add(
-              reconcileObsoleteExport(
-                  export, liveNames.contains(normalizeName(export)), archivesObsolete));
+          results.add(reconcileObsoleteExport(export, liveNames, archivesObsolete));
         } else if (current != null && !current.equals(export)) {
           misnamedExports.put(export.id(), export);
           misnamedIdsByName.put(normalizeName(export), export.id());
@@ -119,17 +130,22 @@ final class ExportReconciler {
   }
 
   private ExportResult reconcileObsoleteExport(
-      RepositoryIdentity export, boolean isNameTaken, boolean archivesObsolete) throws IOException {
+      RepositoryIdentity export, Set<String> liveNames, boolean archivesObsolete) {
+    boolean isNameTaken = liveNames.contains(normalizeName(export));
     if (!isNameTaken && !archivesObsolete) {
       return ExportResult.create(export, output.getPath(export), ExportResult.Status.OBSOLETE);
     }
-    ExportResult result = output.archiveExport(export);
-    if (isNameTaken) {
-      warnings.accept(
-          "%s now names another repository; the previous export is kept in %s"
-              .formatted(export.name(), result.path()));
+    try {
+      ExportResult result = output.archiveExport(export);
+      if (isNameTaken) {
+        warnings.accept(
+            "%s now names another repository; the previous export is kept in %s"
+                .formatted(export.name(), result.path()));
+      }
+      return result;
+    } catch (IOException e) {
+      return ExportResult.createFailure(export, output.getPath(export), e);
     }
-    return result;
   }
 
   /** Version 0.2.0 wrote a second export of a renamed repository that was selected by name. */

@@ -26,6 +26,7 @@ import java.util.Map;
  */
 final class FenceHooks {
   static final String ORIGINALS_DIRECTORY = "mover-original";
+  static final String PARENT_MIRROR_DIRECTORY = ".mover-parent";
   static final String PROBE_PREFIX = "mover-fence-probe-";
 
   private static final String LOCK_FILE = ".mover-lock";
@@ -114,7 +115,10 @@ final class FenceHooks {
   private static void preserveOriginal(Path hookDirectory, String name) throws IOException {
     Path originalsLink = hookDirectory.resolve(ORIGINALS_DIRECTORY);
     if (!DurableFiles.exists(originalsLink)) {
-      Path directory = Path.of(hookDirectory + "." + ORIGINALS_DIRECTORY);
+      Path directory =
+          Files.isWritable(DurableFiles.getParent(hookDirectory))
+              ? Path.of(hookDirectory + "." + ORIGINALS_DIRECTORY)
+              : mirrorParent(hookDirectory);
       createDirectoryLike(directory, hookDirectory);
       replaceLink(originalsLink, hookDirectory.relativize(directory));
     }
@@ -132,7 +136,9 @@ final class FenceHooks {
     for (Path sibling : MoreFiles.listFiles(hookDirectory)) {
       String siblingName = String.valueOf(sibling.getFileName());
       Path link = originals.resolve(siblingName);
-      if (sibling.equals(hook) || sibling.equals(originalsLink)) {
+      if (sibling.equals(hook)
+          || sibling.equals(originalsLink)
+          || sibling.endsWith(PARENT_MIRROR_DIRECTORY)) {
         continue;
       }
       boolean isPreserved = DurableFiles.exists(link, LinkOption.NOFOLLOW_LINKS);
@@ -145,6 +151,23 @@ final class FenceHooks {
     }
     DurableFiles.syncDirectory(originals);
     DurableFiles.syncDirectory(hookDirectory);
+  }
+
+  /**
+   * Creates a directory of links to the entries of the parent of {@code hookDirectory}, and returns
+   * the path in it that corresponds to {@code hookDirectory}.
+   */
+  static Path mirrorParent(Path hookDirectory) throws IOException {
+    Path mirror = hookDirectory.resolve(PARENT_MIRROR_DIRECTORY);
+    createDirectoryLike(mirror, hookDirectory);
+    for (Path entry : MoreFiles.listFiles(DurableFiles.getParent(hookDirectory))) {
+      Path link = mirror.resolve(String.valueOf(entry.getFileName()));
+      if (!entry.equals(hookDirectory) && !DurableFiles.exists(link, LinkOption.NOFOLLOW_LINKS)) {
+        Files.createSymbolicLink(link, mirror.relativize(entry));
+      }
+    }
+    DurableFiles.syncDirectory(mirror);
+    return mirror.resolve(String.valueOf(hookDirectory.getFileName()));
   }
 
   private static boolean isLinkTo(Path link, Path file) throws IOException {

@@ -25,6 +25,14 @@ final class LiveFiles {
         Integer.MAX_VALUE,
         new SimpleFileVisitor<>() {
           @Override
+          public FileVisitResult preVisitDirectory(Path child, BasicFileAttributes attributes) {
+            // Its links lead out of the repository.
+            return child.endsWith(FenceHooks.PARENT_MIRROR_DIRECTORY)
+                ? FileVisitResult.SKIP_SUBTREE
+                : FileVisitResult.CONTINUE;
+          }
+
+          @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
             files.add(file);
             return FileVisitResult.CONTINUE;

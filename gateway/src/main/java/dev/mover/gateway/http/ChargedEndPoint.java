@@ -73,6 +73,11 @@ final class ChargedEndPoint extends SocketChannelEndPoint {
     return requestStartNanos;
   }
 
+  /** Returns whether the client keeps the connection for a request that has not begun. */
+  boolean isBetweenRequests() {
+    return largestHeadBytes > 0 && exchange == null && !isOutputShutdown();
+  }
+
   /** Returns whether an authenticated request with an ordinary head is in progress. */
   boolean isProtected() {
     Exchange current = exchange;

@@ -4,13 +4,13 @@ import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.runtime.concurrent.PeriodicTask;
 import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.time.Deadline;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
+import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -31,6 +31,7 @@ public final class HttpListener implements Closeable {
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration CONNECTION_CLOSE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration LIMIT_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration SHUTDOWN_POLL_INTERVAL = Duration.ofMillis(20);
   private static final int BUSY_REQUESTS_PER_SELECTOR = 4;
   private static final int ACCEPT_QUEUE_SIZE = 4096;
 
@@ -125,7 +126,8 @@ public final class HttpListener implements Closeable {
 
   /**
    * Keeps serving for {@code delay}, but closes each connection after its response. Then stops
-   * accepting requests, and waits up to {@code timeout} for those in progress.
+   * accepting connections, closes the idle ones so that their clients reconnect elsewhere, and
+   * waits up to {@code timeout} for the requests in progress.
    */
   public void finishRequests(Duration delay, Duration timeout) {
     connector
@@ -135,14 +137,26 @@ public final class HttpListener implements Closeable {
     Uninterruptibles.sleepUninterruptibly(delay);
     // Server.stop would also fail each request whose client is silent for one second.
     connector.close();
+    // GracefulHandler.shutdown would answer 503 on an open connection, which git does not retry.
     GracefulHandler requests = server.getDescendant(GracefulHandler.class);
-    try {
-      Uninterruptibles.getUninterruptibly(requests.shutdown(), timeout);
-    } catch (ExecutionException | TimeoutException e) {
-      LOGGER.warn(
-          "Aborting {} HTTP requests after gateway.shutdownTimeout",
-          requests.getCurrentRequestCount());
-      server.setStopTimeout(0);
+    Deadline deadline = Deadline.after(timeout);
+    while (true) {
+      for (EndPoint endPoint : connector.getConnectedEndPoints()) {
+        if (endPoint instanceof ChargedEndPoint charged && charged.isBetweenRequests()) {
+          charged.close();
+        }
+      }
+      if (requests.getCurrentRequestCount() == 0) {
+        return;
+      }
+      if (deadline.isExpired()) {
+        LOGGER.warn(
+            "Aborting {} HTTP requests after gateway.shutdownTimeout",
+            requests.getCurrentRequestCount());
+        server.setStopTimeout(0);
+        return;
+      }
+      Uninterruptibles.sleepUninterruptibly(SHUTDOWN_POLL_INTERVAL);
     }
   }
 

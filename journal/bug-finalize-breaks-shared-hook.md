@@ -10,4 +10,4 @@
 
 **Test.** `LiveImportTest.sharedHooksKeepTheirParentDirectoryAndTheLinksToThem`.
 
-**Cost.** Preserving a hook needs write access to the parent of the hooks directory.
+**Cost.** One more directory on the old server.

@@ -10,5 +10,6 @@ the same test.
 **Fix.** A namespace whose leader reports feature level 1 needs no backup. A removal is refused while a ready member reports no incarnation.
 
 **Tests.** `BackupServiceTest`. The refusal of a removal has no test.
+The original script waited for feature level 2; it passes once it also accepts level 3.
 
 **Cost.** None.

@@ -8,8 +8,11 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import dev.mover.git.store.GitResourceStore;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.git.wire.PacketLines;
+import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.runtime.memory.MemoryReservation;
+import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.ResourceAccess.RequestBody;
 import dev.mover.storage.spi.RetryableException;
 import java.io.ByteArrayOutputStream;
@@ -19,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
@@ -49,6 +53,25 @@ class FetchMemoryTest {
   void checkEverythingIsReleased() {
     repository.close();
     assertThat(MemoryPool.values()).allMatch(pool -> budget.getUsedBytes(pool) == 0);
+  }
+
+  @Test
+  void connectivityCheckWaitsWhileOtherChecksHoldTheirShare() throws Exception {
+    MemoryAccount walks = budget.getAccount(MemoryPool.WORK, "connectivity-check");
+    FutureTask<Boolean> check =
+        new FutureTask<>(
+            () -> {
+              repository.store.verifyStructure();
+              return true;
+            });
+    try (MemoryReservation _ = walks.reserve(walks.getMaxReservationBytes(), Deadline.NONE)) {
+      Thread thread = Thread.ofPlatform().start(check);
+      while (!check.isDone() && thread.getState() != Thread.State.TIMED_WAITING) {
+        Thread.sleep(1);
+      }
+      assertThat(check).isNotDone();
+    }
+    assertThat(check.get()).isTrue();
   }
 
   /** {@code lineBytes} is the heap of the objects that one line leaves. */

@@ -13,6 +13,7 @@ import dev.mover.git.refs.RefUpdate;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.memory.MemoryAccount;
+import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.SnapshotSource;
@@ -35,6 +36,9 @@ final class Flusher {
 
   /** Applying more again would hold up the next change. Their own flush pages the refs. */
   private static final int MAX_REBASED_UPDATE_COUNT = 10_000;
+
+  /** The cache of one object reader. */
+  private static final int WALK_BASE_BYTES = 1 << 20;
 
   private final MemoryAccount account;
   private final RepositoryFiles files;
@@ -152,7 +156,8 @@ final class Flusher {
   /** Walks the current state, and records the proof if it had none. */
   void verifyConnectivity() throws IOException {
     long walkedVersion;
-    try (AppliedState.View view = applied.openView()) {
+    try (MemoryReservation _ = reserveForWalk();
+        AppliedState.View view = applied.openView()) {
       RepositoryState state = view.state();
       walkedVersion = state.versionedDigest().version();
       List<Pack> allPacks = new ArrayList<>(Lists.transform(state.packs(), StoredPack::pack));
@@ -168,6 +173,18 @@ final class Flusher {
         commitBatch(applied.beginFlush(), false);
       }
     }
+  }
+
+  /**
+   * A sweep has many repositories walked at once, each by several threads. All walks have one
+   * owner, so that they take turns and leave the other shares of the pool to clients.
+   */
+  private MemoryReservation reserveForWalk() throws IOException {
+    MemoryAccount walks = account.budget().getAccount(MemoryPool.WORK, "connectivity-check");
+    long objectCount =
+        flushed.packs().stream().mapToLong(pack -> pack.record().getObjectCount()).sum();
+    long sizeBytes = WALK_BASE_BYTES + objectCount * PackMerger.BYTES_PER_OBJECT;
+    return walks.reserve(Math.min(sizeBytes, walks.getMaxReservationBytes()), Deadline.NONE);
   }
 
   /** Moves the leaves of a large ref table to the current packed-refs file, if that is new. */

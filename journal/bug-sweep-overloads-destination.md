@@ -1,0 +1,13 @@
+# A sweep's connectivity checks overloaded the destination
+
+**Found by** an independent test by a model, of the fix for [a forgotten finding](bug-k2-restart-forgets-scrub-finding.md). No release had it.
+
+**Symptom.** After 128 repositories of 400,000 objects had moved, a sweep gave the destination's node about 1,400 threads. It stopped answering, and the old copies were kept.
+
+**Cause.** The sweep's check now walks each repository. Only the sequential scrub had done that, so nothing bounded concurrent walks.
+
+**Fix.** A walk reserves working memory by its object count, as a merge does. All walks have one owner in the budget, so they take turns.
+
+**Test.** `FetchMemoryTest.connectivityCheckWaitsWhileOtherChecksHoldTheirShare`.
+
+**Cost.** Walks queue, so a sweep of large repositories takes longer.

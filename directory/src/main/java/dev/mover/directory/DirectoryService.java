@@ -119,7 +119,10 @@ final class DirectoryService implements Closeable {
   private DirectoryResults executeBatch(DirectoryBatch batch) throws IOException {
     DirectoryBatch.Builder entry = batch.toBuilder();
     long timeMillis = clock.millis();
-    entry.getCommandsBuilderList().forEach(command -> command.setTimeMillis(timeMillis));
+    int featureLevel = log.getStatus().featureLevel();
+    entry
+        .getCommandsBuilderList()
+        .forEach(command -> command.setTimeMillis(timeMillis).setFeatureLevel(featureLevel));
     assignNamespaces(entry);
     entry.getCommandsBuilderList().stream()
         .filter(DirectoryCommand.Builder::hasStartDrain)

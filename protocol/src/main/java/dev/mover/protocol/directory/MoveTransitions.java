@@ -187,6 +187,9 @@ final class MoveTransitions {
     require(Resources.isLive(resource), "the source of move %s is purged", move.getId());
     ResourceRecord.Builder updated =
         resource.toBuilder().setRoute(move.getDestination()).clearOpenMoveId();
+    if (move.hasResourceClosedVersion()) {
+      updated.clearClosedVersion();
+    }
     Resources.putCopy(updated, move.getSource(), Role.OLD, move.getId());
     Resources.putCopy(updated, move.getDestination(), Role.CURRENT, "");
     tables.putResource(updated);

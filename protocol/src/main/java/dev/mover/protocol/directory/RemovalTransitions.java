@@ -10,6 +10,7 @@ import dev.mover.protocol.DirectoryCommand.DropLostCopies;
 import dev.mover.protocol.DirectoryCommand.FenceNamespace;
 import dev.mover.protocol.DirectoryCommand.RecoverResource;
 import dev.mover.protocol.DrainRecord;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceRecord.Condition;
@@ -85,7 +86,7 @@ final class RemovalTransitions {
       if (move.getDestination().getNamespace().equals(name)) {
         tables.putMove(move.toBuilder().setDestinationLost(true));
       } else if (move.getSource().getNamespace().equals(name) && !move.getSourceLost()) {
-        markSourceLost(move.toBuilder());
+        markSourceLost(command, move.toBuilder());
       }
     }
   }
@@ -114,6 +115,7 @@ final class RemovalTransitions {
 
     long asOfMillis = Moves.getSealTimeBoundMillis(tables.moves.get(oldCopy.getMoveId()));
     markSourceLost(
+        command,
         tables.moves.get(recovery.getMoveId()).toBuilder()
             .setRecoverySource(oldCopy.getRoute())
             .setRecoveredAsOfMillis(asOfMillis));
@@ -198,10 +200,11 @@ final class RemovalTransitions {
   }
 
   /**
-   * The recovered copy may have a lower version than the closed hint, which must still follow it.
-   * It may also lack a rename, which is therefore repeated.
+   * The recovered copy may lack a rename, which is therefore repeated. It may also have a lower
+   * version than the closed hint, which must still follow it. From feature level 3, the hint keeps
+   * its version until a recovery commits, so that each attempt can compare it with its copy's.
    */
-  private void markSourceLost(MoveRecord.Builder move) {
+  private void markSourceLost(DirectoryCommand command, MoveRecord.Builder move) {
     ResourceRecord resource = tables.resources.get(move.getResourceId());
     if (!move.getCommitted()) {
       boolean wasRenamed = resource.getNameVersion() > 0;
@@ -211,7 +214,13 @@ final class RemovalTransitions {
           wasRenamed
               ? RenameTransitions.setPendingName(resource, name, tables.getEpochFloor())
               : resource.toBuilder();
-      tables.putResource(updated.clearClosedVersion());
+      if (command.getFeatureLevel() >= FeatureLevel.RELEASE_0_3) {
+        move.setResourceClosedVersion(resource.getClosedVersion())
+            .setResourceName(resource.getName());
+      } else {
+        updated.clearClosedVersion();
+      }
+      tables.putResource(updated);
     }
     tables.putMove(move.setSourceLost(true).setResourceClosed(resource.getClosed()));
   }

@@ -109,11 +109,7 @@ final class MovePlanner {
     }
     if (Copies.isVerified(copy)) {
       // No other copy is as recent, so neither a hold nor a cancellation discards this one.
-      Recover.Builder recover =
-          Recover.newBuilder()
-              .setClosed(move.getResourceClosed())
-              .setIsFromOldCopy(move.hasRecoverySource());
-      return destination.planCommand(command -> command.setRecover(recover));
+      return destination.planCommand(command -> command.setRecover(createRecover(copy)));
     }
     if (!getAbortReason().isEmpty()) {
       return destination.planDiscard();
@@ -122,6 +118,21 @@ final class MovePlanner {
         copy.getState() == CopyState.ABSENT
             ? createStage(move.getRecoverySource())
             : new Step.TransferRound(destination.namespace(), destination.id(), 0));
+  }
+
+  /** The directory's closed hint counts only if it is newer than the copy. */
+  private Recover createRecover(CopyRecord copy) {
+    Recover.Builder recover =
+        Recover.newBuilder()
+            .setClosed(move.getResourceClosed())
+            .setIsFromOldCopy(move.hasRecoverySource());
+    if (move.hasResourceClosedVersion()) {
+      recover.setName(move.getResourceName());
+      if (move.getResourceClosedVersion() <= copy.getVersion()) {
+        recover.setClosed(copy.getAttributes().getClosed());
+      }
+    }
+    return recover.build();
   }
 
   private Plan planPreparation() {

@@ -108,15 +108,16 @@ public final class MoveProcedure {
   public boolean acceptMove(MoveRecord record) {
     MoveRecord previous = move;
     if (Moves.isUnfinished(move)) {
+      // Only a record from after the loss of the source has the resource's state at that time.
       move =
-          record.toBuilder()
-              .setHold(move.getHold() && record.getHold())
-              .setCancelRequested(move.getCancelRequested() || record.getCancelRequested())
-              .setCommitted(move.getCommitted() || record.getCommitted())
-              .setSourceLost(move.getSourceLost() || record.getSourceLost())
-              .setDestinationLost(move.getDestinationLost() || record.getDestinationLost())
-              .setResourceClosed(move.getResourceClosed() || record.getResourceClosed())
-              .build();
+          (move.getSourceLost() && !record.getSourceLost() ? move : record)
+              .toBuilder()
+                  .setHold(move.getHold() && record.getHold())
+                  .setCancelRequested(move.getCancelRequested() || record.getCancelRequested())
+                  .setCommitted(move.getCommitted() || record.getCommitted())
+                  .setSourceLost(move.getSourceLost() || record.getSourceLost())
+                  .setDestinationLost(move.getDestinationLost() || record.getDestinationLost())
+                  .build();
     }
     if (move.getSourceLost() && !previous.getSourceLost()) {
       // A Verify whose reply was lost decides between Recover and Discard, so it is read again.

@@ -134,6 +134,49 @@ class LostNamespaceMoveTest {
             });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyThatIsNewerThanTheHintDecidesWhetherItIsClosed(boolean isClosed) {
+    cluster.writeFirstCopy(!isClosed);
+    setClosedHint(!isClosed, 1);
+    cluster.writeFirstCopy(isClosed);
+    cluster.runMove(procedure);
+
+    recoverFromOldCopy();
+
+    assertThat(cluster.getCopy("ns-3", 3).getAttributes().getClosed()).isEqualTo(isClosed);
+    assertThat(cluster.getResource().getClosedVersion()).isZero();
+  }
+
+  @Test
+  void copyThatWasStagedBeforeARenameIsRecoveredUnderTheCurrentName() {
+    cluster.runMove(procedure, 2);
+    long nameVersion =
+        cluster
+            .updateDirectory(
+                command ->
+                    command
+                        .getBeginRenameBuilder()
+                        .setResourceId(RESOURCE_ID)
+                        .setExpectedName("acme/web")
+                        .setNewName("acme/app"))
+            .getResource()
+            .getNameVersion();
+    cluster.updateDirectory(
+        command ->
+            command
+                .getCommitRenameBuilder()
+                .setResourceId(RESOURCE_ID)
+                .setNameVersion(nameVersion));
+
+    declareLost("ns-1");
+    cluster.runMove(procedure);
+
+    CopyRecord copy = cluster.getCopy("ns-2", 2);
+    assertThat(copy.getRecovered()).isTrue();
+    assertThat(copy.getAttributes().getName()).isEqualTo("acme/app");
+  }
+
   private void setClosedHint(boolean closed, long version) {
     cluster.updateDirectory(
         command ->

@@ -163,7 +163,8 @@ final class ScriptedCluster {
   }
 
   DirectoryResult updateDirectory(Consumer<DirectoryCommand.Builder> operation) {
-    DirectoryCommand.Builder command = DirectoryCommand.newBuilder().setTimeMillis(nowMillis);
+    DirectoryCommand.Builder command =
+        DirectoryCommand.newBuilder().setTimeMillis(nowMillis).setFeatureLevel(featureLevel);
     operation.accept(command);
     DirectoryResult result = directory.apply(command.build());
     assertThat(result.getRejection()).isEmpty();

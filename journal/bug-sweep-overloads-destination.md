@@ -10,4 +10,4 @@
 
 **Test.** `FetchMemoryTest.connectivityCheckWaitsWhileOtherChecksHoldTheirShare`.
 
-**Cost.** Walks queue, so a sweep of large repositories takes longer.
+**Cost.** Walks queue: the sweep above took 49 s on a shared 32-core host, where 0.2.0, which walks nothing, took 3 s for larger repositories.

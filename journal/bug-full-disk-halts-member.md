@@ -11,7 +11,10 @@ nothing unknown.
 **Fix.** `FullDisk` repeats a write that fails with ENOSPC or EDQUOT. The log's block writes, its new segment files and the checkpoint file use it, so
 that to Raft the disk is only slow. A failed fsync still halts.
 
-**Tests.** `DiskSpaceLimitTest.memberWhoseLogCannotGrowWaitsForSpace`.
+**Failed attempt.** Waiting alone was not enough: a leader whose Raft thread waits never learns that it is deposed, and kept its gateways. Such a
+member now fails its proposals, and asks its peers before it serves a request.
+
+**Tests.** `DiskSpaceLimitTest.memberWhoseLogCannotGrowWaitsForSpace` and `writesReachTheSuccessorOfALeaderWhoseLogCannotGrow`.
 
 **Cost.** A waiting member neither votes nor acknowledges, and its shutdown ends at the timeout. Still open: a replica's flush halts if another
 program fills the disk between the check of the space and the flush.

@@ -8,8 +8,11 @@
 full namespace never wrote.
 
 **Fix.** A write records whether it was ever proposed. If not, its payloads are deleted when the attempt ends, whatever ended it.
+The leader also tells the other members to delete the copies that they fetched in advance.
 
 **Tests.** `DiskSpaceLimitTest.pushThatFitsOnNoMemberIsRefusedAndFreesItsSpace` and `pushThatFitsOnlyOnOneMemberIsRefusedAndFreesItsSpace`,
-`PayloadStoreTest`.
+`PayloadStoreTest`,
+`DiskSpaceLimitTest.followersDeleteThePayloadsOfAnAttemptThatWasNotProposed`.
 
-**Cost.** None known. After a crash, or a proposal with an unknown outcome, a payload still waits for five minutes and one further entry.
+**Cost.** One new call between members; an earlier release refuses it and keeps its copies as before.
+After a crash, or a proposal with an unknown outcome, a payload still waits for five minutes and one further entry.

@@ -18,15 +18,19 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** One member of the directory. */
 public final class DirectoryNode implements Closeable {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
+  private static final Duration SPACE_INTERVAL = Duration.ofSeconds(1);
 
   private final DirectoryStore store;
   private final ReplicatedLog<DirectoryResults> log;
   private final DirectoryService service;
   private final PeriodicTask heartbeatTask;
+  private final PeriodicTask spaceTask;
 
   private DirectoryNode(
       String nodeId,
@@ -42,6 +46,9 @@ public final class DirectoryNode implements Closeable {
             "directory-heartbeat",
             HEARTBEAT_INTERVAL,
             () -> sendHeartbeat(nodeId, log.getStatus(), client));
+    this.spaceTask =
+        PeriodicTask.start(
+            "directory-space", SPACE_INTERVAL, () -> handOverIfFull(nodeId, store, log));
   }
 
   /**
@@ -88,6 +95,20 @@ public final class DirectoryNode implements Closeable {
         log;
         service) {
       heartbeatTask.close();
+      spaceTask.close();
+    }
+  }
+
+  /**
+   * A leader that cannot apply its log serves nothing. Members do not report their space, so the
+   * successor is random, and hands over in turn if it is full too.
+   */
+  private static void handOverIfFull(
+      String nodeId, DirectoryStore store, ReplicatedLog<DirectoryResults> log) throws IOException {
+    LogStatus status = log.getStatus();
+    List<String> peerIds = status.voterIds().stream().filter(id -> !id.equals(nodeId)).toList();
+    if (status.leader() && !peerIds.isEmpty() && store.isAwaitingSpace()) {
+      log.transferLeadership(peerIds.get(ThreadLocalRandom.current().nextInt(peerIds.size())));
     }
   }
 

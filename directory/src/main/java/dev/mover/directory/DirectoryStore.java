@@ -94,6 +94,15 @@ final class DirectoryStore implements ReplicatedStateMachine<DirectoryResults>, 
     return initialized;
   }
 
+  boolean isAwaitingSpace() throws IOException {
+    databaseLock.readLock().lock();
+    try {
+      return getOpenDatabase().isAwaitingSpace();
+    } finally {
+      databaseLock.readLock().unlock();
+    }
+  }
+
   WatchedValue getRevision() {
     return revision;
   }

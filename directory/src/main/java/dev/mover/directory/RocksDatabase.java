@@ -3,6 +3,8 @@ package dev.mover.directory;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.mover.protocol.directory.KeyValueStore;
+import dev.mover.runtime.file.FileSystemUsage;
+import dev.mover.runtime.file.FullDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -47,12 +50,20 @@ final class RocksDatabase implements Closeable {
   private static final int BLOOM_FILTER_BITS_PER_KEY = 10;
   private static final double MEMTABLE_FILTER_SIZE_RATIO = 0.02;
 
+  private static final long MIN_FREE_BYTES = 8L << 20;
+
+  @FunctionalInterface
+  private interface DatabaseWrite {
+    void run() throws RocksDBException;
+  }
+
   private final LRUCache blockCache = new LRUCache(BLOCK_CACHE_BYTES);
   private final BloomFilter filter = new BloomFilter(BLOOM_FILTER_BITS_PER_KEY);
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final Options options;
   private final Path path;
   private final RocksDB database;
+  private final AtomicInteger spaceWaiterCount = new AtomicInteger();
   private volatile @Nullable String corruption;
 
   RocksDatabase(Path path, boolean createIfMissing) throws IOException {
@@ -81,19 +92,23 @@ final class RocksDatabase implements Closeable {
     return new Transaction();
   }
 
-  /** Makes every committed transaction durable. */
+  /** Makes every committed transaction durable. Waits while the disk is full. */
   void flush() throws IOException {
     try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
-      database.flush(flushOptions);
-    } catch (RocksDBException e) {
-      throw wrapException(e);
+      writeWhenSpaceSuffices(() -> database.flush(flushOptions));
     }
+  }
+
+  /** Returns whether a flush or a commit is waiting for disk space. */
+  boolean isAwaitingSpace() {
+    return spaceWaiterCount.get() > 0;
   }
 
   /** Creates a consistent copy at {@code target}, with hard links to the table files. */
   void createCheckpoint(Path target) throws IOException {
-    flush();
-    try (Checkpoint checkpoint = Checkpoint.create(database)) {
+    try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true);
+        Checkpoint checkpoint = Checkpoint.create(database)) {
+      database.flush(flushOptions);
       checkpoint.createCheckpoint(target.toString());
     } catch (RocksDBException e) {
       throw wrapException(e);
@@ -117,6 +132,31 @@ final class RocksDatabase implements Closeable {
   public void close() {
     database.close();
     closeOptions();
+  }
+
+  /**
+   * Waits until the memtables fit on the disk, since any write can start their flush. RocksDB does
+   * not reliably resume after ENOSPC, so that failure remains fatal.
+   */
+  private void writeWhenSpaceSuffices(DatabaseWrite write) throws IOException {
+    FullDisk.retryWrite(path, this::checkSpace, spaceWaiterCount);
+    try {
+      write.run();
+    } catch (RocksDBException e) {
+      throw wrapException(e);
+    }
+  }
+
+  private void checkSpace() throws IOException {
+    long requiredBytes;
+    try {
+      requiredBytes = database.getLongProperty("rocksdb.cur-size-all-mem-tables") + MIN_FREE_BYTES;
+    } catch (RocksDBException e) {
+      throw wrapException(e);
+    }
+    if (FileSystemUsage.measurePath(path).usableBytes() < requiredBytes) {
+      throw new IOException("No space left on device for a flush of " + requiredBytes + " bytes");
+    }
   }
 
   private void closeOptions() {
@@ -186,11 +226,7 @@ final class RocksDatabase implements Closeable {
     /** Applies the writes atomically. Only one transaction at a time may write. */
     void commit() throws IOException {
       movePendingWritesToBatch();
-      try {
-        database.write(writeOptions, batch);
-      } catch (RocksDBException e) {
-        throw wrapException(e);
-      }
+      writeWhenSpaceSuffices(() -> database.write(writeOptions, batch));
     }
 
     @Override

@@ -5,18 +5,24 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Futures;
 import dev.mover.faults.fixture.Processes;
+import dev.mover.faults.injection.FaultCluster;
 import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
 import dev.mover.runtime.config.Settings;
 import dev.mover.volume.nbd.NbdClient;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,16 +31,28 @@ import org.junit.jupiter.api.io.TempDir;
 /** Writes that exceed the free space, and disks without a free block. The reserve is 16 MiB. */
 final class DiskSpaceLimitTest extends RecoveryTestBase {
   private final Map<String, SmallFileSystem> fileSystems = new HashMap<>();
+  private final Set<Path> earlierPayloads = new HashSet<>();
   private Closer mounts = Closer.create();
 
   @Override
   Settings createSettings() {
-    return super.createSettings().with("leaders.stabilityPeriod", "0s");
+    // The hold is shorter than the timeout of a proposal, which would also end a wait at a full
+    // leader.
+    return super.createSettings()
+        .with("leaders.stabilityPeriod", "0s")
+        .with("gateway.volumeHoldTimeout", "25s");
   }
 
   @BeforeEach
   void requireMounts(@TempDir Path mountPoint) {
     assumeTrue(SmallFileSystem.isSupported(mountPoint), "requires root and Linux 6.6 or later");
+  }
+
+  @BeforeEach
+  void recordEarlierPayloads() throws IOException {
+    for (String nodeId : destination.getMemberIds()) {
+      earlierPayloads.addAll(listPayloads(nodeId));
+    }
   }
 
   @AfterEach
@@ -73,6 +91,67 @@ final class DiskSpaceLimitTest extends RecoveryTestBase {
   }
 
   @Test
+  void writesReachTheSuccessorOfALeaderWhoseLogCannotGrow() throws IOException {
+    // A new log has no preallocated segment.
+    String nodeId = destination.awaitFollower();
+    destination.awaitTruncation();
+    cluster.killNode(nodeId);
+    cluster.getDisk(nodeId).wipeData();
+    destination.startMembers();
+    mountFileSystems(destination, List.of(nodeId));
+    TestVolume volume = (TestVolume) createResource(Kind.VOLUME, destination, 512);
+    try (var _ = new WriteLoad(List.of(createRepository()))) {
+      destination.electLeader(nodeId);
+    }
+    try (NbdClient client = volume.openConnection()) {
+      // The leader accepts this write before it is full, and cannot store its entry.
+      cluster.getFailpoints(nodeId).setAction("storage.beforePropose.WRITE", Action.BLOCK);
+      FutureTask<Boolean> write =
+          new FutureTask<>(
+              () -> {
+                byte[] data = new byte[MEBIBYTE];
+                Arrays.fill(data, (byte) 1);
+                client.write(MEBIBYTE, data);
+                return true;
+              });
+      Thread.startVirtualThread(write);
+      awaitFailpoint(nodeId, "storage.beforePropose.WRITE");
+      getFileSystem(nodeId).exhaustSpace();
+      cluster.getFailpoints(nodeId).clearAction("storage.beforePropose.WRITE");
+      assertThat(Futures.getUnchecked(write)).isTrue();
+
+      client.write(2 * MEBIBYTE, new byte[] {1});
+    }
+    volume.attachAgain(gateway);
+
+    getFileSystem(nodeId).releaseSpace();
+    awaitCompleteReplicas(volume, destination);
+    assertThat(readLog(nodeId)).doesNotContain("Halting");
+  }
+
+  @Test
+  void fullDirectoryLeaderHandsOverAndCatchesUp() throws IOException {
+    TestGroup directory = new TestGroup(cluster, FaultCluster.DIRECTORY_GROUP);
+    mountFileSystems(directory, directory.getMemberIds());
+    try (WriteLoad load = new WriteLoad(createClients(directory))) {
+      String nodeId = directory.awaitLeader();
+
+      getFileSystem(nodeId).reduceSpace(2 * MEBIBYTE);
+      awaitLogMessage(nodeId, "No space left on device for a flush");
+      load.completeWrites();
+      assertThat(readLog(nodeId)).doesNotContain("Halting");
+      getFileSystem(nodeId).releaseSpace();
+
+      // A member discards an entry only after its database has flushed it.
+      directory.awaitTruncation();
+      assertThat(readLog(nodeId)).doesNotContain("Halting");
+      cluster.killNode(nodeId);
+      directory.startMembers();
+      directory.electLeader(nodeId);
+    }
+  }
+
+  @Test
   void pushThatFitsOnNoMemberIsRefusedAndFreesItsSpace() throws IOException {
     TestRepository large = createRepository();
     TestRepository small = createRepository();
@@ -82,7 +161,7 @@ final class DiskSpaceLimitTest extends RecoveryTestBase {
     assertRefusedForSize(large.pushCommit(24 * MEBIBYTE));
 
     for (String nodeId : destination.getMemberIds()) {
-      assertThat(measurePayloadBytes(nodeId)).isZero();
+      assertThat(listNewPayloads(nodeId)).isEmpty();
     }
     small.writeData(2 * MEBIBYTE);
     assertRefusedForSize(large.pushCommit(16 * MEBIBYTE));
@@ -114,7 +193,26 @@ final class DiskSpaceLimitTest extends RecoveryTestBase {
 
     assertRefusedForSize(repository.pushCommit(32 * MEBIBYTE));
 
-    assertThat(measurePayloadBytes(leaderId)).isZero();
+    assertThat(listNewPayloads(leaderId)).isEmpty();
+  }
+
+  @Test
+  void followersDeleteThePayloadsOfAnAttemptThatWasNotProposed() throws IOException {
+    TestRepository repository = createRepository();
+    destination.setFailpoint("storage.fetchPayload", Action.BLOCK);
+    CompletableFuture<Processes.Result> push =
+        CompletableFuture.supplyAsync(
+            () -> repository.pushCommit(4 * MEBIBYTE), Thread::startVirtualThread);
+    for (String nodeId : destination.getPeerIds(destination.awaitLeader())) {
+      awaitFailpoint(nodeId, "storage.fetchPayload");
+    }
+    awaitMove(startMove(repository, source), "SWITCHED");
+
+    destination.clearFailpoint("storage.fetchPayload");
+    push.join().assertSuccess();
+
+    destination.forEachMember(
+        id -> waitUntil(id + " has no payload", () -> listNewPayloads(id).isEmpty()));
   }
 
   @Test
@@ -186,10 +284,13 @@ final class DiskSpaceLimitTest extends RecoveryTestBase {
     return Objects.requireNonNull(fileSystems.get(nodeId));
   }
 
-  private long measurePayloadBytes(String nodeId) throws IOException {
-    return MoreFiles.listFiles(getDataDirectory(nodeId).resolve("payloads")).stream()
-        .mapToLong(file -> file.toFile().length())
-        .sum();
+  /** A member that an earlier test restarted keeps that test's payloads for five minutes. */
+  private List<Path> listNewPayloads(String nodeId) throws IOException {
+    return listPayloads(nodeId).stream().filter(file -> !earlierPayloads.contains(file)).toList();
+  }
+
+  private List<Path> listPayloads(String nodeId) throws IOException {
+    return MoreFiles.listFiles(getDataDirectory(nodeId).resolve("payloads"));
   }
 
   /** A refusal that the gateway has replayed ends in a timeout instead. */

@@ -57,6 +57,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
   private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
+  private static final Duration SPACE_CHECK_INTERVAL = Duration.ofMillis(500);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
 
   /** The parts that exist once the recovery barrier has been passed. */
@@ -134,6 +135,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
 
   private R commitCommand(ByteString command, boolean urgent) throws IOException {
     RaftMember member = getRunning().member();
+    checkLogSpace(RpcException.Status.UNAVAILABLE);
     CompletableFuture<R> result = proposals.addCommand(command, urgent);
     if (!proposals.isAppendScheduled()) {
       member.wakeUp();
@@ -142,7 +144,25 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
       throw new RpcException(
           RpcException.Status.DISCONNECTED, "the member stopped during the proposal");
     }
+    long deadlineNanos = System.nanoTime() + REQUEST_TIMEOUT.toNanos();
+    while (!Futures.awaitCompletion(result, SPACE_CHECK_INTERVAL)
+        && !Thread.currentThread().isInterrupted()) {
+      checkLogSpace(RpcException.Status.DISCONNECTED);
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        throw new RpcException(
+            RpcException.Status.TIMEOUT,
+            "the proposal timed out after " + REQUEST_TIMEOUT.toMillis() + " ms");
+      }
+    }
     return Futures.awaitResult(result, REQUEST_TIMEOUT, "the proposal");
+  }
+
+  /** The Raft executor may be waiting too, and then cannot report that another member leads. */
+  private void checkLogSpace(RpcException.Status failureStatus) throws RpcException {
+    if (context.store().isAwaitingSpace()) {
+      throw new RpcException(
+          failureStatus, "node " + context.getNodeId() + " is out of disk space");
+    }
   }
 
   @Override

@@ -116,7 +116,11 @@ public final class StatusTracker {
             && !context.lifecycle().isStopped();
     return new LogStatus(
         ready,
-        ready && currentView.leading() && appliedIndex >= currentView.catchUpIndex(),
+        // While the log waits for space, the Raft executor cannot publish a loss of leadership.
+        ready
+            && currentView.leading()
+            && appliedIndex >= currentView.catchUpIndex()
+            && !context.store().isAwaitingSpace(),
         currentView.term(),
         currentMembers.nodes(),
         currentMembers.voterIds(),

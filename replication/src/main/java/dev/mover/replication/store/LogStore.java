@@ -251,6 +251,11 @@ public final class LogStore implements Closeable {
     segments.maintainSpares();
   }
 
+  /** Returns whether a write is waiting for disk space. Does not block. */
+  public boolean isAwaitingSpace() {
+    return segments.isAwaitingSpace();
+  }
+
   /** Frees the spare segment files but one. A failure leaves the log usable. */
   public void deleteExcessSpares() throws IOException {
     segments.deleteExcessSpares();

@@ -11,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,8 +69,9 @@ record SegmentFile(Path path, FileChannel readChannel, FileChannel writeChannel)
   }
 
   /** Like {@link #writeBlocks}, but waits while the disk is full. To Raft, that is a slow disk. */
-  void writeBlocksWithRetry(ByteBuffer source, long offset) throws IOException {
-    FullDisk.retryWrite(path, () -> writeBlocks(source.duplicate(), offset));
+  void writeBlocksWithRetry(ByteBuffer source, long offset, AtomicInteger waiterCount)
+      throws IOException {
+    FullDisk.retryWrite(path, () -> writeBlocks(source.duplicate(), offset), waiterCount);
   }
 
   void sync() throws IOException {

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +29,8 @@ final class SegmentLog implements Closeable {
 
   private final SegmentPool pool;
   private final long segmentBytes;
-  private final WriteBuffer buffer = new WriteBuffer();
+  private final AtomicInteger spaceWaiterCount = new AtomicInteger();
+  private final WriteBuffer buffer = new WriteBuffer(spaceWaiterCount);
   private final Deque<Segment> segments = new ArrayDeque<>();
   private ByteString latestState = ByteString.EMPTY;
   private boolean writable;
@@ -37,7 +39,7 @@ final class SegmentLog implements Closeable {
   private long segmentStartNanos = System.nanoTime();
 
   SegmentLog(Path directory, long segmentBytes) {
-    this.pool = new SegmentPool(directory);
+    this.pool = new SegmentPool(directory, spaceWaiterCount);
     this.segmentBytes = segmentBytes;
   }
 
@@ -125,6 +127,10 @@ final class SegmentLog implements Closeable {
     } else if (age.compareTo(SPARE_IDLE_TIMEOUT) > 0) {
       pool.trimSpares();
     }
+  }
+
+  boolean isAwaitingSpace() {
+    return spaceWaiterCount.get() > 0;
   }
 
   void deleteExcessSpares() throws IOException {

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Owns the files of a log directory and reuses them. Overwriting allocated blocks lets fdatasync
@@ -29,10 +30,12 @@ final class SegmentPool implements Closeable {
   private static final String SUFFIX = ".segment";
 
   private final Path directory;
+  private final AtomicInteger spaceWaiterCount;
   private final Set<SegmentFile> openFiles = ConcurrentHashMap.newKeySet();
   private final Deque<SegmentFile> spareFiles = new ConcurrentLinkedDeque<>();
 
-  SegmentPool(Path directory) {
+  SegmentPool(Path directory, AtomicInteger spaceWaiterCount) {
+    this.spaceWaiterCount = spaceWaiterCount;
     this.directory = directory;
   }
 
@@ -69,7 +72,12 @@ final class SegmentPool implements Closeable {
   /** Returns a spare file, or a new empty one. */
   SegmentFile acquireFile() throws IOException {
     SegmentFile spare = spareFiles.pollLast();
-    return spare != null ? spare : createFile();
+    if (spare != null) {
+      return spare;
+    }
+    Path path = allocatePath();
+    FullDisk.retryWrite(path, () -> Files.write(path, new byte[0]), spaceWaiterCount);
+    return createFile(path);
   }
 
   void preallocateSpare(long sizeBytes) throws IOException {
@@ -77,7 +85,7 @@ final class SegmentPool implements Closeable {
       // Filling the disk, even briefly, would fail a concurrent append.
       return;
     }
-    SegmentFile file = createFile();
+    SegmentFile file = createFile(allocatePath());
     try {
 
       for (long offset = 0; offset < sizeBytes; offset += ZERO_CHUNK_BYTES) {
@@ -93,7 +101,7 @@ final class SegmentPool implements Closeable {
 
   /** Durably invalidates the header, so that segments released in order leave no gap. */
   void releaseFile(SegmentFile file) throws IOException {
-    file.writeBlocksWithRetry(ZEROS.slice(0, DirectIo.ALIGNMENT_BYTES), 0);
+    file.writeBlocksWithRetry(ZEROS.slice(0, DirectIo.ALIGNMENT_BYTES), 0, spaceWaiterCount);
     file.sync();
     if (spareFiles.size() < MAX_SPARE_COUNT) {
       spareFiles.add(file);
@@ -124,9 +132,11 @@ final class SegmentPool implements Closeable {
     }
   }
 
-  private SegmentFile createFile() throws IOException {
-    Path path = directory.resolve(UUID.randomUUID() + SUFFIX);
-    FullDisk.retryWrite(path, () -> Files.write(path, new byte[0]));
+  private Path allocatePath() {
+    return directory.resolve(UUID.randomUUID() + SUFFIX);
+  }
+
+  private SegmentFile createFile(Path path) throws IOException {
     SegmentFile file = openFile(path);
     DurableFiles.syncDirectory(directory);
     return file;

@@ -6,6 +6,7 @@ import dev.mover.runtime.file.DirectIo;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ final class WriteBuffer {
   private static final byte[] PADDING = new byte[ALIGNMENT_BYTES];
 
   private final ByteBuffer buffer = DirectIo.allocateBuffer(1 << 20);
+  private final AtomicInteger spaceWaiterCount;
   private @Nullable SegmentFile file;
 
   /** The file offset of the buffer's first byte. */
@@ -23,6 +25,10 @@ final class WriteBuffer {
 
   /** The length of the buffer's prefix that the file already has. */
   private int writtenBytes;
+
+  WriteBuffer(AtomicInteger spaceWaiterCount) {
+    this.spaceWaiterCount = spaceWaiterCount;
+  }
 
   /** Directs later writes to the start of {@code nextFile}. */
   void startFile(SegmentFile nextFile) throws IOException {
@@ -50,7 +56,7 @@ final class WriteBuffer {
       return;
     }
     buffer.put(PADDING, 0, Math.floorMod(-count, ALIGNMENT_BYTES));
-    Objects.requireNonNull(file).writeBlocksWithRetry(buffer.flip(), offset);
+    Objects.requireNonNull(file).writeBlocksWithRetry(buffer.flip(), offset, spaceWaiterCount);
     writtenBytes = count % ALIGNMENT_BYTES;
     offset += count - writtenBytes;
     buffer.limit(count).position(count - writtenBytes).compact();

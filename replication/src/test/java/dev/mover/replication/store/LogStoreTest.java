@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import jdk.jfr.Recording;
@@ -131,7 +132,7 @@ class LogStoreTest {
     }
     Path file;
     boolean lastSegment;
-    try (SegmentPool pool = new SegmentPool(directory)) {
+    try (SegmentPool pool = new SegmentPool(directory, new AtomicInteger())) {
       List<Segment> segments = pool.openSegments();
       int position = random.nextInt(segments.size());
       file = segments.get(position).file.path();
@@ -160,7 +161,7 @@ class LogStoreTest {
     byte[] body =
         new byte[DirectIo.ALIGNMENT_BYTES - Segment.HEADER_BYTES - Segment.RECORD_HEADER_BYTES];
     LogRecord record = new LogRecord(LogRecord.Type.COMMANDS, 1, 1, 0, ByteString.copyFrom(body));
-    WriteBuffer buffer = new WriteBuffer();
+    WriteBuffer buffer = new WriteBuffer(new AtomicInteger());
     Segment firstUse = Segment.create(file, 1, 0, buffer);
     firstUse.appendRecord(record, buffer);
     firstUse.appendRecord(record, buffer);

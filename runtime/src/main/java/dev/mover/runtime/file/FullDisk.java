@@ -4,6 +4,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,19 +36,37 @@ public final class FullDisk {
    * fsync, after which a second fsync of the same file would prove nothing.
    */
   public static void retryWrite(Path path, Write write) throws IOException {
-    for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
-      try {
-        write.run();
-        return;
-      } catch (IOException e) {
-        if (!isNoSpaceError(e)) {
-          throw e;
-        }
-        if (isFirstAttempt) {
-          LOG.warn("Waiting for disk space to write {}: {}", path, e.getMessage());
-        }
+    retryWrite(path, write, new AtomicInteger());
+  }
+
+  /** Like {@link #retryWrite(Path, Write)}, and counts in {@code waiterCount} while it waits. */
+  public static void retryWrite(Path path, Write write, AtomicInteger waiterCount)
+      throws IOException {
+    Optional<IOException> failure = attemptWrite(write);
+    if (failure.isEmpty()) {
+      return;
+    }
+    waiterCount.incrementAndGet();
+    try {
+      LOG.warn("Waiting for disk space to write {}: {}", path, failure.get().getMessage());
+      do {
+        Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
+      } while (attemptWrite(write).isPresent());
+    } finally {
+      waiterCount.decrementAndGet();
+    }
+  }
+
+  /** Returns a failure for lack of space, and throws any other. */
+  private static Optional<IOException> attemptWrite(Write write) throws IOException {
+    try {
+      write.run();
+      return Optional.empty();
+    } catch (IOException e) {
+      if (!isNoSpaceError(e)) {
+        throw e;
       }
-      Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
+      return Optional.of(e);
     }
   }
 }

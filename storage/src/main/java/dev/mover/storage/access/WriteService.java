@@ -199,7 +199,8 @@ public final class WriteService {
 
   private AccessResponse writeContent(Replica replica, WriteQueue queue, PendingWrite write)
       throws IOException, InterruptedException {
-    WritePayloads files = new WritePayloads(payloads, diskSpace, write, _ -> {});
+    WritePayloads files =
+        new WritePayloads(payloads, diskSpace, write, payloadReplicator::discardOnPeers);
     InputStream body = write.getDeadline().openBody();
     try (files;
         ReplicaHandle handle = replica.acquireHandle();

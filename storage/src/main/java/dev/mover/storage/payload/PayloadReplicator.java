@@ -80,6 +80,7 @@ public final class PayloadReplicator {
 
   public void registerMethods(RpcServer server) {
     server.register(PeerMethods.REPLICATE_PAYLOADS, this::fetchRequestedPayloads);
+    server.register(PeerMethods.DISCARD_PAYLOADS, this::discardRequestedPayloads);
     server.registerStreaming(
         PeerMethods.FETCH_PAYLOAD,
         (payload, exchange) -> {
@@ -135,6 +136,43 @@ public final class PayloadReplicator {
       missingCount -= awaitResult(results, listener) ? 1 : 0;
     }
     return missingCount == 0;
+  }
+
+  /**
+   * Tells the other members, without waiting, that no entry will refer to {@code payloads}. A
+   * member that misses the call deletes them as unreferenced payloads.
+   */
+  public void discardOnPeers(List<Payload> payloads) {
+    ReplicatePayloadsRequest request =
+        ReplicatePayloadsRequest.newBuilder().addAllPayloads(payloads).build();
+    for (NodeAddress peer : group.getPeers()) {
+      WorkerThreads.startTask(() -> requestDiscard(peer, request));
+    }
+  }
+
+  private void requestDiscard(NodeAddress peer, ReplicatePayloadsRequest request) {
+    try {
+      group
+          .getClient()
+          .call(
+              peer.getAddress(),
+              PeerMethods.DISCARD_PAYLOADS,
+              request,
+              NamespaceGroup.CALL_TIMEOUT);
+    } catch (RpcException e) {
+      LOG.debug("Node {} did not discard a payload", peer.getNodeId(), e);
+    }
+  }
+
+  private Empty discardRequestedPayloads(ReplicatePayloadsRequest request) throws IOException {
+    for (Payload payload : request.getPayloadsList()) {
+      CompletableFuture<Boolean> fetch = fetches.get(payload.getId());
+      if (fetch != null) {
+        var _ = fetch.join();
+      }
+    }
+    store.discardPayloads(request.getPayloadsList());
+    return Empty.getDefaultInstance();
   }
 
   /** Payloads are sent in order, so one that is being sent is progress for those behind it too. */
@@ -232,7 +270,7 @@ public final class PayloadReplicator {
       Failpoints.reach("storage.fetchPayload");
       call.awaitResponse();
       diskSpace.checkSpaceForReplication(payload.getSizeBytes());
-      store.receivePayload(payload, call.getResponseBody());
+      store.receivePayload(payload, call.getResponseBody(), diskSpace::checkSpaceForReplication);
       lastSourceAddress = address;
       return true;
     } catch (IOException e) {

@@ -39,6 +39,12 @@ public final class PayloadStore implements PayloadFiles {
   /** {@code index} is that of the last entry that refers to the payload, or 0 if none is known. */
   private record Reference(String id, long index, long sizeBytes, long createdNanos) {}
 
+  /** Precedes each write, since concurrent transfers can exceed the space that each one fits in. */
+  @FunctionalInterface
+  interface SpaceCheck {
+    void checkSpace(long byteCount) throws IOException;
+  }
+
   private final Path directory;
   private final Ticker ticker;
   private final Map<String, Reference> references = new ConcurrentHashMap<>();
@@ -85,7 +91,8 @@ public final class PayloadStore implements PayloadFiles {
   @Override
   public Payload addPayload(Path temporaryFile) throws IOException {
     try (InputStream input = Files.newInputStream(temporaryFile)) {
-      Payload payload = copyContent(RandomIds.generateId(), input, OutputStream.nullOutputStream());
+      Payload payload =
+          copyContent(RandomIds.generateId(), input, OutputStream.nullOutputStream(), _ -> {});
       DurableFiles.syncFile(temporaryFile);
       publishFile(temporaryFile, payload);
       return payload;
@@ -200,13 +207,14 @@ public final class PayloadStore implements PayloadFiles {
   }
 
   /** Stores a payload that another member sends. */
-  void receivePayload(Payload payload, InputStream content) throws IOException {
+  void receivePayload(Payload payload, InputStream content, SpaceCheck spaceCheck)
+      throws IOException {
     Path temporaryFile = allocateTemporaryPath();
     try {
       // Linux forgets a failed writeback when it evicts the inode, which an open file prevents.
       try (FileChannel channel = FileChannel.open(temporaryFile, CREATE_NEW, WRITE)) {
         try (OutputStream output = BulkPayloads.openOutput(temporaryFile, payload)) {
-          if (!copyContent(payload.getId(), content, output).equals(payload)) {
+          if (!copyContent(payload.getId(), content, output, spaceCheck).equals(payload)) {
             throw new IOException(
                 "payload " + payload.getId() + " does not match its size or checksum");
           }
@@ -242,13 +250,14 @@ public final class PayloadStore implements PayloadFiles {
         payload.getId(), new Reference(payload.getId(), 0, payload.getSizeBytes(), ticker.read()));
   }
 
-  private static Payload copyContent(String id, InputStream input, OutputStream output)
-      throws IOException {
+  private static Payload copyContent(
+      String id, InputStream input, OutputStream output, SpaceCheck spaceCheck) throws IOException {
     CRC32C checksum = new CRC32C();
     byte[] buffer = new byte[BUFFER_BYTES];
     long sizeBytes = 0;
     for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
       checksum.update(buffer, 0, count);
+      spaceCheck.checkSpace(count);
       output.write(buffer, 0, count);
       sizeBytes += count;
     }

@@ -17,6 +17,8 @@ public final class PeerMethods {
   public static final RpcMethod<ReplicatePayloadsRequest, Empty> REPLICATE_PAYLOADS =
       new RpcMethod<>(
           "storage.replicatePayloads", ReplicatePayloadsRequest.parser(), Empty.parser());
+  public static final RpcMethod<ReplicatePayloadsRequest, Empty> DISCARD_PAYLOADS =
+      new RpcMethod<>("storage.discardPayloads", ReplicatePayloadsRequest.parser(), Empty.parser());
   public static final RpcMethod<OpenSnapshotRequest, OpenSnapshotResponse> OPEN_SNAPSHOT =
       new RpcMethod<>(
           "storage.openSnapshot", OpenSnapshotRequest.parser(), OpenSnapshotResponse.parser());

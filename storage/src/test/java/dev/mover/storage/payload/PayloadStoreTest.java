@@ -131,7 +131,7 @@ final class PayloadStoreTest {
     PayloadStore follower = new PayloadStore(followerDirectory);
     long previousBytes = BackgroundScheduler.PROCESS.getDisk().getGrantedBytes();
 
-    follower.receivePayload(bulk, new ByteArrayInputStream(content));
+    follower.receivePayload(bulk, new ByteArrayInputStream(content), _ -> {});
 
     assertThat(Files.mismatch(follower.getPath(bulk), store.getPath(bulk))).isEqualTo(-1);
     assertThat(BackgroundScheduler.PROCESS.getDisk().getGrantedBytes() - previousBytes)
@@ -139,11 +139,30 @@ final class PayloadStoreTest {
   }
 
   @Test
+  void transferThatRunsOutOfSpaceLeavesNoFile(@TempDir Path followerDirectory) throws IOException {
+    PayloadStore follower = new PayloadStore(followerDirectory);
+    PayloadStore.SpaceCheck refusal =
+        _ -> {
+          throw new IOException("no space");
+        };
+
+    assertThatThrownBy(
+            () ->
+                follower.receivePayload(
+                    payload, ByteString.copyFromUtf8("content").newInput(), refusal))
+        .hasMessage("no space");
+
+    assertThat(followerDirectory.resolve("payloads")).isEmptyDirectory();
+  }
+
+  @Test
   void corruptTransferLeavesNoFile(@TempDir Path followerDirectory) throws IOException {
     PayloadStore follower = new PayloadStore(followerDirectory);
 
     assertThatThrownBy(
-            () -> follower.receivePayload(payload, ByteString.copyFromUtf8("Content").newInput()))
+            () ->
+                follower.receivePayload(
+                    payload, ByteString.copyFromUtf8("Content").newInput(), _ -> {}))
         .hasMessageContaining("checksum");
 
     assertThat(follower.retainPayload(payload, 1)).isFalse();

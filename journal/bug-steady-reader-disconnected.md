@@ -10,4 +10,4 @@
 
 **Test.** `ReplyQueueTest.stallIsMeasuredFromTheLastProgressOfAReply` fails without the fix. The original case passes.
 
-**Cost.** A client that reads slowly but steadily keeps its reply's memory for longer. Speed was not measured.
+**Cost.** At first, [slow readers blocked others](bug-slow-nbd-readers-block-long-writes.md). Speed was not measured.

@@ -128,10 +128,6 @@ final class NbdConnection {
       long previousBytes = stalledBytes;
       stalledBytes = getStalledBytes();
       stalledPayloads.addBytes(stalledBytes - previousBytes);
-      Duration stallTimeout =
-          stalledBytes > 0 && stalledPayloads.areBlockingRequests()
-              ? StalledPayloads.TIMEOUT
-              : STALL_TIMEOUT;
       SessionRegistry.Writer currentWriter = writer;
       if (openedExport == null
           && System.nanoTime() - startNanos > AUTHENTICATION_TIMEOUT.toNanos()) {
@@ -139,10 +135,15 @@ final class NbdConnection {
             RefusalReason.HANDSHAKE_TIMEOUT,
             "no export was opened within %d s; %d bytes were received"
                 .formatted(AUTHENTICATION_TIMEOUT.toSeconds(), transport.getDeliveredPosition()));
-      } else if (isStalled(stallTimeout)) {
+      } else if (stalledBytes > 0 && stalledPayloads.areBlockingRequests()) {
         disconnectClient(
             RefusalReason.STALLED,
-            "a request or a reply made no progress for " + stallTimeout.toSeconds() + " s");
+            "a payload of %d bytes held memory for %d s while other requests waited"
+                .formatted(stalledBytes, StalledPayloads.TIMEOUT.toSeconds()));
+      } else if (barrier.isRequestStalled(STALL_TIMEOUT) || replies.isSendStalled(STALL_TIMEOUT)) {
+        disconnectClient(
+            RefusalReason.STALLED,
+            "a request or a reply made no progress for " + STALL_TIMEOUT.toSeconds() + " s");
       } else if (isAccessRevoked()) {
         disconnectClient(
             RefusalReason.UNAUTHENTICATED, "the export name has expired or was revoked");
@@ -156,13 +157,10 @@ final class NbdConnection {
   private long getStalledBytes() {
     NbdTransmission current = transmission;
     long sizeBytes = current == null ? 0 : current.getReceivingBytes() + replies.getSendingBytes();
-    return sizeBytes >= StalledPayloads.MIN_PAYLOAD_BYTES && isStalled(StalledPayloads.TIMEOUT)
-        ? sizeBytes
-        : 0;
-  }
-
-  private boolean isStalled(Duration timeout) {
-    return barrier.isRequestStalled(timeout) || replies.isSendStalled(timeout);
+    boolean isOverdue =
+        barrier.isRequestStalled(StalledPayloads.TIMEOUT)
+            || replies.isSendOverdue(StalledPayloads.TIMEOUT);
+    return sizeBytes >= StalledPayloads.MIN_PAYLOAD_BYTES && isOverdue ? sizeBytes : 0;
   }
 
   private void disconnectClient(RefusalReason reason, String message) {

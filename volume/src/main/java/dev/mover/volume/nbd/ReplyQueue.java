@@ -48,6 +48,7 @@ final class ReplyQueue {
   /** The latest reply that the sender took, if it has taken any. */
   private @Nullable Entry current;
 
+  private long currentStartNanos;
   private volatile long lastProgressNanos;
 
   ReplyQueue(NbdTransport transport) {
@@ -88,6 +89,11 @@ final class ReplyQueue {
    */
   synchronized boolean isSendStalled(Duration timeout) {
     return current != null && System.nanoTime() - lastProgressNanos > timeout.toNanos();
+  }
+
+  /** Returns whether the current reply began more than {@code timeout} ago. */
+  synchronized boolean isSendOverdue(Duration timeout) {
+    return current != null && System.nanoTime() - currentStartNanos > timeout.toNanos();
   }
 
   /** Returns the payload size of the reply that is being written. */
@@ -170,6 +176,7 @@ final class ReplyQueue {
 
   private void setCurrent(@Nullable Entry entry) {
     current = entry;
+    currentStartNanos = System.nanoTime();
     recordProgress();
   }
 

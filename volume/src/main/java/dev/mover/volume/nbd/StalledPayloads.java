@@ -6,8 +6,9 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The long payloads that a server's clients have stopped sending or receiving. Only a disconnect
- * frees them, which is justified if they can be what another request waits for. Thread-safe.
+ * The long payloads that a server's clients have stopped sending, or receive too slowly. Only a
+ * disconnect frees them, which is justified if they can be what another request waits for.
+ * Thread-safe.
  */
 final class StalledPayloads {
   static final Duration TIMEOUT = Duration.ofSeconds(5);

@@ -6,6 +6,7 @@ import static dev.mover.volume.nbd.NbdProtocol.CMD_WRITE;
 import static dev.mover.volume.nbd.NbdProtocol.MAX_PAYLOAD_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.runtime.time.Conditions;
 import dev.mover.volume.TestVolume;
@@ -119,6 +120,32 @@ class NbdMemoryTest extends AbstractNbdTest {
     transferLongestPayload("i");
 
     assertThat(server.getRefusalCount(RefusalReason.STALLED)).isPositive();
+  }
+
+  @Test
+  void slowReadersOfLongRepliesAreDisconnectedWhenOthersWait() throws IOException {
+    for (int index = 0; index < 3; index++) {
+      exports.put("reader" + index, new NbdExport("i" + index, 0, SIZE_BYTES, true));
+      Socket client = connectLegacyClient("reader" + index);
+      client.setReceiveBufferSize(64 << 10);
+      sendRequest(client.getOutputStream(), CMD_READ, 0, MAX_PAYLOAD_BYTES, new byte[0]);
+      Thread.startVirtualThread(() -> receiveSlowly(client));
+    }
+    waitUntil(() -> budget.getUsedBytes(MemoryPool.NBD_PAYLOADS) >= 2L * MAX_PAYLOAD_BYTES);
+
+    transferLongestPayload("i");
+
+    assertThat(server.getRefusalCount(RefusalReason.STALLED)).isPositive();
+  }
+
+  private static void receiveSlowly(Socket client) {
+    try {
+      while (client.getInputStream().readNBytes(64 << 10).length > 0) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+      }
+    } catch (IOException expected) {
+      // Either side closes the connection.
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.mover.protocol.plan;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.mover.protocol.plan.ScriptedCluster.RESOURCE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -87,6 +88,19 @@ final class RebuildPlannerTest {
       cluster.runMove(cluster.createProcedure(cluster.readMove(move)));
       assertThat(cluster.readMove(move).getState()).isEqualTo(MoveRecord.State.SWITCHED);
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "rebuild-forgets-release", withExceptions = AssertionError.class)
+  void releasedMoveIsNotHeldAgain() {
+    cluster = ScriptedCluster.createWithResource();
+    MoveRecord begun = cluster.beginMove("ns-2", true);
+    cluster.runMove(cluster.createProcedure(begun));
+    cluster.updateDirectory(command -> command.getReleaseMoveBuilder().setMoveId(begun.getId()));
+
+    MoveRecord move = rebuildDirectory().getFirst();
+
+    assertThat(move.getHold()).isFalse();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.mover.protocol.plan;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.protocol.CopyState;
@@ -235,6 +236,31 @@ final class SweepProcedureTest {
     cluster.runSweep(sweep, 1);
     cluster.updateFirstCopy(NamespaceCommand.Builder::getCreateBuilder);
     assertThat(cluster.runSweep(sweep)).containsExactly("DISCARD", "COMMIT_CREATE");
+  }
+
+  @Test
+  @ExpectedToFail(value = "late-damage-follows-last-check", withExceptions = AssertionError.class)
+  void keepsTheOldCopyIfTheCurrentOneIsDamagedBeforeTheReclaim() {
+    moveTo("ns-2");
+    expireRetention();
+    SweepProcedure sweep = createSweep();
+    cluster.runSweep(sweep, 4);
+
+    cluster.modifiedNamespaces.add("ns-2");
+    cluster.runSweep(sweep);
+
+    assertThat(cluster.getCopy("ns-1", 1).getState()).isNotEqualTo(CopyState.DELETED);
+  }
+
+  @Test
+  @ExpectedToFail(value = "two-wrong-clocks-purge-early", withExceptions = AssertionError.class)
+  void purgesNothingEarlyWhenTwoClocksAreAhead() {
+    closeResource();
+    cluster.nowMillis += Duration.ofDays(30).toMillis();
+
+    runSweep();
+
+    assertThat(cluster.getCopy("ns-1", 1).getState()).isEqualTo(CopyState.ACTIVE);
   }
 
   private void closeResource() {

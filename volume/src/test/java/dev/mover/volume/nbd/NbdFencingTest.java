@@ -1,5 +1,6 @@
 package dev.mover.volume.nbd;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.mover.volume.TestVolume.createBytes;
 import static dev.mover.volume.nbd.NbdProtocol.CMD_WRITE;
 import static dev.mover.volume.nbd.NbdProtocol.EIO;
@@ -34,6 +35,14 @@ class NbdFencingTest extends AbstractNbdTest {
     assertThatThrownBy(() -> client.write(0, OLD_DATA)).isInstanceOf(IOException.class);
     assertThatThrownBy(() -> connectClient(server)).hasMessageContaining("not current");
     assertThat(volume.read(0, 16)).containsOnly(0);
+  }
+
+  @Test
+  @ExpectedToFail(value = "stale-attachment-accepts-flush", withExceptions = AssertionError.class)
+  void staleAttachmentCannotFlush() throws IOException {
+    NbdClient client = connectClient(server);
+    access.attachAgain();
+    assertThatThrownBy(client::flush).isInstanceOf(IOException.class);
   }
 
   @Test

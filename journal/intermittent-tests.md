@@ -15,3 +15,4 @@ Each failure of a CI run, or race found by reading, with its cause and its fix.
 | `DirectoryRebuildTest`, by reading | [An election, and a gauge that was read once](bug-directory-rebuild-test-race.md) | In the test |
 | `FeedFaultTest` | [A create was refused after an erased member returned](bug-create-refused-after-erased-member-returns.md) | In the product |
 | `DiskFailureTest`, by reading | [A full disk halted a member](bug-full-disk-halts-member.md) | In the product |
+| `MonitoringAcceptanceTest.responsesMatchTheirSchemas`, failed a full run, and always would | The API description lacked the new `errorCode` of a bulk create | The description has it |

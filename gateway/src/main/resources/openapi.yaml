@@ -973,6 +973,9 @@ components:
         name: {type: string}
         resource: {oneOf: [{$ref: '#/components/schemas/Resource'}, {type: 'null'}]}
         error: {oneOf: [{type: string}, {type: 'null'}]}
+        errorCode:
+          description: The code of an Error. With UNAVAILABLE, the item may still be created
+          oneOf: [{type: string}, {type: 'null'}]
     Attachment:
       type: object
       required: [nbdUri, exportName, attachment]

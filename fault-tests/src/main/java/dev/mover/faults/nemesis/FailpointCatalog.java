@@ -111,7 +111,7 @@ final class FailpointCatalog {
     };
   }
 
-  /** Omits RESOLVE, which requires a DIVERGED copy. */
+  /** Omits RESOLVE and FAST_FORWARD, which require a DIVERGED copy and a lost namespace. */
   private static List<String> listCommands() {
     return EnumSet.complementOf(
             EnumSet.of(

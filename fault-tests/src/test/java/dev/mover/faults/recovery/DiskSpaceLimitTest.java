@@ -119,6 +119,7 @@ final class DiskSpaceLimitTest extends RecoveryTestBase {
       getFileSystem(nodeId).exhaustSpace();
       cluster.getFailpoints(nodeId).clearAction("storage.beforePropose.WRITE");
       assertThat(Futures.getUnchecked(write)).isTrue();
+      awaitLogMessage(nodeId, "No space left");
 
       client.write(2 * MEBIBYTE, new byte[] {1});
     }

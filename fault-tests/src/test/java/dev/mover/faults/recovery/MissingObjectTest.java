@@ -42,6 +42,7 @@ final class MissingObjectTest extends RecoveryTestBase {
 
     for (int startCount = 0; startCount < 2; startCount++) {
       destination.forEachMember(cluster::killNode);
+      source.forEachMember(id -> cluster.getFailpoints(id).resetReached(SNAPSHOT_FAILPOINT));
       destination.startMembers();
       waitUntil(
           "the sweep has inspected the current copy",

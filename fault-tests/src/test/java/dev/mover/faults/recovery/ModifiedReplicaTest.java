@@ -75,10 +75,11 @@ final class ModifiedReplicaTest extends RecoveryTestBase {
     String movePath = moveResource(resource);
     source.awaitTruncation();
     cluster.killNode(nodeId);
-    source.startMembers();
-    for (String failpoint : List.of("storage.openReplica", "storage.hashFile")) {
+    String resourceId = gateway.getJson(movePath).get("resourceId").asText();
+    for (String failpoint : List.of("storage.openReplica@" + resourceId, "storage.hashFile")) {
       cluster.getFailpoints(nodeId).setAction(failpoint, Action.EIO);
     }
+    source.startMembers();
 
     sweepOldCopy(movePath, "DIVERGED");
 

@@ -52,9 +52,17 @@ final class SmallFileSystem implements Closeable {
     }
   }
 
+  /** A repeat appends, so that no space is free meanwhile. */
   void exhaustSpace() {
     assertThatThrownBy(
-            () -> Subprocesses.runCommand("dd", "if=/dev/zero", "of=" + getFillerFile(), "bs=1M"))
+            () ->
+                Subprocesses.runCommand(
+                    "dd",
+                    "if=/dev/zero",
+                    "of=" + getFillerFile(),
+                    "bs=1M",
+                    "oflag=append",
+                    "conv=notrunc"))
         .isInstanceOf(IOException.class);
     assertThat(getFillerFile()).isNotEmptyFile();
   }

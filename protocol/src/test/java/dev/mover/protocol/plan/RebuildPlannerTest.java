@@ -1,6 +1,5 @@
 package dev.mover.protocol.plan;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.mover.protocol.plan.ScriptedCluster.RESOURCE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Erases the directory at each step, and finishes the work from the rebuilt one. */
 final class RebuildPlannerTest {

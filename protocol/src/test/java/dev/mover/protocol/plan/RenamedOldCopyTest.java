@@ -23,7 +23,10 @@ class RenamedOldCopyTest {
     long nameVersion = cluster.getResource().getNameVersion();
     cluster.updateDirectory(
         command ->
-            command.getCommitRenameBuilder().setResourceId(RESOURCE_ID).setNameVersion(nameVersion));
+            command
+                .getCommitRenameBuilder()
+                .setResourceId(RESOURCE_ID)
+                .setNameVersion(nameVersion));
     DirectoryCommand.Builder reservation = DirectoryCommand.newBuilder();
     reservation
         .getReserveNameBuilder()

@@ -1,6 +1,5 @@
 package dev.mover.protocol.plan;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.protocol.CopyState;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SweepProcedureTest {
   private static final Duration RETENTION = Duration.ofSeconds(10);

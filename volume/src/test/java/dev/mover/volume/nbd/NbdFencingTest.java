@@ -1,6 +1,5 @@
 package dev.mover.volume.nbd;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.mover.volume.TestVolume.createBytes;
 import static dev.mover.volume.nbd.NbdProtocol.CMD_WRITE;
 import static dev.mover.volume.nbd.NbdProtocol.EIO;
@@ -22,6 +21,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NbdFencingTest extends AbstractNbdTest {
   private static final byte[] OLD_DATA = createBytes(16, 1);
@@ -78,16 +80,18 @@ class NbdFencingTest extends AbstractNbdTest {
     assertThat(current.read(0, 16)).isEqualTo(NEW_DATA);
   }
 
-  @Test
-  void reconnectToSameGatewayWaitsForHeldQueuedAndUnreadWrites() throws Exception {
+  /** With a TLS record for each field, only 300 requests fit the gateway's receive buffer. */
+  @ParameterizedTest
+  @CsvSource({"1000, 8192", "300, 1"})
+  void reconnectToSameGatewayWaitsForHeldQueuedAndUnreadWrites(int writeCount, int bufferBytes)
+      throws Exception {
     Socket abandoned = connectLegacyClient();
     List<FakeResourceAccess.HeldWrite> holds = new ArrayList<>();
     for (int index = 0; index < WriteBatcher.MAX_BATCHES_IN_FLIGHT; index++) {
       holds.add(sendHeldWrite(abandoned, OLD_DATA));
     }
-    // With a TLS record for each field, the requests would not fit the gateway's receive buffer.
-    OutputStream output = new BufferedOutputStream(abandoned.getOutputStream());
-    for (int index = 0; index < 1000; index++) {
+    OutputStream output = new BufferedOutputStream(abandoned.getOutputStream(), bufferBytes);
+    for (int index = 0; index < writeCount; index++) {
       sendRequest(output, CMD_WRITE, 0, 16, OLD_DATA);
       output.flush();
     }
@@ -101,7 +105,7 @@ class NbdFencingTest extends AbstractNbdTest {
       }
       reconnect.get().write(0, NEW_DATA);
     }
-    for (int index = 0; index < holds.size() + 1000; index++) {
+    for (int index = 0; index < holds.size() + writeCount; index++) {
       assertThat(readError(abandoned)).isZero();
     }
     assertThat(volume.read(0, 16)).isEqualTo(NEW_DATA);

@@ -26,8 +26,8 @@ class ReplyQueueTest {
       ReplyQueue replies = new ReplyQueue(new NbdTransport(accepted, null));
       NbdReply reply = new NbdReply(ByteString.EMPTY, ByteString.copyFrom(new byte[PAYLOAD_BYTES]));
       replies.sendReply(reply, null, () -> {});
-      long startNanos = System.nanoTime();
       waitUntil(() -> replies.isSendStalled(Duration.ofMillis(100)));
+      long startNanos = System.nanoTime();
 
       client.getInputStream().skipNBytes(PAYLOAD_BYTES / 2);
 

@@ -4,9 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ticker;
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
+import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.Payload;
+import dev.mover.replication.LogStatus;
+import dev.mover.replication.ReplicatedLog;
+import dev.mover.rpc.ClusterSecret;
+import dev.mover.rpc.client.RpcClient;
 import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.storage.peer.NamespaceGroup;
+import dev.mover.storage.replica.DiskSpace;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,6 +76,41 @@ final class PayloadStoreTest {
     store.deleteUnusedPayloads(5, 20);
 
     store.deleteUnusedPayloads(21, 30);
+    assertThat(store.getPath(payload)).hasContent("content");
+    store.deleteUnusedPayloads(22, 30);
+    assertThat(store.getPath(payload)).doesNotExist();
+  }
+
+  @Test
+  @SuppressWarnings("unchecked")
+  void collectorKeepsAnUnreferencedPayloadForEntriesBeyondTheAppliedIndex(@TempDir Path directory)
+      throws IOException {
+    LogStatus status =
+        new LogStatus(
+            true,
+            false,
+            1,
+            List.of(),
+            Set.of(),
+            0,
+            /* appliedIndex= */ 10,
+            /* lastIndex= */ 20,
+            /* firstRetainedIndex= */ 5,
+            "",
+            1,
+            3,
+            3);
+    nowNanos += Duration.ofMinutes(6).toNanos();
+    try (RpcClient client = new RpcClient(ClusterSecret.generate())) {
+      NamespaceGroup group = new NamespaceGroup("follower", client);
+      group.attachLog(
+          (ReplicatedLog<CommandResult>)
+              Reflection.newProxy(ReplicatedLog.class, (_, _, _) -> status));
+
+      new PayloadCollector(group, store, new DiskSpace(directory, 0), () -> 10).collectPayloads();
+    }
+
+    store.deleteUnusedPayloads(20, 20);
     assertThat(store.getPath(payload)).hasContent("content");
     store.deleteUnusedPayloads(22, 30);
     assertThat(store.getPath(payload)).doesNotExist();

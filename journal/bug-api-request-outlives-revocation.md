@@ -10,5 +10,7 @@
 checked again before its result is sent.
 
 **Tests.** `ApiServiceTest`, `GitRevocationTest`.
+With the check in `Exchange` disabled, four of the five cases of `GitRevocationTest` fail. The small fetch request passes, because it is authenticated
+again after it is buffered; the ref listing was added for the path that is not.
 
 **Cost.** An upload fails with 401 if its token expires before its end. A few set lookups per read; not measured.

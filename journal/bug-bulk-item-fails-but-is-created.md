@@ -9,5 +9,6 @@
 **Fix.** An item has an `errorCode`, and the message of an UNAVAILABLE one says that the resource may still be created.
 
 **Tests.** `BulkCreateOutageTest`.
+It fails if the items have no `errorCode`.
 
 **Cost.** One more field in the response.

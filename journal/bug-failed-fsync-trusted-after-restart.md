@@ -21,6 +21,7 @@ descriptors or by `syncfs`; the sweep reads them from the device before it delet
 answered `EIO` for the unwritten blocks, so the only readable copy of the record had been discarded. In the other the record was still trusted; the cause was not established.
 
 **Tests.** `PageCacheRecoveryTest`, for the state file, a held pack and an unlisted pack. The other places have no test of their own.
+The state file's case fails without the rewrite, and the unlisted pack's without the check of the listed packs.
 
 **Cost.** An unsynced write of 8 bytes after a merge or a restore. Two fsyncs and a free block at the first open after a crash, or of a replica whose last
 record an earlier release left unmarked. A cold read of the log and the tombstones at each start, and one more fsync for 256 KiB of ref updates or more.

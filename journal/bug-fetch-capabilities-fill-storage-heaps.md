@@ -10,5 +10,6 @@
 for each copy, and so is a request that a damaged replica holds for another member.
 
 **Tests.** `FetchRequestTest`, `FetchMemoryTest`, `ReadServiceTest`.
+`ReadServiceTest` fails if the held request is not charged.
 
 **Cost.** A want or have is charged 101 bytes instead of 85, so the largest fetch that fits a heap has a sixth fewer.

@@ -9,5 +9,6 @@
 **Fix.** In that case the originals go below `.mover-parent/` in the hooks directory, among links to the parent's entries. A path that ascends two levels from such a hook still differs.
 
 **Test.** `FenceHooksTest` covers the links. The choice needs a user other than root, and only the original script shows it.
+The test fails without the links, and also if `LiveFiles` follows them.
 
 **Cost.** None.

@@ -16,5 +16,6 @@ An `rm` that is stopped for good after it has removed only loose ref files, or o
 with fewer refs. Nothing in it differs from deletions by git, so unless the third guard applies they are mirrored.
 
 **Test.** `SourceIdentityTest.refusesAPartlyDeletedSource`, its variant for a baseline of 0.2.0, `refusesAFinalizedSourceWhoseRefFilesAreBeingDeleted`, and `DeletionMonitorTest`.
+`DeletionMonitorTest.waitsUntilTheDirectoryStopsShrinking` fails if the monitor returns after one interval. It covers the monitor, not its call.
 
 **Cost.** An import that deletes or rewinds a ref takes at least 500 ms longer, also inside the write block. A baseline has a new field, which 0.2.0 reports as corrupt; its own baselines still open.

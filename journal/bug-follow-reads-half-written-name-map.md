@@ -9,5 +9,6 @@
 **Fix.** A running import uses changed content only after it has stayed the same for 2 s, or 30 s without a final newline. Until then a follower keeps its list and does not exit.
 
 **Test.** `NameMapTest`.
+It fails without the wait.
 
 **Cost.** A change of the map takes effect one round later.

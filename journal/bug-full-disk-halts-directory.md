@@ -13,6 +13,8 @@ A leader that waits for its database hands over. A failed fsync still halts.
 **Failed attempt.** Repeating a flush after ENOSPC relied on RocksDB's own recovery, which in one of four runs did not finish within two minutes.
 
 **Tests.** `DiskSpaceLimitTest.fullDirectoryLeaderHandsOverAndCatchesUp`.
+Without the handover the test fails, since no write is acknowledged. Without the database's wait it fails only because the warning is missing: with 2
+MiB free the member did not halt within two minutes, so the test does not reproduce the halt.
 
 **Cost.** One statvfs call per commit; not measured. A request in progress on a leader that starts to wait can time out. Still open: the member halts
 if the disk fills during a flush or a compaction, or if a compaction exceeds the free space.

@@ -15,6 +15,7 @@ that to Raft the disk is only slow. A failed fsync still halts.
 member now fails its proposals, and asks its peers before it serves a request.
 
 **Tests.** `DiskSpaceLimitTest.memberWhoseLogCannotGrowWaitsForSpace` and `writesReachTheSuccessorOfALeaderWhoseLogCannotGrow`.
+`memberWhoseLogCannotGrowWaitsForSpace` fails without the retry: the member halts.
 
 **Cost.** A waiting member neither votes nor acknowledges, and its shutdown ends at the timeout. Still open: a replica's flush halts if another
 program fills the disk between the check of the space and the flush.

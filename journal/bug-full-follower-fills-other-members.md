@@ -11,5 +11,6 @@ payloads kept for others exceed a quarter of the reserve, and deletes its spare 
 state transfer shows none either.
 
 **Tests.** `DiskSpaceLimitTest.logIsNotRetainedForAFullFollowerAtTheExpenseOfTheReserve`.
+It fails with the retention limit disabled: a write gets EIO.
 
 **Cost.** In a group that is short of space, a lagging member needs a state transfer sooner.

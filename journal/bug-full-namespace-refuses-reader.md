@@ -9,5 +9,6 @@
 **Fix.** Storage reads a volume's batch first, and accepts it if it is empty or only zeroes whole chunks.
 
 **Tests.** `DiskSpaceLimitTest.fullNamespaceAcceptsASecondConnectionAndATrim`.
+It fails if a volume's write is refused before its body: the handshake times out.
 
 **Cost.** A full namespace parses each batch before it refuses it. A refused write still fails with EIO, not ENOSPC.

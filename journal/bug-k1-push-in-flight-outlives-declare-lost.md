@@ -17,6 +17,7 @@ suspension and it is still in force. A missing confirmation or the heartbeat of 
 have narrowed the window.
 
 **Tests.** `LostNamespaceTest`, `RemovalTransitionsTest`, and the first case of `PartitionedNamespaceTest`.
+That case fails without the suspension: its final move out of the namespace never switches.
 
 **Cost.** A new directory command at feature level 3: `declare-lost` needs the directory and every gateway at 0.3.0, and waits for one more round of
 heartbeats, about 3 s by their intervals. Two map lookups per answer; not measured.

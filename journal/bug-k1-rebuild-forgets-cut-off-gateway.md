@@ -15,5 +15,6 @@ namespaces, and then reads the topology, before it accepts a token.
 the lost one until `declare-lost`, which does wait. A backup that 0.2.0 wrote lists no gateway.
 
 **Tests.** `RebuildWithLostNamespaceTest`.
+It fails if the rebuild does not restore the gateways: `declare-lost` succeeds.
 
 **Cost.** A field in the backup, and one directory write and one more topology read at a gateway's start. Not measured.

@@ -11,5 +11,6 @@ later one waited behind it.
 the follower appends what is already in the log, down to the level at which its replica writes wait.
 
 **Tests.** `DiskSpaceLimitTest.entryProposedBeforeBothFollowersFilledDoesNotBlockAnOutboundMove`.
+It fails if a follower with critical space appends no content: the move never switches.
 
 **Cost.** Two status calls a second from such a follower. With both followers below the last level, the log still waits for space.

@@ -13,5 +13,6 @@ It keeps serving without the directory. Having storage check each request would 
 gateway that reaches no node with the revocation cannot learn of it.
 
 **Tests.** `TokenSafetyTest`.
+Its cut-off case fails without the polling: the gateway still accepts the token after two minutes.
 
 **Cost.** Only without the directory: two status calls a second from each gateway to each storage node. Not measured.

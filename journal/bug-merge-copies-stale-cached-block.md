@@ -13,5 +13,6 @@ input, which shares nothing cached and checks every block that it reads. Bypassi
 undetected. The checksums of a pushed pack and its index were also computed from an unchecked read; that read now verifies the SHA-1 trailer.
 
 **Tests.** `MergeInputTest`, `ChunkedFileTest`.
+One case of `ChunkedFileTest` fails without the block checksums, the other without the check of the trailer.
 
 **Cost.** A background merge reads its inputs once more, every merge computes two more CRC32Cs of them, and a push above 1 MiB one more SHA-1. Not measured.

@@ -11,5 +11,6 @@
 replica is reported as modified. That also covers a lagging replica whose peers were all modified. A member that does not answer decides nothing.
 
 **Test.** `ModifiedReplicaTest.oldCopyThatWasDamagedOnEveryMemberBeforeSealDiverges`.
+It fails if the repair is never abandoned: the old copy is not swept.
 
 **Cost.** None.

@@ -12,5 +12,7 @@ The unconverted error then reached the handler that halts after a failed fsync.
 it cannot read, which lets `move resolve --discard` delete it. A read error while a repository is flushed faults only its replica, since its failed fsync halts where it occurs.
 
 **Tests.** `ModifiedReplicaTest.unreadableOldCopyDivergesAndCanBeDiscarded`, `CorruptionRepairTest.readErrorInAFlushFaultsOnlyItsReplica`.
+The first fails for a volume if `EIO` is not corruption in an old copy. For a repository it fails, with a halt, only if the handling in a flush is
+disabled too. Both kinds fail without the change to the fingerprint. The second test fails without the handling in a flush: the node halts.
 
 **Cost.** A transient read error in an old copy needs an operator's `move resolve`.

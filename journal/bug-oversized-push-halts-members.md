@@ -10,5 +10,7 @@
 the reserve. A compaction starts only if the replica's size, 512 MiB at most, fits above the reserve together with the compactions in progress.
 
 **Tests.** `DiskSpaceLimitTest.pushThatFitsOnNoMemberIsRefusedAndFreesItsSpace`, `ReplicaMaintenanceTest`.
+Without the charge the first fails with a timed-out push, though not with a halt. Without the check before a compaction, the second fails in its case
+that does not fit.
 
 **Cost.** One statvfs call per 128 KiB or larger block received; not measured. A compaction that is skipped waits for the replica's next flush.

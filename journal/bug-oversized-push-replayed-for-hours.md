@@ -11,5 +11,7 @@ final and names the size, as it is if too few followers have space for the paylo
 their body, as before.
 
 **Tests.** The three `DiskSpaceLimitTest.pushThatFits*` tests. They require the final refusal's message, since a timeout also ends a replayed push.
+`pushThatFitsOnlyOnTheFollowersSucceeds` fails without the handover, and `pushThatFitsOnlyOnOneMemberIsRefusedAndFreesItsSpace` if the refusal is not
+final.
 
 **Cost.** A push is refused even if space would have been freed during its hold. The format and the protocol are unchanged.

@@ -16,6 +16,7 @@ finding and the repair, the repair saves what it overwrites: a repository's [who
 
 **Tests.** `ModifiedReplicaTest.modificationThatAPartitionedMemberFindsIsDivergence`, `ReplicaStateTest`,
 `CorruptionRepairTest.repairOfAnOldVolumeSavesAWriteThatFollowedItsDamage`.
+The last fails if the repair saves no chunks.
 
 **Cost.** A corrupt replica is not repaired while its member reaches no leader. Damage that a read or the scrub finds within about a second
 before `Seal` makes the move DIVERGED.

@@ -13,6 +13,9 @@ The leader also tells the other members to delete the copies that they fetched i
 **Tests.** `DiskSpaceLimitTest.pushThatFitsOnNoMemberIsRefusedAndFreesItsSpace` and `pushThatFitsOnlyOnOneMemberIsRefusedAndFreesItsSpace`,
 `PayloadStoreTest`,
 `DiskSpaceLimitTest.followersDeleteThePayloadsOfAnAttemptThatWasNotProposed`.
+Without the deletion, `pushThatFitsOnlyOnOneMemberIsRefusedAndFreesItsSpace` and `PayloadStoreTest.onlyAPayloadWithoutAnEntryIsDiscarded` fail.
+Without the call to the other members, the last test fails. `PayloadStoreTest.transferThatRunsOutOfSpaceLeavesNoFile` fails if a transfer does not
+check the space as it writes.
 
 **Cost.** One new call between members; an earlier release refuses it and keeps its copies as before.
 After a crash, or a proposal with an unknown outcome, a payload still waits for five minutes and one further entry.

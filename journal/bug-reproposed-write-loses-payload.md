@@ -11,5 +11,6 @@ truncation past the first entry deleted a file that the second needed.
 in the log five minutes later.
 
 **Tests.** `PayloadStoreTest.payloadOfAProposalWithUnknownOutcomeOutlivesItsRejectedEntry`, which covers the store only.
+It fails if `resetReferences` does nothing.
 
 **Cost.** Such a payload may be kept five minutes longer.

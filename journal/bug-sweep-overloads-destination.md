@@ -9,5 +9,6 @@
 **Fix.** A walk reserves working memory by its object count, as a merge does. All walks have one owner in the budget, so they take turns.
 
 **Test.** `FetchMemoryTest.connectivityCheckWaitsWhileOtherChecksHoldTheirShare`.
+It fails without the reservation.
 
 **Cost.** Walks queue: the sweep above took 49 s on a shared 32-core host, where 0.2.0, which walks nothing, took 3 s for larger repositories.

@@ -9,5 +9,6 @@
 **Fix.** The start that creates `incomplete/` adds a marker for each directory in a state that those releases left during a create or restore.
 
 **Test.** `ReplicaRestoreTest.filesWithoutAStateAreCorruptUnlessAnEarlierReleaseLeftThemUnfinished`.
+Its three unfinished cases fail without the migration.
 
 **Cost.** That one start examines every replica's directory; not measured. A volume whose state file another program removed before the upgrade counts as unfinished.

@@ -154,6 +154,8 @@ synced, and the check of a volume's torn writes relies on their being in its log
 
 **One place had assumed a single uncommitted entry.** A payload without a known reference was kept until the entry after the applied
 index was truncated. It is now kept until the entry after the last index is. This was found by reading, and no test reproduces the loss.
+`PayloadStoreTest.collectorKeepsAnUnreferencedPayloadForEntriesBeyondTheAppliedIndex` fails if the collector passes the applied index. A test of the
+store alone passed without the fix, which is in its caller.
 
 ### Measurements
 

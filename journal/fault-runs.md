@@ -234,6 +234,7 @@ Each random run injected all 24 kinds of fault, checked the feed, and had no vio
 returned an export whose reads failed. That gateway's cache still held the former owner. Git's advertisement already asked the directory after such a refusal, but nothing else did.
 The API's writes now do, also if the former owner was of another kind. A read-only attach and a drain of named resources, which could have moved a renamed repository, ask the directory first. A fetch whose advertisement came from another gateway gets 503 instead of 404.
 A push is still refused for its refs, and succeeds when repeated.
+`DrainRoutesTest` fails if the drain takes a name from the cache.
 
 ## A refused delete that took effect
 

@@ -91,3 +91,6 @@ A storage node's `syncfs` at start-up covered this, but a directory node has non
 `LogStoreTest` checks the sync; the failure itself was not reproduced.
 
 The rename into `quarantine/` is not synced, and need not be: `ReplicaLayout` finds a replica in either directory.
+
+Of the three gaps that `5be468a` closed, two have a test that fails without the fix: `RefFilesTest` for the deletion of a loose ref, and
+`FileSystemSyncTest` for the file systems whose `syncfs` flushes nothing. The `syncfs` at a storage node's start has none.

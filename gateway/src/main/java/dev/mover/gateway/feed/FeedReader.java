@@ -25,6 +25,9 @@ import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.concurrent.ParallelTasks;
+import dev.mover.runtime.memory.MemoryAccount;
+import dev.mover.runtime.memory.MemoryReservation;
+import dev.mover.runtime.time.Deadline;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,6 +42,10 @@ public record FeedReader(DirectoryClient directory, Topology topology) {
   /** Longer than an election. One unavailable namespace delays each page by this much. */
   private static final Duration NAMESPACE_TIMEOUT = Duration.ofSeconds(3);
 
+  /** A copy's record, encoded and parsed, and its entry in the page. */
+  private static final int HEAP_BYTES_PER_ITEM = 1024;
+
+  private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(20);
   private static final int IDS_PER_QUERY = 1_000;
   private static final BaseEncoding CURSOR_ENCODING = BaseEncoding.base64Url().omitPadding();
 
@@ -55,22 +62,57 @@ public record FeedReader(DirectoryClient directory, Topology topology) {
     throw HttpError.invalidArgument("field 'cursor' is not a cursor that this route has returned");
   }
 
-  /** The directory and each namespace get an equal share of {@code limit}, and at least 1. */
-  public FeedPage readPage(FeedCursor cursor, int limit) throws IOException {
+  /**
+   * The directory and each namespace get an equal share of {@code limit}, and at least 1.
+   *
+   * <p>Each namespace is first asked for one record, so that nothing is reserved in {@code memory}
+   * during the timeout of an unavailable one. Those with more records are then read again.
+   */
+  public FeedPage readPage(FeedCursor cursor, int limit, MemoryAccount memory) throws IOException {
     List<String> namespaces = listNamespaces();
     int share = cursor.hasDirectoryPosition() ? Math.max(1, limit / (namespaces.size() + 1)) : 0;
     Map<String, ListChangedCopiesResponse> responses = new ConcurrentSkipListMap<>();
     Map<String, UnavailableNamespace> unavailable = new ConcurrentSkipListMap<>();
+    readNamespaces(namespaces, cursor, Math.min(share, 1), responses, unavailable);
+    List<String> truncatedNamespaces =
+        responses.entrySet().stream()
+            .filter(entry -> share > 1 && entry.getValue().getHasMore())
+            .map(Map.Entry::getKey)
+            .toList();
+    long sizeBytes = (truncatedNamespaces.size() + 1L) * share * HEAP_BYTES_PER_ITEM;
+    try (MemoryReservation _ = memory.reserve(sizeBytes, Deadline.after(MEMORY_TIMEOUT))) {
+      readNamespaces(truncatedNamespaces, cursor, share, responses, unavailable);
+      return createPage(cursor, share, responses, unavailable);
+    }
+  }
+
+  /** Leaves each of {@code namespaces} in either {@code responses} or {@code unavailable}. */
+  private void readNamespaces(
+      List<String> namespaces,
+      FeedCursor cursor,
+      int limit,
+      Map<String, ListChangedCopiesResponse> responses,
+      Map<String, UnavailableNamespace> unavailable)
+      throws IOException {
     ParallelTasks.runAll(
         namespaces,
         namespaces.size(),
         name -> {
           try {
-            responses.put(name, listChangedCopies(name, getPosition(cursor, name), share));
+            responses.put(name, listChangedCopies(name, getPosition(cursor, name), limit));
           } catch (RpcException e) {
+            responses.remove(name);
             unavailable.put(name, new UnavailableNamespace(name, String.valueOf(e.getMessage())));
           }
         });
+  }
+
+  private FeedPage createPage(
+      FeedCursor cursor,
+      int share,
+      Map<String, ListChangedCopiesResponse> responses,
+      Map<String, UnavailableNamespace> unavailable)
+      throws IOException {
     List<Change> items = describeCopies(responses);
     // Read last, so that it has the move of every copy that was retired before its namespace's
     // read.

@@ -20,7 +20,7 @@ public enum MemoryPool {
   TRANSFER_BUFFERS(2, 12, "buffers of copies between nodes"),
   SENT_PIECES(1, 10, "pieces of copies that other nodes have yet to receive"),
   FETCH_REQUESTS(0, 24, "the wants and haves of large fetches"),
-  RESPONSES(2, 20, "fetch responses that clients are reading"),
+  RESPONSES(2, 20, "responses to fetches and API requests"),
   RESPONSE_OBJECTS(0, 10, "objects that are decoded for fetch responses"),
   VOLUME_READS(1, 16, "volume data that is being read and sent to gateways"),
   PREPARED_WRITES(2, 16, "validated writes that wait for their commit"),

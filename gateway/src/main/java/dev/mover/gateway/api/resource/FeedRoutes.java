@@ -12,8 +12,6 @@ import dev.mover.gateway.feed.FeedReader;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.FeedCursor;
-import dev.mover.runtime.memory.MemoryReservation;
-import dev.mover.runtime.time.Deadline;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -22,11 +20,6 @@ import java.util.List;
 public record FeedRoutes(DirectoryClient directory, Topology topology) {
   private static final int MAX_CURSOR_LENGTH = 1 << 20;
   private static final int MAX_LIMIT = 10_000;
-
-  /** A copy's record, encoded and parsed, and its entry in the page. */
-  private static final int HEAP_BYTES_PER_ITEM = 1024;
-
-  private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(20);
 
   /** Each poll reads from every namespace. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
@@ -56,14 +49,7 @@ public record FeedRoutes(DirectoryClient directory, Topology topology) {
     return LongPoll.waitUntil(
         timeout,
         POLL_INTERVAL,
-        () -> {
-          try (MemoryReservation _ =
-              request
-                  .responseMemory()
-                  .reserve((long) limit * HEAP_BYTES_PER_ITEM, Deadline.after(MEMORY_TIMEOUT))) {
-            return reader.readPage(cursor, limit);
-          }
-        },
+        () -> reader.readPage(cursor, limit, request.responseMemory()),
         page -> !page.items().isEmpty() || page.hasMore() || page.resyncReason() != null);
   }
 }

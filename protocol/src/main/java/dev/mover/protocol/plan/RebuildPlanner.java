@@ -107,36 +107,37 @@ public final class RebuildPlanner {
    */
   public boolean resolveErasedRoute(List<NamespaceRecord> namespaces) {
     Route route = findRoute();
+    Optional<NamespaceRecord> lostNamespace =
+        namespaces.stream().filter(Namespaces::isBeingSettled).findFirst();
     if (!isUnavailable()
         || namespaces.stream()
             .noneMatch(
                 namespace ->
-                    namespace.getName().equals(route.getNamespace()) && wasEmptied(namespace))) {
+                    namespace.getName().equals(route.getNamespace())
+                        && wasEmptied(namespace, lostNamespace.isPresent()))) {
       return false;
     }
     CopyRecord.Builder tombstone =
         CopyRecord.newBuilder()
             .setId(Copies.createId(resourceId, route.getEpoch()))
             .setState(CopyState.DELETED);
-    namespaces.stream()
-        .filter(Namespaces::isBeingSettled)
-        .findFirst()
-        .ifPresentOrElse(
-            lost ->
-                tombstone
-                    .getSuccessorBuilder()
-                    .setNamespace(lost.getName())
-                    .setEpoch(route.getEpoch() + 1),
-            () -> tombstone.setPurged(true));
+    lostNamespace.ifPresentOrElse(
+        lost ->
+            tombstone
+                .getSuccessorBuilder()
+                .setNamespace(lost.getName())
+                .setEpoch(route.getEpoch() + 1),
+        () -> tombstone.setPurged(true));
     records.put(route, tombstone.build());
     return true;
   }
 
   /**
    * Under a reused name, the current incarnation may instead have lost the record with its
-   * majority. That counts only if the sweep would delete no copy of a purged resource.
+   * majority. That counts only if the sweep would delete no copy of a purged resource. With {@code
+   * hasLostNamespace} the resource stays live, and a RETIRED copy is the source of its recovery.
    */
-  private boolean wasEmptied(NamespaceRecord namespace) {
+  private boolean wasEmptied(NamespaceRecord namespace, boolean hasLostNamespace) {
     if (namespace.getState() == NamespaceRecord.State.REMOVED
         || namespace.getCondition() == NamespaceRecord.Condition.REMOVING) {
       return true;
@@ -145,7 +146,11 @@ public final class RebuildPlanner {
         && namespace.getFencedIncarnationIdsCount() > 0
         && existingRoutes.stream()
             .map(route -> getRecord(route).getState())
-            .allMatch(state -> state == CopyState.DIVERGED || state == CopyState.DELETED);
+            .allMatch(
+                state ->
+                    state == CopyState.DIVERGED
+                        || state == CopyState.DELETED
+                        || (hasLostNamespace && state == CopyState.RETIRED));
   }
 
   /** Call after the last step. Returns empty if the resource is purged and no copy remains. */

@@ -2,6 +2,7 @@ package dev.mover.protocol.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
@@ -45,6 +46,20 @@ final class ErasedRouteTest {
   }
 
   @Test
+  void resourceWhoseSuccessorNameWasReusedIsRoutedToALostNamespace() {
+    NamespaceRecord lost =
+        NamespaceRecord.newBuilder().setName("ns-3").setCondition(Condition.DECLARED_LOST).build();
+
+    ResourceRecord resource = restoreResource(CopyState.RETIRED, REUSED, lost);
+
+    assertThat(resource.getState()).isEqualTo(ResourceRecord.State.LIVE);
+    assertThat(resource.getRoute().getNamespace()).isEqualTo("ns-3");
+    assertThat(resource.getCopiesList())
+        .extracting(CopyLocation::getRole)
+        .containsExactly(CopyLocation.Role.OLD, CopyLocation.Role.CURRENT);
+  }
+
+  @Test
   void recordThatALiveNamespaceLacksExposesNoOldCopyToTheSweep() {
     assertThat(restoreResource(CopyState.RETIRED, REUSED).getState())
         .isEqualTo(ResourceRecord.State.LIVE);
@@ -58,6 +73,10 @@ final class ErasedRouteTest {
     RebuildPlanner planner = new RebuildPlanner(RESOURCE_ID);
     planner.addExistingCopy("ns-1", oldCopy.build());
     var _ = planner.resolveErasedRoute(List.of(namespaces));
+    if (planner.planNext(/* dryRun= */ true).orElse(null)
+        instanceof Step.ReadCopy(String namespace, CopyId id)) {
+      planner.acceptRecord(namespace, CopyRecord.newBuilder().setId(id).build());
+    }
     return planner.createCommand().orElseThrow().getResource();
   }
 }

@@ -31,7 +31,7 @@ record LossView(
 
   /**
    * @param copiedAtMillis if RECOVERED: every write that was acknowledged before this time is
-   *     present, and later ones may be lost
+   *     present, and later ones may be lost. It is null if no such time is recorded
    */
   record ResourceLoss(
       String name,
@@ -44,12 +44,17 @@ record LossView(
       return of(resource, outcome, null, detail);
     }
 
+    /**
+     * A directory rebuild sets the creation time of a resource and of its moves to its own time. So
+     * a {@code copiedAtMillis} that is not later comes from a restored move, and may follow the
+     * copy.
+     */
     static ResourceLoss ofRecovered(ResourceRecord resource, Route copy, long copiedAtMillis) {
-      return of(
-          resource,
-          Outcome.RECOVERED,
-          copiedAtMillis,
-          "from the copy with epoch %d in %s".formatted(copy.getEpoch(), copy.getNamespace()));
+      String detail =
+          "from the copy with epoch %d in %s".formatted(copy.getEpoch(), copy.getNamespace());
+      return copiedAtMillis > resource.getCreatedAtMillis()
+          ? of(resource, Outcome.RECOVERED, copiedAtMillis, detail)
+          : of(resource, Outcome.RECOVERED, detail + ", whose age is unknown");
     }
 
     ResourceLoss markClosed() {

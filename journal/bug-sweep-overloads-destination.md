@@ -6,7 +6,7 @@
 
 **Cause.** The sweep's check now walks each repository. Only the sequential scrub had done that, so nothing bounded concurrent walks.
 
-**Fix.** A walk reserves working memory by its object count, as a merge does. All walks have one owner in the budget, so they take turns.
+**Fix.** A walk reserves memory by its object count, as a merge does, so walks take turns. At first that [could deadlock](bug-connectivity-check-deadlocks-work-pool.md).
 
 **Test.** `FetchMemoryTest.connectivityCheckWaitsWhileOtherChecksHoldTheirShare`.
 It fails without the reservation.

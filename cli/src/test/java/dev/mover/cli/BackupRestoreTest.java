@@ -310,6 +310,24 @@ final class BackupRestoreTest extends ImportTestBase {
     assertThat(restoreBackup(backup.resolve(prefix))).containsExactly("other", "site");
   }
 
+  @Test
+  void duplicateExportDoesNotBlockTheNewOwnerOfItsName() throws Exception {
+    Path source = importRepository("web");
+    exportAll(prefix + "web");
+    runScript(directory, "cp -a backup/%sweb.git .".formatted(prefix));
+    renameRepository("web", "site");
+    pushCommit(source, "site");
+    exportAll(prefix + "site");
+    runScript(directory, "touch -d tomorrow web.git; mv web.git backup/" + prefix);
+    Path newOwner = createRepository("sources/new-web");
+    runner.runJson("repo import %s --name %sweb".formatted(newOwner, prefix));
+
+    exportAll(prefix + "web");
+
+    assertExportMatches("web", newOwner);
+    assertExportMatches("site", source);
+  }
+
   private Path importRepository(String name) throws Exception {
     Path source = createRepository("sources/" + name);
     runner.runJson("repo import %s --name %s%s".formatted(source, prefix, name));

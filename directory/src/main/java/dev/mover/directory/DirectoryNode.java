@@ -8,6 +8,7 @@ import dev.mover.replication.LogStatus;
 import dev.mover.replication.RaftOptions;
 import dev.mover.replication.ReplicatedLog;
 import dev.mover.replication.group.RaftLog;
+import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.server.RpcServer;
 import dev.mover.rpc.service.NodeMetrics;
@@ -48,7 +49,13 @@ public final class DirectoryNode implements Closeable {
             () -> sendHeartbeat(nodeId, log.getStatus(), client));
     this.spaceTask =
         PeriodicTask.start(
-            "directory-space", SPACE_INTERVAL, () -> handOverIfFull(nodeId, store, log));
+            "directory-space",
+            SPACE_INTERVAL,
+            () -> {
+              if (store.isAwaitingSpace()) {
+                handOverLeadership(nodeId, log);
+              }
+            });
   }
 
   /**
@@ -103,12 +110,19 @@ public final class DirectoryNode implements Closeable {
    * A leader that cannot apply its log serves nothing. Members do not report their space, so the
    * successor is random, and hands over in turn if it is full too.
    */
-  private static void handOverIfFull(
-      String nodeId, DirectoryStore store, ReplicatedLog<DirectoryResults> log) throws IOException {
+  static void handOverLeadership(String nodeId, ReplicatedLog<?> log) throws IOException {
     LogStatus status = log.getStatus();
     List<String> peerIds = status.voterIds().stream().filter(id -> !id.equals(nodeId)).toList();
-    if (status.leader() && !peerIds.isEmpty() && store.isAwaitingSpace()) {
+    if (peerIds.isEmpty()) {
+      return;
+    }
+    try {
+      // LogStatus.leader is false until a new leader has applied its log, so only Raft can tell.
       log.transferLeadership(peerIds.get(ThreadLocalRandom.current().nextInt(peerIds.size())));
+    } catch (RpcException e) {
+      if (e.getStatus() != RpcException.Status.NOT_LEADER) {
+        throw e;
+      }
     }
   }
 

@@ -57,7 +57,7 @@ class FetchMemoryTest {
 
   @Test
   void connectivityCheckWaitsWhileOtherChecksHoldTheirShare() throws Exception {
-    MemoryAccount walks = budget.getAccount(MemoryPool.WORK, "connectivity-check");
+    MemoryAccount walks = budget.getAccount(MemoryPool.CONNECTIVITY_CHECKS);
     FutureTask<Boolean> check =
         new FutureTask<>(
             () -> {

@@ -13,6 +13,7 @@ import dev.mover.replication.proto.MemberState;
 import dev.mover.replication.recovery.Prober;
 import dev.mover.replication.recovery.RecoveryBarrier;
 import dev.mover.replication.store.LogStore;
+import dev.mover.rpc.RpcException;
 import dev.mover.rpc.service.GroupMethods;
 import dev.mover.rpc.service.GroupStatuses;
 import dev.mover.runtime.config.Settings;
@@ -23,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -117,6 +119,37 @@ class RecoveryTest {
 
       follower.start(state -> state.damagedPeerId = leader.id);
 
+      group.waitForNames(expected);
+    }
+  }
+
+  /** A former voter may hold a history that the group has given up. */
+  @Test
+  void stateNeverComesFromAVoterThatHasNotConfirmedItsGroup() throws IOException {
+    try (TestGroup group = TestGroup.start(directory, 3, NO_RETENTION)) {
+      TestNode leader = group.waitForLeader();
+      TestNode follower = group.getOtherMembers(leader).getFirst();
+      TestNode other = group.getOtherMembers(leader).getLast();
+      follower.crash();
+      List<String> expected = group.proposeNames("a", 45);
+      group.waitUntil(
+          "the log is compacted", () -> leader.getLog().getStatus().firstRetainedIndex() > 45);
+      AtomicInteger refusalCount = new AtomicInteger();
+      other.setCallGuard(
+          method -> {
+            if (method.equals(GroupMethods.GET_STATUS)) {
+              refusalCount.incrementAndGet();
+              throw new RpcException(RpcException.Status.UNAVAILABLE, "no status");
+            }
+          });
+
+      follower.start(state -> state.damagedPeerId = leader.id);
+
+      group.waitUntil(
+          "the follower has asked twice or has caught up",
+          () -> refusalCount.get() >= 2 || follower.getLog().getStatus().appliedIndex() >= 45);
+      assertThat(follower.getLog().getStatus().appliedIndex()).isLessThan(45);
+      other.setCallGuard(_ -> {});
       group.waitForNames(expected);
     }
   }

@@ -77,6 +77,10 @@ final class TestNode {
   }
 
   /** Stops without a leadership transfer. */
+  void setCallGuard(RpcServer.CallGuard guard) {
+    instance.server().setCallGuard(guard);
+  }
+
   void crash() throws IOException {
     port = 0;
     instance.client().close();

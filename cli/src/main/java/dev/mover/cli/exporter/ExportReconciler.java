@@ -86,6 +86,8 @@ final class ExportReconciler {
             for (RepositoryIdentity obsolete : sameRepository) {
               results.add(reconcileObsoleteExport(obsolete, liveNames, archivesObsolete));
             }
+          } else if (sameRepository.contains(repositoriesById.get(export.id()))) {
+            archiveBlockingExports(sameRepository, requiredNames);
           }
           continue;
         }
@@ -123,6 +125,22 @@ final class ExportReconciler {
       }
     }
     return results;
+  }
+
+  /** Frees the names that this run needs. The export under the repository's own name stays. */
+  private void archiveBlockingExports(
+      Collection<RepositoryIdentity> duplicates, Set<String> requiredNames) {
+    for (RepositoryIdentity duplicate : duplicates) {
+      try {
+        if (requiredNames.contains(normalizeName(duplicate))) {
+          warnings.accept(
+              "an earlier export of %s is kept in %s"
+                  .formatted(duplicate.name(), output.archiveExport(duplicate).path()));
+        }
+      } catch (IOException e) {
+        results.add(ExportResult.createFailure(duplicate, output.getPath(duplicate), e));
+      }
+    }
   }
 
   Set<String> getRenamedIds() {

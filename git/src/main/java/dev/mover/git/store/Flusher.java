@@ -176,11 +176,11 @@ final class Flusher {
   }
 
   /**
-   * A sweep has many repositories walked at once, each by several threads. All walks have one
-   * owner, so that they take turns and leave the other shares of the pool to clients.
+   * A sweep has many repositories walked at once, each by several threads. Those threads wait for
+   * working memory, so the walks take turns in an earlier pool.
    */
   private MemoryReservation reserveForWalk() throws IOException {
-    MemoryAccount walks = account.budget().getAccount(MemoryPool.WORK, "connectivity-check");
+    MemoryAccount walks = account.budget().getAccount(MemoryPool.CONNECTIVITY_CHECKS);
     long objectCount =
         flushed.packs().stream().mapToLong(pack -> pack.record().getObjectCount()).sum();
     long sizeBytes = WALK_BASE_BYTES + objectCount * PackMerger.BYTES_PER_OBJECT;

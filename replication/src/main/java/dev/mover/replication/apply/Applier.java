@@ -3,6 +3,8 @@ package dev.mover.replication.apply;
 import com.google.common.base.Preconditions;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.replication.ReplicatedLog;
 import dev.mover.replication.ReplicatedStateMachine;
@@ -11,6 +13,8 @@ import dev.mover.replication.context.MemberContext;
 import dev.mover.replication.store.LogStore;
 import dev.mover.replication.store.StoredEntry;
 import dev.mover.rpc.RpcException;
+import dev.mover.rpc.service.GroupMethods;
+import dev.mover.rpc.service.GroupStatuses;
 import dev.mover.runtime.failure.Failpoints;
 import java.io.Closeable;
 import java.io.IOException;
@@ -33,6 +37,7 @@ public final class Applier<R> implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
   private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
   private static final long MAX_STEP_BYTES = 1 << 20;
 
   private record Transfer(List<NodeAddress> peers, long minimumIndex) {}
@@ -90,6 +95,7 @@ public final class Applier<R> implements Closeable {
 
   /**
    * Asks for one attempt to copy the state of one of {@code peers}: the next after each failure.
+   * The first is the leader.
    */
   public void requestTransfer(List<NodeAddress> peers, long minimumIndex) {
     requestedTransfer = new Transfer(peers, minimumIndex);
@@ -193,6 +199,26 @@ public final class Applier<R> implements Closeable {
             });
   }
 
+  /**
+   * The membership at the base of the log can name a node that a rebuild has given up, or an
+   * address that another group now uses. Its checkpoint holds another history.
+   */
+  private void checkCurrentVoter(NodeAddress peer) throws IOException {
+    GroupStatus status =
+        context
+            .client()
+            .call(
+                peer.getAddress(),
+                GroupMethods.GET_STATUS,
+                Empty.getDefaultInstance(),
+                STATUS_TIMEOUT);
+    if (!status.getGroupId().equals(context.getGroupId()) || !GroupStatuses.isReadyVoter(status)) {
+      throw new IOException(
+          "it is not a ready voter of group '%s', but %s in group '%s'"
+              .formatted(context.getGroupId(), status.getPhase(), status.getGroupId()));
+    }
+  }
+
   /** Runs only after redo, which repairs what a crash left of the committed entries. */
   private void runRequestedTransfer() {
     Transfer transfer = requestedTransfer;
@@ -210,6 +236,9 @@ public final class Applier<R> implements Closeable {
         appliedIndex,
         transfer.minimumIndex());
     try {
+      if (!peer.equals(transfer.peers().getFirst())) {
+        checkCurrentVoter(peer);
+      }
       reportUncommittedCommands();
       stateMachine.transferState(peer, transfer.minimumIndex());
       long index = checkpointer.refreshDurableIndex();

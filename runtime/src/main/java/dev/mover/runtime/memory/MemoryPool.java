@@ -24,6 +24,7 @@ public enum MemoryPool {
   RESPONSE_OBJECTS(0, 10, "objects that are decoded for fetch responses"),
   VOLUME_READS(1, 16, "volume data that is being read and sent to gateways"),
   PREPARED_WRITES(2, 16, "validated writes that wait for their commit"),
+  CONNECTIVITY_CHECKS(0, 10, "traversals of whole repositories by the sweep and the scrub"),
   /** Its holders wait for no client and no other node, so its queue always advances. */
   WORK(4, 54, "validation of pushes, enumeration of fetches, large ref updates and pack merges"),
   PROPOSALS(2, 12, "commands that wait for their commit"),

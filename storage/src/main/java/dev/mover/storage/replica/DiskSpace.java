@@ -26,6 +26,7 @@ public final class DiskSpace {
   private static final Logger LOG = LoggerFactory.getLogger(DiskSpace.class);
   private static final long MAX_CRITICAL_BYTES = 256L << 20;
   private static final long MAX_UNMEASURED_BYTES = 128 << 10;
+  private static final long MAX_SMALL_ENTRY_BYTES = 128 << 10;
   private static final long RESERVED_BYTES_PER_INODE = 16 << 10;
   private static final long INODES_PER_SMALL_REPLICA = 14;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
@@ -123,12 +124,15 @@ public final class DiskSpace {
 
   /**
    * Returns whether this member, as a follower, may append an entry with content. While a majority
-   * is full, the leader proposes no more of them, but those in its log block every later entry
-   * until a follower with critical space appends them.
+   * is full, the leader proposes only trims, but those and the entries in its log block every later
+   * entry until a follower with critical space appends them. A small one needs no more space than a
+   * deletion.
    */
   public boolean acceptsEntry(long sizeBytes) {
-    return !isCritical()
-        || (isMajorityFull && isWritable() && usableBytes - sizeBytes >= criticalBytes / 4);
+    boolean fits =
+        sizeBytes <= MAX_SMALL_ENTRY_BYTES
+            || (isWritable() && usableBytes - sizeBytes >= criticalBytes / 4);
+    return !isCritical() || (isMajorityFull && fits);
   }
 
   /**

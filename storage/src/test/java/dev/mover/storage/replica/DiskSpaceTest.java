@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.runtime.file.FileSystemUsage;
 import java.io.IOException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,5 +36,16 @@ final class DiskSpaceTest {
     assertThat(space.hasSpaceFor(1)).isEqualTo(acceptsContent);
     assertThat(space.isCritical()).isEqualTo(isCritical);
     assertThat(space.isWritable()).isEqualTo(isWritable);
+  }
+
+  @Test
+  void almostFullFollowerAppendsATrimOnlyIfTheOthersCannotCommitIt() throws IOException {
+    DiskSpace space = new DiskSpace(() -> new FileSystemUsage(1 << 20, 200 * GIB, 0, 0), GIB);
+    assertThat(space.acceptsEntry(200)).isFalse();
+
+    space.setMajorityFull(true);
+
+    assertThat(space.acceptsEntry(200)).isTrue();
+    assertThat(space.acceptsEntry(512 << 10)).isFalse();
   }
 }

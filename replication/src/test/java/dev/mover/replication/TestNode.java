@@ -76,11 +76,11 @@ final class TestNode {
         (_, cause) -> haltCauses.add(cause));
   }
 
-  /** Stops without a leadership transfer. */
   void setCallGuard(RpcServer.CallGuard guard) {
     instance.server().setCallGuard(guard);
   }
 
+  /** Stops without a leadership transfer. */
   void crash() throws IOException {
     port = 0;
     instance.client().close();

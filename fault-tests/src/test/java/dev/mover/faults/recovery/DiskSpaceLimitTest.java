@@ -119,9 +119,9 @@ final class DiskSpaceLimitTest extends RecoveryTestBase {
       getFileSystem(nodeId).exhaustSpace();
       cluster.getFailpoints(nodeId).clearAction("storage.beforePropose.WRITE");
       assertThat(Futures.getUnchecked(write)).isTrue();
-      awaitLogMessage(nodeId, "No space left");
 
       client.write(2 * MEBIBYTE, new byte[] {1});
+      awaitLogMessage(nodeId, "No space left");
     }
     volume.attachAgain(gateway);
 

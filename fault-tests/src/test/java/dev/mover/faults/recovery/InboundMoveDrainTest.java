@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.faults.recovery.TestResource.Kind;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 /** A drain waits for the moves that are bringing resources into its namespace. */
@@ -17,17 +15,10 @@ final class InboundMoveDrainTest extends RecoveryTestBase {
     String movePath = holdMove(createResource(Kind.REPOSITORY, source, 4096));
     runMover("drain start ns-2");
 
-    // A late heartbeat can add a blocker for a moment.
-    AtomicReference<JsonNode> latest = new AtomicReference<>();
-    waitUntil(
-        "the held move is the only blocker",
-        () -> {
-          latest.set(gateway.getJson("/drains/ns-2"));
-          return latest.get().findValuesAsText("kind").equals(List.of("MOVE_HELD"));
-        });
+    JsonNode status = gateway.getJson("/drains/ns-2");
 
-    JsonNode status = latest.get();
     assertThat(status.get("verdict").asText()).as("%s", status).isEqualTo("BLOCKED");
+    assertThat(status.findValuesAsText("kind")).containsExactly("MOVE_HELD");
     assertThat(status.get("nextCommand").asText())
         .isEqualTo("mover move release " + gateway.getJson(movePath).get("id").asText());
     gateway.postJson(movePath + "/release", Map.of());

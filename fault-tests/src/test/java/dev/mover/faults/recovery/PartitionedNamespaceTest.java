@@ -60,9 +60,6 @@ final class PartitionedNamespaceTest extends RecoveryTestBase {
     assertThat(response.join()).contains(gatewayId);
     repository.completeWrite();
     network.healAllLinks();
-    waitUntil(
-        "the gateway reaches the directory",
-        () -> gateway.sendRequest("GET", "/api/v1/moves", "").statusCode() == 200);
     awaitMove(startMove(repository, destination), "SWITCHED");
     repository.assertContent();
   }

@@ -9,6 +9,7 @@ import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.ProgressListener;
 import dev.mover.storage.spi.RetryableException;
 import java.io.IOException;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ public final class WorkingMemory implements AutoCloseable {
 
   private MemoryAccount account;
   private @Nullable MemoryReservation reservation;
+  private LongConsumer waitListener = _ -> {};
   private long requiredBytes;
 
   /** The part of the reservation for {@link #requiredBytes}, which may exceed it by a granule. */
@@ -61,6 +63,11 @@ public final class WorkingMemory implements AutoCloseable {
 
   public MemoryAccount getAccount() {
     return account;
+  }
+
+  /** {@code listener} receives the size of each reservation before this waits for it. */
+  public void setWaitListener(LongConsumer listener) {
+    waitListener = listener;
   }
 
   /**
@@ -132,6 +139,7 @@ public final class WorkingMemory implements AutoCloseable {
         Math.min(
             Math.min(sizeBytes / 4, MAX_PREPAID_BYTES),
             account.getMaxReservationBytes() - sizeBytes);
+    waitListener.accept(sizeBytes + cacheBytes);
     reservation = account.reserve(sizeBytes + cacheBytes, Deadline.NONE, listener::reportProgress);
     optionalBytes = cacheBytes;
     prepaidBytes = cacheBytes;

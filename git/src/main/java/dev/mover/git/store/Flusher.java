@@ -156,13 +156,17 @@ final class Flusher {
   /** Walks the current state, and records the proof if it had none. */
   void verifyConnectivity() throws IOException {
     long walkedVersion;
-    try (MemoryReservation _ = reserveForWalk();
+    try (MemoryReservation share = reserveForWalk();
         AppliedState.View view = applied.openView()) {
       RepositoryState state = view.state();
       walkedVersion = state.versionedDigest().version();
       List<Pack> allPacks = new ArrayList<>(Lists.transform(state.packs(), StoredPack::pack));
       allPacks.addAll(state.listMemoryPacks());
-      new ConnectivityCheck(allPacks, List.of())
+      new ConnectivityCheck(
+              allPacks,
+              List.of(),
+              account.budget(),
+              sizeBytes -> releaseIfBlocking(share, sizeBytes))
           .checkRoots(Iterables.transform(state.refState().refs(), Ref::getId));
     } catch (UncheckedIOException e) {
       throw e.getCause();
@@ -185,6 +189,14 @@ final class Flusher {
         flushed.packs().stream().mapToLong(pack -> pack.record().getObjectCount()).sum();
     long sizeBytes = WALK_BASE_BYTES + objectCount * PackMerger.BYTES_PER_OBJECT;
     return walks.reserve(Math.min(sizeBytes, walks.getMaxReservationBytes()), Deadline.NONE);
+  }
+
+  /** Releases a walk's {@code share} if {@code awaitedBytes} may not fit beside those of walks. */
+  private void releaseIfBlocking(MemoryReservation share, long awaitedBytes) {
+    long walkBytes = account.budget().getMaxBytes(MemoryPool.CONNECTIVITY_CHECKS);
+    if (awaitedBytes > account.getMaxReservationBytes() - walkBytes) {
+      share.close();
+    }
   }
 
   /** Moves the leaves of a large ref table to the current packed-refs file, if that is new. */

@@ -13,6 +13,8 @@ import dev.mover.git.pack.object.GitObject;
 import dev.mover.git.pack.object.ObjectParser;
 import dev.mover.git.pack.object.TreeDifference;
 import dev.mover.runtime.concurrent.ParallelTasks;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,6 +23,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.eclipse.jgit.errors.CorruptObjectException;
 import org.eclipse.jgit.lib.ObjectId;
 
@@ -38,9 +41,22 @@ public final class ConnectivityCheck {
 
   private final List<Pack> packs;
   private final Set<Pack> verifiedPacks;
+  private final MemoryBudget budget;
+  private final LongConsumer waitListener;
 
   /** The links of objects in {@code verifiedPacks}, a subset of {@code packs}, are not checked. */
   public ConnectivityCheck(List<Pack> packs, Collection<Pack> verifiedPacks) {
+    this(packs, verifiedPacks, MemoryBudget.PROCESS, _ -> {});
+  }
+
+  /** {@code waitListener} receives the working memory that any of the threads begins to await. */
+  public ConnectivityCheck(
+      List<Pack> packs,
+      Collection<Pack> verifiedPacks,
+      MemoryBudget budget,
+      LongConsumer waitListener) {
+    this.budget = budget;
+    this.waitListener = waitListener;
     this.packs = List.copyOf(packs);
     this.verifiedPacks = Set.copyOf(verifiedPacks);
   }
@@ -86,7 +102,10 @@ public final class ConnectivityCheck {
       List<Pack> searchOrder = new ArrayList<>(packs);
       // Most links stay within their pack.
       Collections.swap(searchOrder, 0, packs.indexOf(range.pack()));
-      try (ObjectReader reader = new ObjectReader(searchOrder, List.of())) {
+      try (ObjectReader reader =
+          new ObjectReader(
+              searchOrder, List.of(), budget.getAccount(MemoryPool.WORK, "background"))) {
+        reader.getMemory().setWaitListener(waitListener);
         checkLinks(range, reader);
       }
     }

@@ -1,7 +1,5 @@
 package dev.mover.coordinator;
 
-import com.google.common.base.Stopwatch;
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.MessageLite;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyIds;
@@ -22,13 +20,8 @@ import java.util.Map;
 
 /** A coordinator's calls to the leaders of namespaces. Thread-safe. */
 final class StorageClient {
-  /** Longer than an election, so that a failover is not reported as a failure. */
-  static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(5);
+  static final Duration FAILOVER_TIMEOUT = GroupClient.FAILOVER_TIMEOUT;
 
-  /** For calls whose duration grows with the data. Keepalives detect a dead peer much earlier. */
-  private static final Duration BULK_TIMEOUT = Duration.ofHours(6);
-
-  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
   private static final int PAGE_SIZE = 2_000;
 
   @FunctionalInterface
@@ -50,24 +43,7 @@ final class StorageClient {
   /** Waits for as long as the leader is working, but retries failures only during a failover. */
   <Q extends MessageLite, R extends MessageLite> R callBulkMethod(
       String namespace, RpcMethod<Q, R> method, Q request) throws RpcException {
-    GroupClient group = locator.getClient(namespace);
-    Stopwatch sinceFirstFailure = Stopwatch.createUnstarted();
-    while (true) {
-      String address = group.getLeaderAddress();
-      try {
-        return group.getRpcClient().call(address, method, request, BULK_TIMEOUT);
-      } catch (RpcException e) {
-        group.reportFailure(address, e);
-        if (!isOutage(e) || sinceFirstFailure.elapsed().compareTo(FAILOVER_TIMEOUT) > 0) {
-          throw e;
-        }
-      }
-      if (sinceFirstFailure.isRunning()) {
-        Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
-      } else {
-        sinceFirstFailure.start();
-      }
-    }
+    return locator.getClient(namespace).callBulkMethod(method, request);
   }
 
   List<CopyRecord> readCopies(String namespace, List<CopyId> ids) throws RpcException {
@@ -105,13 +81,5 @@ final class StorageClient {
           }
         });
     return sizesBytes;
-  }
-
-  /** Returns whether the failure concerns the whole namespace rather than one request. */
-  static boolean isOutage(RpcException failure) {
-    return switch (failure.getStatus()) {
-      case NOT_LEADER, UNAVAILABLE, OVERLOADED, UNREACHABLE, TIMEOUT, DISCONNECTED -> true;
-      case INVALID, CORRUPT, INTERNAL, LOST -> false;
-    };
   }
 }

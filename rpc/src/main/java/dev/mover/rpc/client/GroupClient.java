@@ -1,5 +1,7 @@
 package dev.mover.rpc.client;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.MessageLite;
 import dev.mover.rpc.RpcException;
@@ -18,6 +20,14 @@ import org.jspecify.annotations.Nullable;
  * Sends calls to the leader of a replicated group, and remembers which member that is. Thread-safe.
  */
 public final class GroupClient {
+  /** Longer than an election, so that a failover is not reported as a failure. */
+  public static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(5);
+
+  /** For calls whose duration grows with the data. Keepalives detect a dead peer much earlier. */
+  private static final Duration BULK_TIMEOUT = Duration.ofHours(12);
+
+  private static final Duration BULK_RETRY_DELAY = Duration.ofMillis(50);
+
   /** Covers the rest of the election that a silent leader causes. */
   private static final Duration EXCLUSION_DURATION = Duration.ofSeconds(1);
 
@@ -71,6 +81,36 @@ public final class GroupClient {
         }
       }
     }
+  }
+
+  /** Waits for as long as the leader is working, but retries failures only during a failover. */
+  public <Q extends MessageLite, R extends MessageLite> R callBulkMethod(
+      RpcMethod<Q, R> method, Q request) throws RpcException {
+    Stopwatch sinceFirstFailure = Stopwatch.createUnstarted();
+    while (true) {
+      String address = getLeaderAddress();
+      try {
+        return client.call(address, method, request, BULK_TIMEOUT);
+      } catch (RpcException e) {
+        reportFailure(address, e);
+        if (!isOutage(e) || sinceFirstFailure.elapsed().compareTo(FAILOVER_TIMEOUT) > 0) {
+          throw e;
+        }
+      }
+      if (sinceFirstFailure.isRunning()) {
+        Uninterruptibles.sleepUninterruptibly(BULK_RETRY_DELAY);
+      } else {
+        sinceFirstFailure.start();
+      }
+    }
+  }
+
+  /** Returns whether the failure concerns the whole group rather than one request. */
+  private static boolean isOutage(RpcException failure) {
+    return switch (failure.getStatus()) {
+      case NOT_LEADER, UNAVAILABLE, OVERLOADED, UNREACHABLE, TIMEOUT, DISCONNECTED -> true;
+      case INVALID, CORRUPT, INTERNAL, LOST -> false;
+    };
   }
 
   /** Returns whether a leader is presumed, so that {@link #getLeaderAddress} needs no lookup. */

@@ -52,11 +52,11 @@ record DivergedCopy(MoveRecord move, InspectResponse inspection, NamespaceLocato
 
   static InspectResponse inspectCopy(GroupClient namespace, CopyId id, InspectRequest.Depth depth)
       throws IOException {
-    // Fails quickly if the namespace has no leader, which the bulk timeout would not.
+    // Allows more time for an election than a bulk call does.
     namespace.call(
         StorageMethods.GET_COPIES, CopyIds.newBuilder().addIds(id).build(), Duration.ofSeconds(15));
     InspectRequest request = InspectRequest.newBuilder().setCopy(id).setDepth(depth).build();
-    return namespace.call(StorageMethods.INSPECT, request, BULK_TIMEOUT);
+    return namespace.callBulkMethod(StorageMethods.INSPECT, request);
   }
 
   CopyId getId() {
@@ -114,7 +114,7 @@ record DivergedCopy(MoveRecord move, InspectResponse inspection, NamespaceLocato
             .setCopy(getId())
             .setResolve(NamespaceCommand.Resolve.newBuilder().addAllExpectedReports(getReports()))
             .build();
-    CommandResult result = getSourceClient().call(StorageMethods.EXECUTE, command, BULK_TIMEOUT);
+    CommandResult result = getSourceClient().callBulkMethod(StorageMethods.EXECUTE, command);
     if (!result.getRejection().isEmpty() || !unlinkReplicas()) {
       throw HttpError.refused(
           "a replica changed or became unreachable during the operation, so it is kept; run 'move diff' again");
@@ -125,7 +125,7 @@ record DivergedCopy(MoveRecord move, InspectResponse inspection, NamespaceLocato
   private boolean unlinkReplicas() throws IOException {
     InspectRequest request = InspectRequest.newBuilder().setCopy(getId()).build();
     return ReclaimRules.isUnlinked(
-        getSourceClient().call(StorageMethods.INSPECT, request, BULK_TIMEOUT).getReportsList());
+        getSourceClient().callBulkMethod(StorageMethods.INSPECT, request).getReportsList());
   }
 
   private GroupClient getSourceClient() {

@@ -33,6 +33,7 @@ import dev.mover.rpc.client.GroupClient;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.runtime.BuildVersion;
 import dev.mover.runtime.RandomIds;
+import dev.mover.runtime.time.Deadline;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -74,6 +75,7 @@ public final class DirectoryClient {
   private final AtomicReference<String> directoryId;
   private final GroupClient group;
   private final Duration timeout;
+  private final Deadline deadline;
 
   public DirectoryClient(RpcClient client, List<String> addresses) {
     this.configuredAddresses = List.copyOf(addresses);
@@ -81,19 +83,30 @@ public final class DirectoryClient {
     this.directoryId = new AtomicReference<>("");
     this.group = new GroupClient(client, this::getAddresses);
     this.timeout = DEFAULT_TIMEOUT;
+    this.deadline = Deadline.NONE;
   }
 
-  private DirectoryClient(DirectoryClient original, Duration timeout) {
+  private DirectoryClient(DirectoryClient original, Duration timeout, Deadline deadline) {
     this.configuredAddresses = original.configuredAddresses;
     this.addresses = original.addresses;
     this.directoryId = original.directoryId;
     this.group = original.group;
     this.timeout = timeout;
+    this.deadline = deadline;
   }
 
   /** Returns a client with another timeout per call, which shares this one's leader tracking. */
   public DirectoryClient withTimeout(Duration timeout) {
-    return new DirectoryClient(this, timeout);
+    return new DirectoryClient(this, timeout, deadline);
+  }
+
+  /** Returns a client whose calls together wait until {@code deadline}. */
+  public DirectoryClient withDeadline(Deadline deadline) {
+    return new DirectoryClient(this, deadline.computeCallTimeout(REBUILD_TIMEOUT), deadline);
+  }
+
+  private Duration getCallTimeout() {
+    return deadline.computeCallTimeout(timeout);
   }
 
   /** Returns the client of the directory's replication group, for membership changes. */
@@ -113,13 +126,14 @@ public final class DirectoryClient {
     for (List<DirectoryCommand> partition : Lists.partition(commands, COMMANDS_PER_ENTRY)) {
       DirectoryBatch.Builder batch = DirectoryBatch.newBuilder();
       partition.forEach(command -> batch.addCommands(addRequestId(command)));
-      results.addAll(group.call(DirectoryMethods.EXECUTE, batch.build(), timeout).getResultsList());
+      results.addAll(
+          group.call(DirectoryMethods.EXECUTE, batch.build(), getCallTimeout()).getResultsList());
     }
     return results;
   }
 
   public DirectoryPage query(DirectoryQuery query) throws RpcException {
-    return group.call(DirectoryMethods.QUERY, query, timeout);
+    return group.call(DirectoryMethods.QUERY, query, getCallTimeout());
   }
 
   /** Reads every page of {@code query}. Each page is linearizable by itself. */
@@ -159,7 +173,8 @@ public final class DirectoryClient {
   /** The namespaces may be incomplete; see {@link #getCompleteClusterView}. */
   public ClusterView getClusterView() throws RpcException {
     return updateAddresses(
-        group.call(DirectoryMethods.GET_CLUSTER_VIEW, Empty.getDefaultInstance(), timeout));
+        group.call(
+            DirectoryMethods.GET_CLUSTER_VIEW, Empty.getDefaultInstance(), getCallTimeout()));
   }
 
   /**
@@ -187,7 +202,8 @@ public final class DirectoryClient {
   /** Returns the members of every group, unless they still have {@code knownFingerprint}. */
   Optional<ClusterView> findChangedMemberships(long knownFingerprint) throws RpcException {
     ClusterView view =
-        group.call(DirectoryMethods.GET_MEMBERSHIPS, Int64Value.of(knownFingerprint), timeout);
+        group.call(
+            DirectoryMethods.GET_MEMBERSHIPS, Int64Value.of(knownFingerprint), getCallTimeout());
     return view.getDirectoryMembersCount() == 0
         ? Optional.empty()
         : Optional.of(updateAddresses(view));
@@ -211,7 +227,7 @@ public final class DirectoryClient {
    */
   public long awaitWorkChange(long previousToken) throws RpcException {
     return group
-        .call(DirectoryMethods.WATCH_WORK, Int64Value.of(previousToken), timeout)
+        .call(DirectoryMethods.WATCH_WORK, Int64Value.of(previousToken), getCallTimeout())
         .getValue();
   }
 
@@ -284,7 +300,8 @@ public final class DirectoryClient {
   }
 
   public BackupReport describeBackups() throws RpcException {
-    return group.call(DirectoryMethods.DESCRIBE_BACKUPS, Empty.getDefaultInstance(), timeout);
+    return group.call(
+        DirectoryMethods.DESCRIBE_BACKUPS, Empty.getDefaultInstance(), getCallTimeout());
   }
 
   /** Makes one attempt on the current leader, which lasts as long as the rebuild. */
@@ -312,15 +329,15 @@ public final class DirectoryClient {
     return group.call(
         DirectoryMethods.LIST_CHANGED_ROUTES,
         ListChangedRoutesRequest.newBuilder().setAfter(position).setLimit(limit).build(),
-        timeout);
+        getCallTimeout());
   }
 
   RouteChanges watchRoutes(ChangePosition position) throws RpcException {
-    return group.call(DirectoryMethods.WATCH_ROUTES, position, timeout);
+    return group.call(DirectoryMethods.WATCH_ROUTES, position, getCallTimeout());
   }
 
   RouteChanges listRoutes(String cursor) throws RpcException {
-    return group.call(DirectoryMethods.LIST_ROUTES, StringValue.of(cursor), timeout);
+    return group.call(DirectoryMethods.LIST_ROUTES, StringValue.of(cursor), getCallTimeout());
   }
 
   private List<String> getAddresses() {

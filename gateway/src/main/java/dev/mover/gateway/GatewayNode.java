@@ -7,6 +7,7 @@ import dev.mover.directory.RevocationPoller;
 import dev.mover.directory.Topology;
 import dev.mover.gateway.api.ApiRoutes;
 import dev.mover.gateway.api.ApiService;
+import dev.mover.gateway.api.client.AuditRecorder;
 import dev.mover.gateway.api.resource.NbdEndpoint;
 import dev.mover.gateway.api.resource.RepositoryRenamer;
 import dev.mover.gateway.auth.Authenticator;
@@ -45,10 +46,14 @@ import java.util.List;
 import java.util.Objects;
 import javax.net.ssl.SSLContext;
 
-/** A gateway: git, NBD and the JSON API in front of the namespaces. It stores nothing durable. */
+/**
+ * A gateway: git, NBD and the JSON API in front of the namespaces. It stores only queued audit
+ * events.
+ */
 public final class GatewayNode implements Closeable {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration SUSPENSION_INTERVAL = Duration.ofMillis(500);
+  private static final Duration AUDIT_INTERVAL = Duration.ofMillis(250);
   private static final Duration RENAME_INTERVAL = Duration.ofSeconds(5);
 
   private final NodeConfig config;
@@ -128,11 +133,16 @@ public final class GatewayNode implements Closeable {
                 authenticator::authenticateExport,
                 MemoryBudget.PROCESS));
     metrics.registerNbdServer(nbdServer);
+    AuditRecorder audit =
+        AuditRecorder.open(directory, config.dataDirectory().resolve("audit"), clock);
+    components.register(
+        PeriodicTask.start("audit-forwarding", AUDIT_INTERVAL, audit::forwardEvents));
     ApiRoutes api =
         new ApiRoutes(
             client,
             directory,
             config.directoryAddresses(),
+            audit,
             cache,
             topology,
             router,

@@ -4,10 +4,13 @@ import static dev.mover.gateway.FakeCluster.NAME;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.AccessResponse;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.runtime.time.Conditions;
+import dev.mover.runtime.time.Deadline;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -18,6 +21,8 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -37,6 +42,31 @@ class NonblockingGitServiceTest extends GitServiceFixture {
         };
 
     assertThat(sendRequest(createRequest(NAME + ADVERTISEMENT)).body()).isEqualTo("complete");
+  }
+
+  @Test
+  void readThatOutlastsItsHoldIsNotHeldAgainAsAStream() throws Exception {
+    startListener(8 << 20, 8 << 20, Duration.ofSeconds(8), 100);
+    CountDownLatch hasFinished = new CountDownLatch(1);
+    Supplier<Deadline> outageEnd = Suppliers.memoize(() -> Deadline.after(Duration.ofSeconds(6)));
+    cluster.source.setReplies(
+        () -> {
+          Uninterruptibles.awaitUninterruptibly(hasFinished);
+          throw new IOException("scripted failure");
+        },
+        () ->
+            ScriptedNamespace.replyWith(
+                    outageEnd.get().isExpired()
+                        ? AccessResponse.Status.OK
+                        : AccessResponse.Status.RETRY,
+                    1)
+                .produceResponse());
+
+    try {
+      assertThat(sendRequest(createRequest(NAME + ADVERTISEMENT)).statusCode()).isEqualTo(503);
+    } finally {
+      hasFinished.countDown();
+    }
   }
 
   @Test

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.MoreCollectors;
+import dev.mover.directory.DirectoryClient;
 import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.api.request.ApiRoute;
 import dev.mover.gateway.api.request.Parameters;
@@ -26,6 +27,7 @@ import java.net.InetSocketAddress;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -74,6 +76,7 @@ class ReusedNameTest extends GitServiceFixture {
   private String attachVolume(String path) throws IOException {
     ApiRoute route =
         new ResourceWriteRoutes(
+                new DirectoryClient(cluster.getClient("ns-1").getRpcClient(), List.of()),
                 null,
                 new Authorizer(cluster),
                 cluster.createRouter(Duration.ofSeconds(60)),

@@ -3,6 +3,7 @@ package dev.mover.gateway.api;
 import dev.mover.directory.DirectoryCache;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
+import dev.mover.gateway.api.client.AuditRecorder;
 import dev.mover.gateway.api.client.Coordinators;
 import dev.mover.gateway.api.cluster.DirectoryRoutes;
 import dev.mover.gateway.api.cluster.NamespaceRoutes;
@@ -35,6 +36,7 @@ public record ApiRoutes(
     RpcClient client,
     DirectoryClient directory,
     List<String> directoryAddresses,
+    AuditRecorder audit,
     DirectoryCache cache,
     Topology topology,
     Router router,
@@ -47,19 +49,20 @@ public record ApiRoutes(
     Coordinators coordinators = new Coordinators(client, topology, directory);
     DrainInspector drains = new DrainInspector(directory, topology, coordinators);
     return Stream.of(
-            new CreateRoutes(new ResourceCreator(directory, topology)).getRoutes(),
+            new CreateRoutes(new ResourceCreator(directory, topology), router).getRoutes(),
             new ListingRoutes(directory, topology).getRoutes(),
-            new ResourceWriteRoutes(directory, authorizer, router, tokens, nbdEndpoint).getRoutes(),
+            new ResourceWriteRoutes(directory, audit, authorizer, router, tokens, nbdEndpoint)
+                .getRoutes(),
             new RepositoryRenamer(directory, router).getRoutes(),
             new FeedRoutes(directory, topology).getRoutes(),
             new MoveRoutes(directory, topology, coordinators).getRoutes(),
             new DrainRoutes(directory, cache, coordinators, drains).getRoutes(),
             new DivergenceRoutes(directory, topology, router).getRoutes(),
             new RebalanceRoutes(directory, topology, drains).getRoutes(),
-            new SweepRoutes(directory, coordinators).getRoutes(),
+            new SweepRoutes(directory, audit, coordinators).getRoutes(),
             new MonitoringRoutes(client, directory, topology, metrics).getRoutes(),
             new NamespaceRoutes(directory, topology, coordinators).getRoutes(),
-            new NodeRoutes(client, directory, topology, directoryAddresses).getRoutes(),
+            new NodeRoutes(client, directory, audit, topology, directoryAddresses).getRoutes(),
             new DirectoryRoutes(directory, cache).getRoutes(),
             new TokenRoutes(directory, cache, tokens, clock).getRoutes())
         .flatMap(List::stream)

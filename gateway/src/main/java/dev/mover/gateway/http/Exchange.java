@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
+import dev.mover.runtime.time.Deadline;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -40,6 +41,7 @@ public final class Exchange {
   private @Nullable String requestId;
   private @Nullable ByteString bufferedBody;
   private volatile @Nullable TokenCheck tokenCheck;
+  private volatile Deadline holdDeadline = Deadline.NONE;
 
   Exchange(Request request, Response response) {
     this.request = request;
@@ -52,6 +54,15 @@ public final class Exchange {
    */
   public void setTokenCheck(TokenCheck check) {
     tokenCheck = check;
+  }
+
+  /** Records that a hold has begun, which continues if another thread takes over the request. */
+  public void setHoldDeadline(Deadline deadline) {
+    holdDeadline = deadline;
+  }
+
+  public Deadline getHoldDeadline() {
+    return holdDeadline;
   }
 
   boolean isAuthenticated() {

@@ -17,6 +17,7 @@ import dev.mover.protocol.routing.ReplayProcedure;
 import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.failure.Failpoints;
+import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.WriteCredentials;
 import dev.mover.storage.spi.AccessException;
 import dev.mover.storage.spi.ResourceAccess;
@@ -52,7 +53,8 @@ public final class Router implements ResourceAccess {
   private final WriteCredentials credentials;
   private final Duration holdTimeout;
   private final WriteObserver writeObserver;
-  private final KnownVersions knownVersions = new KnownVersions();
+  private final Deadline deadline;
+  private final KnownVersions knownVersions;
   private final long requestIdPrefix;
   private final AtomicLong requestIdSuffix;
 
@@ -66,9 +68,36 @@ public final class Router implements ResourceAccess {
     this.credentials = credentials;
     this.holdTimeout = holdTimeout;
     this.writeObserver = writeObserver;
+    deadline = Deadline.NONE;
+    knownVersions = new KnownVersions();
     SecureRandom random = new SecureRandom();
     requestIdPrefix = random.nextLong();
     requestIdSuffix = new AtomicLong(random.nextLong());
+  }
+
+  private Router(Router original, Deadline deadline) {
+    context = original.context;
+    credentials = original.credentials;
+    holdTimeout = original.holdTimeout;
+    writeObserver = original.writeObserver;
+    knownVersions = original.knownVersions;
+    requestIdPrefix = original.requestIdPrefix;
+    requestIdSuffix = original.requestIdSuffix;
+    this.deadline = deadline;
+  }
+
+  /** Returns the end of the hold of a client request that begins now. */
+  public Deadline createHoldDeadline() {
+    return Deadline.after(holdTimeout);
+  }
+
+  /** Returns a router for the calls of one client request, which share {@code deadline}. */
+  public Router withDeadline(Deadline deadline) {
+    return new Router(this, deadline);
+  }
+
+  private HoldTimer createTimer(Duration transferAllowance) {
+    return new HoldTimer(deadline.computeCallTimeout(holdTimeout), transferAllowance);
   }
 
   @Override
@@ -132,7 +161,7 @@ public final class Router implements ResourceAccess {
       throws IOException {
     ByteString.Output body = ByteString.newOutput();
     smallRead.writeTo(body);
-    HoldTimer timer = new HoldTimer(holdTimeout, Duration.ZERO);
+    HoldTimer timer = createTimer(Duration.ZERO);
     try (Answer answer =
         createRead(RequestClass.READ, resource.getId(), timer)
             .sendUntilAnswered(createMultiplexedReadSender(resource, body.toByteString(), timer))) {
@@ -200,8 +229,7 @@ public final class Router implements ResourceAccess {
 
   private InputStream openStream(RequestClass requestClass, String resourceId, AttemptSender sender)
       throws IOException {
-    RoutedRequest routed =
-        createRead(requestClass, resourceId, new HoldTimer(holdTimeout, Duration.ZERO));
+    RoutedRequest routed = createRead(requestClass, resourceId, createTimer(Duration.ZERO));
     Answer answer = routed.sendUntilAnswered(sender);
     recordVersion(resourceId, answer.response());
     return new ResponseStream(Objects.requireNonNull(answer.call()), routed);
@@ -213,7 +241,7 @@ public final class Router implements ResourceAccess {
    */
   public CompletableFuture<Optional<ByteString>> readAsync(
       RequestClass requestClass, ResourceRoute resource, ByteString body) {
-    HoldTimer timer = new HoldTimer(holdTimeout, Duration.ZERO);
+    HoldTimer timer = createTimer(Duration.ZERO);
     AttemptSender sender = createMultiplexedReadSender(resource, body, timer);
     RoutedRequest routed = createRead(requestClass, resource.getId(), timer);
     return routed
@@ -293,7 +321,7 @@ public final class Router implements ResourceAccess {
         Duration transferAllowance) {
       this.resourceId = resourceId;
       this.request = request.setRequestId(generateRequestId());
-      timer = new HoldTimer(holdTimeout, transferAllowance);
+      timer = createTimer(transferAllowance);
       long knownVersion = knownVersions.getVersion(resourceId, startNanos);
       routed =
           new RoutedRequest(

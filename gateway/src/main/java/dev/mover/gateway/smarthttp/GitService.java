@@ -99,6 +99,7 @@ public final class GitService implements HttpService {
           switch (request.path().endpoint()) {
             case ADVERTISEMENT ->
                 readAsync(
+                    exchange,
                     request.service().equals(RECEIVE_PACK)
                         ? RequestClass.PUSH_ADVERTISEMENT
                         : RequestClass.READ,
@@ -203,6 +204,7 @@ public final class GitService implements HttpService {
             body ->
                 expectsSmallResponse(body.toString(ISO_8859_1))
                     ? readAsync(
+                        exchange,
                         RequestClass.READ,
                         repository,
                         GitRequests.encodeUploadPack(getProtocolVersion(exchange), body::writeTo))
@@ -215,7 +217,11 @@ public final class GitService implements HttpService {
   }
 
   private CompletableFuture<Optional<ByteString>> readAsync(
-      RequestClass requestClass, ResourceRoute repository, ResourceAccess.RequestBody request) {
+      Exchange exchange,
+      RequestClass requestClass,
+      ResourceRoute repository,
+      ResourceAccess.RequestBody request) {
+    exchange.setHoldDeadline(router.createHoldDeadline());
     try {
       ByteString.Output body = ByteString.newOutput(0);
       request.writeTo(body);
@@ -223,6 +229,13 @@ public final class GitService implements HttpService {
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  /** Has only the remainder of the hold that {@link #readAsync} has begun, if it has. */
+  private InputStream openFirstResponse(
+      Exchange exchange, ResourceRoute repository, ResourceAccess.RequestBody request)
+      throws IOException {
+    return router.withDeadline(exchange.getHoldDeadline()).readRepository(repository, request);
   }
 
   private static ResourceAccess.RequestBody prepareAdvertisement(
@@ -237,7 +250,7 @@ public final class GitService implements HttpService {
       throws IOException {
     ResourceAccess.RequestBody request = prepareAdvertisement(exchange, service);
     ResumableRead.Source source = () -> router.readRepository(repository, request);
-    try (InputStream response = source.openResponse()) {
+    try (InputStream response = openFirstResponse(exchange, repository, request)) {
       byte[] head = response.readNBytes(SMALL_ADVERTISEMENT_BYTES);
       if (head.length < SMALL_ADVERTISEMENT_BYTES) {
         exchange.finishResponse(head);
@@ -261,7 +274,7 @@ public final class GitService implements HttpService {
       ResourceAccess.RequestBody request =
           GitRequests.encodeUploadPack(getProtocolVersion(exchange), spool);
       ResumableRead.Source source = () -> router.readRepository(repository, request);
-      try (InputStream response = source.openResponse()) {
+      try (InputStream response = openFirstResponse(exchange, repository, request)) {
         if (spool.getSizeBytes() > MAX_RESUMABLE_REQUEST_BYTES) {
           spool.discardContent();
           response.transferTo(exchange.getResponseBody());

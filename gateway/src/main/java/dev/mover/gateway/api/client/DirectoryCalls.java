@@ -11,13 +11,9 @@ import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.ResourceRecord;
 import java.io.IOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Turns the directory's rejections into HTTP errors. */
 public final class DirectoryCalls {
-  private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryCalls.class);
-
   private DirectoryCalls() {}
 
   @CanIgnoreReturnValue
@@ -60,22 +56,7 @@ public final class DirectoryCalls {
     }
   }
 
-  /** Records an action that has taken effect, so a failure to record it is logged, not thrown. */
-  public static void recordCompletedAction(
-      DirectoryClient directory, ApiRequest request, String action, String subject, String detail) {
-    try {
-      recordEvent(directory, request, action, subject, detail);
-    } catch (IOException e) {
-      LOGGER.warn(
-          "The audit log lacks {} of {} by token {}: {}",
-          action,
-          subject,
-          request.claims().tokenId(),
-          e.getMessage());
-    }
-  }
-
-  /** Adds an action that is not itself a directory command to the audit log. */
+  /** Adds an event for an action that needs the directory anyway. See {@link AuditRecorder}. */
   public static void recordEvent(
       DirectoryClient directory, ApiRequest request, String action, String subject, String detail)
       throws IOException {

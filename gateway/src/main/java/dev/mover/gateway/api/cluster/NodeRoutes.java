@@ -5,6 +5,8 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
+import dev.mover.gateway.api.client.AuditRecorder;
+import dev.mover.gateway.api.client.AuditRecorder.Durability;
 import dev.mover.gateway.api.client.DirectoryCalls;
 import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.api.request.ApiRoute;
@@ -59,16 +61,19 @@ public final class NodeRoutes {
 
   private final RpcClient client;
   private final DirectoryClient directory;
+  private final AuditRecorder audit;
   private final Topology topology;
   private final List<String> directoryAddresses;
 
   public NodeRoutes(
       RpcClient client,
       DirectoryClient directory,
+      AuditRecorder audit,
       Topology topology,
       List<String> directoryAddresses) {
     this.client = client;
     this.directory = directory;
+    this.audit = audit;
     this.topology = topology;
     this.directoryAddresses = directoryAddresses;
   }
@@ -127,8 +132,12 @@ public final class NodeRoutes {
       return Map.of("id", nodeId);
     }
     RemoveMemberRequest removal = RemoveMemberRequest.newBuilder().setNodeId(nodeId).build();
-    findMember(nodeId).group().call(GroupMethods.REMOVE_MEMBER, removal, CALL_TIMEOUT);
-    DirectoryCalls.recordCompletedAction(directory, request, "node.remove", nodeId, "");
+    GroupClient group = findMember(nodeId).group();
+    audit.runRecorded(
+        request,
+        AuditRecorder.createEvent("node.remove", nodeId, ""),
+        Durability.BEST_EFFORT,
+        () -> group.call(GroupMethods.REMOVE_MEMBER, removal, CALL_TIMEOUT));
     awaitRegistration(nodeId, false);
     return Map.of("id", nodeId);
   }
@@ -173,12 +182,12 @@ public final class NodeRoutes {
   /** Returns once the new node votes and holds every copy. */
   private Map<String, String> addNode(ApiRequest request, GroupClient group) throws IOException {
     NodeAddress newNode = parseNewNode(request.parameters());
-    group.call(
-        GroupMethods.REPLACE_MEMBER,
-        ReplaceMemberRequest.newBuilder().setNewNode(newNode).build(),
-        CALL_TIMEOUT);
-    DirectoryCalls.recordCompletedAction(
-        directory, request, "node.add", newNode.getNodeId(), "at " + newNode.getAddress());
+    ReplaceMemberRequest change = ReplaceMemberRequest.newBuilder().setNewNode(newNode).build();
+    audit.runRecorded(
+        request,
+        AuditRecorder.createEvent("node.add", newNode.getNodeId(), "at " + newNode.getAddress()),
+        Durability.BEST_EFFORT,
+        () -> group.call(GroupMethods.REPLACE_MEMBER, change, CALL_TIMEOUT));
     awaitPromotion(
         group,
         newNode,
@@ -200,16 +209,14 @@ public final class NodeRoutes {
     String nodeId = request.pathVariable();
     NodeAddress newNode = parseNewNode(request.parameters());
     GroupClient group = findGroup(nodeId, newNode);
-    group.call(
-        GroupMethods.REPLACE_MEMBER,
-        ReplaceMemberRequest.newBuilder().setOldNodeId(nodeId).setNewNode(newNode).build(),
-        CALL_TIMEOUT);
-    DirectoryCalls.recordCompletedAction(
-        directory,
+    ReplaceMemberRequest change =
+        ReplaceMemberRequest.newBuilder().setOldNodeId(nodeId).setNewNode(newNode).build();
+    audit.runRecorded(
         request,
-        "node.replace",
-        nodeId,
-        "with " + newNode.getNodeId() + " at " + newNode.getAddress());
+        AuditRecorder.createEvent(
+            "node.replace", nodeId, "with " + newNode.getNodeId() + " at " + newNode.getAddress()),
+        Durability.BEST_EFFORT,
+        () -> group.call(GroupMethods.REPLACE_MEMBER, change, CALL_TIMEOUT));
     awaitPromotion(
         group,
         newNode,
@@ -296,8 +303,13 @@ public final class NodeRoutes {
           "field 'acceptDataLoss' must be true: if the node's disk was rolled back, acknowledged writes can be lost");
     }
     String address = findMember(nodeId).node().getAddress();
-    client.call(address, GroupMethods.FORCE_RECOVERY, Empty.getDefaultInstance(), CALL_TIMEOUT);
-    DirectoryCalls.recordCompletedAction(directory, request, "node.force-recover", nodeId, "");
+    audit.runRecorded(
+        request,
+        AuditRecorder.createEvent("node.force-recover", nodeId, ""),
+        Durability.BEST_EFFORT,
+        () ->
+            client.call(
+                address, GroupMethods.FORCE_RECOVERY, Empty.getDefaultInstance(), CALL_TIMEOUT));
     return Map.of("id", nodeId);
   }
 

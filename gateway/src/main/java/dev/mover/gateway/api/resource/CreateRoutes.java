@@ -7,6 +7,7 @@ import dev.mover.gateway.api.request.ApiRoute;
 import dev.mover.gateway.api.request.Page;
 import dev.mover.gateway.api.request.Parameters;
 import dev.mover.gateway.http.HttpError;
+import dev.mover.gateway.routing.Router;
 import dev.mover.protocol.Digest;
 import dev.mover.protocol.DirectoryCommand.ReserveName;
 import dev.mover.protocol.ResourceKind;
@@ -35,9 +36,11 @@ public final class CreateRoutes {
       HttpError.@Nullable Code errorCode) {}
 
   private final ResourceCreator creator;
+  private final Router router;
 
-  public CreateRoutes(ResourceCreator creator) {
+  public CreateRoutes(ResourceCreator creator, Router router) {
     this.creator = creator;
+    this.router = router;
   }
 
   public List<ApiRoute> getRoutes() {
@@ -59,7 +62,11 @@ public final class CreateRoutes {
   private ResourceView createResource(ApiRequest request, ResourceKind kind) throws IOException {
     ReserveName reservation = parseReservation(request.parameters(), kind);
     return ResourceView.from(
-        creator.createResources(request, List.of(reservation)).getFirst().getResourceOrThrow());
+        creator
+            .withDeadline(router.createHoldDeadline())
+            .createResources(request, List.of(reservation))
+            .getFirst()
+            .getResourceOrThrow());
   }
 
   private Page<BulkItemView> createInBulk(ApiRequest request) throws IOException {

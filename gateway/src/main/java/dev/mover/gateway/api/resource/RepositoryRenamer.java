@@ -16,6 +16,7 @@ import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.directory.ResourceNames;
 import dev.mover.rpc.RpcException;
+import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.AccessException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -29,7 +30,11 @@ import java.util.TreeMap;
 public record RepositoryRenamer(DirectoryClient directory, Router router) {
   public List<ApiRoute> getRoutes() {
     return List.of(
-        ApiRoute.forPost("/repositories/rename", this::renameRepository, "name", "newName"));
+        ApiRoute.forPost(
+            "/repositories/rename",
+            request -> beginHold().renameRepository(request),
+            "name",
+            "newName"));
   }
 
   /** Finishes the renames that a crash or an unavailable namespace has interrupted. */
@@ -55,6 +60,12 @@ public record RepositoryRenamer(DirectoryClient directory, Router router) {
     if (!failuresByNamespace.isEmpty()) {
       throw new IOException("renames wait for " + failuresByNamespace);
     }
+  }
+
+  /** Returns the renamer for one request, whose calls share one hold timeout. */
+  private RepositoryRenamer beginHold() {
+    Deadline deadline = router.createHoldDeadline();
+    return new RepositoryRenamer(directory.withDeadline(deadline), router.withDeadline(deadline));
   }
 
   private ResourceView renameRepository(ApiRequest request) throws IOException {

@@ -17,6 +17,7 @@ import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.failure.Failpoints;
+import dev.mover.runtime.time.Deadline;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -66,10 +67,22 @@ public final class ResourceCreator {
 
   private final DirectoryClient directory;
   private final NamespaceLocator namespaces;
+  private final Deadline deadline;
 
   public ResourceCreator(DirectoryClient directory, NamespaceLocator namespaces) {
+    this(directory, namespaces, Deadline.NONE);
+  }
+
+  private ResourceCreator(
+      DirectoryClient directory, NamespaceLocator namespaces, Deadline deadline) {
     this.directory = directory;
     this.namespaces = namespaces;
+    this.deadline = deadline;
+  }
+
+  /** Returns a creator whose steps together wait until {@code deadline}. */
+  ResourceCreator withDeadline(Deadline deadline) {
+    return new ResourceCreator(directory.withDeadline(deadline), namespaces, deadline);
   }
 
   public List<Creation> createResources(ApiRequest request, List<ReserveName> reservations)
@@ -135,7 +148,9 @@ public final class ResourceCreator {
             .build();
     try {
       CommandResult result =
-          namespaces.getClient(namespace).call(StorageMethods.EXECUTE, command, CREATE_TIMEOUT);
+          namespaces
+              .getClient(namespace)
+              .call(StorageMethods.EXECUTE, command, deadline.computeCallTimeout(CREATE_TIMEOUT));
       return Copies.isCurrent(result.getRecord()) || result.getRecord().hasSuccessor()
           ? null
           : HttpError.unavailable("the reservation of the name expired, please retry");

@@ -1,6 +1,8 @@
 package dev.mover.gateway.api.resource;
 
 import dev.mover.directory.DirectoryClient;
+import dev.mover.gateway.api.client.AuditRecorder;
+import dev.mover.gateway.api.client.AuditRecorder.Durability;
 import dev.mover.gateway.api.client.DirectoryCalls;
 import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.api.request.ApiRoute;
@@ -21,6 +23,7 @@ import dev.mover.protocol.WriterFence;
 import dev.mover.protocol.namespace.Admission;
 import dev.mover.protocol.routing.FailureReason;
 import dev.mover.rpc.RpcException;
+import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.AccessException;
 import dev.mover.volume.BlockRead;
 import java.io.IOException;
@@ -32,10 +35,12 @@ public final class ResourceWriteRoutes {
 
   @FunctionalInterface
   private interface ResourceOperation {
-    Object runOperation(ApiRequest request, ResourceRoute resource) throws IOException;
+    Object runOperation(ResourceWriteRoutes routes, ApiRequest request, ResourceRoute resource)
+        throws IOException;
   }
 
   private final DirectoryClient directory;
+  private final AuditRecorder audit;
   private final Authorizer authorizer;
   private final Router router;
   private final Tokens tokens;
@@ -43,11 +48,13 @@ public final class ResourceWriteRoutes {
 
   public ResourceWriteRoutes(
       DirectoryClient directory,
+      AuditRecorder audit,
       Authorizer authorizer,
       Router router,
       Tokens tokens,
       NbdEndpoint nbdEndpoint) {
     this.directory = directory;
+    this.audit = audit;
     this.authorizer = authorizer;
     this.router = router;
     this.tokens = tokens;
@@ -58,7 +65,7 @@ public final class ResourceWriteRoutes {
     return List.of(
         ApiRoute.forPost(
                 "/repositories/set-head",
-                createHandler(ResourceKind.REPOSITORY, this::setHead),
+                createHandler(ResourceKind.REPOSITORY, ResourceWriteRoutes::setHead),
                 "name",
                 "branch",
                 "force")
@@ -66,15 +73,18 @@ public final class ResourceWriteRoutes {
         createCloseRoute("/repositories/delete", ResourceKind.REPOSITORY, /* closed= */ true),
         createCloseRoute("/repositories/restore", ResourceKind.REPOSITORY, /* closed= */ false),
         ApiRoute.forPost(
-                "/volumes/attach", createHandler(ResourceKind.VOLUME, this::attachVolume), "name")
+                "/volumes/attach",
+                createHandler(ResourceKind.VOLUME, ResourceWriteRoutes::attachVolume),
+                "name")
             .withResourceScope(Scope.WRITE),
         ApiRoute.forPost(
                 "/volumes/attach-for-import",
-                createHandler(ResourceKind.VOLUME, this::attachForImport),
+                createHandler(ResourceKind.VOLUME, ResourceWriteRoutes::attachForImport),
                 "name",
                 "force")
             .withResourceScope(Scope.WRITE),
-        ApiRoute.forPost("/volumes/attach-read-only", this::attachReadOnly, "name")
+        ApiRoute.forPost(
+                "/volumes/attach-read-only", request -> beginHold().attachReadOnly(request), "name")
             .withResourceScope(Scope.READ),
         createCloseRoute("/volumes/close", ResourceKind.VOLUME, /* closed= */ true),
         createCloseRoute("/volumes/reopen", ResourceKind.VOLUME, /* closed= */ false));
@@ -83,7 +93,8 @@ public final class ResourceWriteRoutes {
   private ApiRoute createCloseRoute(String path, ResourceKind kind, boolean closed) {
     return ApiRoute.forPost(
             path,
-            createHandler(kind, (request, resource) -> setClosed(request, resource, closed)),
+            createHandler(
+                kind, (routes, request, resource) -> routes.setClosed(request, resource, closed)),
             "name")
         .withResourceScope(Scope.ADMIN);
   }
@@ -91,17 +102,30 @@ public final class ResourceWriteRoutes {
   /** Storage refuses a former owner of the name, which the gateway's cache may still hold. */
   private ApiRoute.Handler createHandler(ResourceKind kind, ResourceOperation operation) {
     return request -> {
+      ResourceWriteRoutes routes = beginHold();
       ResourceRoute cached = resolveName(request, kind);
       try {
-        return operation.runOperation(request, cached);
+        return operation.runOperation(routes, request, cached);
       } catch (AccessException e) {
         if (!Authorizer.mayHaveStaleName(request.claims(), e)
             || !authorizer.isNameReassigned(cached)) {
           throw e;
         }
-        return operation.runOperation(request, resolveName(request, kind));
+        return operation.runOperation(routes, request, resolveName(request, kind));
       }
     };
+  }
+
+  /** Returns the routes for one request, whose calls share one hold timeout. */
+  private ResourceWriteRoutes beginHold() {
+    Deadline deadline = router.createHoldDeadline();
+    return new ResourceWriteRoutes(
+        directory.withDeadline(deadline),
+        audit,
+        authorizer,
+        router.withDeadline(deadline),
+        tokens,
+        nbdEndpoint);
   }
 
   private ResourceView setHead(ApiRequest request, ResourceRoute repository) throws IOException {
@@ -113,21 +137,27 @@ public final class ResourceWriteRoutes {
           FailureReason.NOT_FOUND,
           "another repository has taken the name " + repository.getName() + "; repeat the request");
     }
-    router.write(
-        repository.getId(),
-        WriterFence.getDefaultInstance(),
-        GitRequests.encodeSetHead(branch, force));
-    DirectoryCalls.recordCompletedAction(
-        directory, request, "repository.set-head", repository.getName(), branch);
+    audit.runRecorded(
+        request,
+        AuditRecorder.createEvent("repository.set-head", repository.getName(), branch),
+        Durability.REQUIRED,
+        () ->
+            router.write(
+                repository.getId(),
+                WriterFence.getDefaultInstance(),
+                GitRequests.encodeSetHead(branch, force)));
     return ResourceView.from(resource);
   }
 
   private ResourceView setClosed(ApiRequest request, ResourceRoute resource, boolean closed)
       throws IOException {
     ResourceKind kind = resource.getSpec().getKind();
-    CopyRecord copy = router.setClosed(resource, closed);
-    DirectoryCalls.recordCompletedAction(
-        directory, request, formatCloseAction(kind, closed), resource.getName(), "");
+    CopyRecord copy =
+        audit.runRecorded(
+            request,
+            AuditRecorder.createEvent(formatCloseAction(kind, closed), resource.getName(), ""),
+            Durability.REQUIRED,
+            () -> router.setClosed(resource, closed));
     DirectoryCommand.SetClosed.Builder hint =
         DirectoryCommand.SetClosed.newBuilder()
             .setResourceId(resource.getId())

@@ -1,6 +1,8 @@
 package dev.mover.gateway.api.sweep;
 
 import dev.mover.directory.DirectoryClient;
+import dev.mover.gateway.api.client.AuditRecorder;
+import dev.mover.gateway.api.client.AuditRecorder.Durability;
 import dev.mover.gateway.api.client.Coordinators;
 import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.api.request.ApiRoute;
@@ -40,24 +42,33 @@ public final class SweepRoutes {
   }
 
   private final DirectoryClient directory;
+  private final AuditRecorder audit;
   private final Coordinators coordinators;
 
-  public SweepRoutes(DirectoryClient directory, Coordinators coordinators) {
+  public SweepRoutes(DirectoryClient directory, AuditRecorder audit, Coordinators coordinators) {
+    this.audit = audit;
     this.directory = directory;
     this.coordinators = coordinators;
   }
 
   public List<ApiRoute> getRoutes() {
     return List.of(
-        ApiRoute.forPost(
-            "/sweeps",
-            request -> runSweep(request.parameters().getBooleanOrDefault("dryRun", false)),
-            "dryRun"),
+        ApiRoute.forPost("/sweeps", this::requestSweep, "dryRun"),
         ApiRoute.forGet("/sweeps", this::listSweeps, "limit", "cursor"),
         ApiRoute.forGet(
             "/audit",
             _ -> AuditView.from(runSweep(/* dryRun= */ true), directory.getClusterView())),
         ApiRoute.forGet("/events", this::listEvents, "limit", "cursor"));
+  }
+
+  private SweepView requestSweep(ApiRequest request) throws IOException {
+    return request.parameters().getBooleanOrDefault("dryRun", false)
+        ? runSweep(/* dryRun= */ true)
+        : audit.runRecorded(
+            request,
+            AuditRecorder.createEvent("sweep.run", "", ""),
+            Durability.REQUIRED,
+            () -> runSweep(/* dryRun= */ false));
   }
 
   private SweepView runSweep(boolean dryRun) throws IOException {

@@ -1,0 +1,53 @@
+package dev.mover.faults.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Stopwatch;
+import dev.mover.faults.injection.FaultCluster;
+import dev.mover.faults.recovery.TestResource.Kind;
+import dev.mover.runtime.config.NodeRole;
+import dev.mover.runtime.config.Settings;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Actions that take effect while the directory does not answer. */
+final class AuditOutageTest extends RecoveryTestBase {
+  /** The timeout of one directory call that does not share the request's hold. */
+  private static final Duration UNSHARED_CALL_TIMEOUT = Duration.ofSeconds(20);
+
+  @Override
+  Settings createSettings() {
+    return super.createSettings().with("gateway.holdTimeout", "8s");
+  }
+
+  @Test
+  void deleteIsHeldOnceAndItsEventSurvivesAGatewayCrash() throws IOException {
+    String name = createResource(Kind.REPOSITORY, source, 100).getName();
+    TestGroup directory = new TestGroup(cluster, FaultCluster.DIRECTORY_GROUP);
+    directory.forEachMember(cluster::killNode);
+
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    HttpResponse<String> response =
+        gateway.tryPostJson("/repositories/delete", Map.of("name", name));
+    Duration holdDuration = stopwatch.elapsed();
+    cluster.killNode(cluster.getNodeIds(NodeRole.GATEWAY).getFirst());
+    directory.startMembers();
+    cluster.getCluster().start();
+
+    assertThat(response.body()).contains("has taken effect");
+    assertThat(holdDuration).isLessThan(UNSHARED_CALL_TIMEOUT);
+    waitUntil("the deletion is in the audit log", () -> !listActions(name).isEmpty());
+    assertThat(listActions(name)).containsExactly("repository.delete");
+  }
+
+  private List<String> listActions(String subject) {
+    return gateway.getJson("/events").findParents("subject").stream()
+        .filter(event -> event.get("subject").asText().equals(subject))
+        .map(event -> event.get("action").asText())
+        .toList();
+  }
+}

@@ -1291,11 +1291,12 @@ components:
         detail: {type: string}
     FeedPage:
       type: object
-      required: [items, cursor, hasMore, resyncReason, unavailableNamespaces]
+      required: [items, cursor, hasMore, nextPageCursor, resyncReason, unavailableNamespaces]
       properties:
         items: {type: array, items: {$ref: '#/components/schemas/Change'}}
         cursor: {type: string}
         hasMore: {type: boolean}
+        nextPageCursor: {oneOf: [{type: string}, {type: 'null'}]}
         resyncReason: {oneOf: [{type: string}, {type: 'null'}]}
         unavailableNamespaces: {type: array, items: {$ref: '#/components/schemas/UnavailableNamespace'}}
     Change:

@@ -4,18 +4,23 @@ export const TOKEN_KEY = "mover.token";
 
 export class AuthenticationError extends Error {}
 
+export class NotFoundError extends Error {}
+
+const ERRORS_BY_STATUS = { 401: AuthenticationError, 403: AuthenticationError, 404: NotFoundError };
+
 export async function fetchResponse(path, options) {
-  const headers = {
-    Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`,
-    "Content-Type": "application/json",
-  };
+  const token = sessionStorage.getItem(TOKEN_KEY);
+  // `fetch` would throw the same TypeError as for a network failure.
+  const invalidCharacter = token?.match(/[^ -~]/u)?.[0];
+  if (invalidCharacter) {
+    throw new AuthenticationError(`it contains the character ${invalidCharacter}`);
+  }
+  const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
   const response = await fetch(`/api/v1${path}`, { headers, ...options });
   if (!response.ok) {
     const body = await response.json().catch(() => null);
     const message = body?.error?.message ?? `HTTP status ${response.status}`;
-    throw [401, 403].includes(response.status)
-      ? new AuthenticationError(message)
-      : new Error(message);
+    throw new (ERRORS_BY_STATUS[response.status] ?? Error)(message);
   }
   return response;
 }

@@ -3,7 +3,7 @@
 import { createBar } from "./charts.js";
 import { createButton, createElement, createNote, createTable } from "./dom.js";
 import { formatBandwidth, formatCount, formatDuration, formatSize } from "./format.js";
-import { computeThroughput } from "./series.js";
+import { computeCopiedBytes, computeThroughput } from "./series.js";
 import { formatOptional, renderState } from "./views.js";
 
 /** The number of failures that the API includes in a drain. */
@@ -61,7 +61,7 @@ function renderProgress(drain, samples) {
     ],
     Active: () => `${drain.activeCount} of ${drain.concurrency}`,
     Failed: () => formatCount(failedCount),
-    Copied: () => formatSize(drain.movedBytes + drain.activeBytes),
+    Copied: () => formatSize(computeCopiedBytes(samples, drain)),
     Throughput: () => formatOptional(throughput, formatBandwidth),
     Limit: () => formatOptional(drain.maxBytesPerSecond || null, formatBandwidth),
     ETA: () => formatOptional(drain.estimatedRemainingMillis, formatDuration),

@@ -1,13 +1,15 @@
 // The session, the operator's actions, and the warning about stale data.
 
 import { AuthenticationError, TOKEN_KEY, fetchJson, postJson } from "./api.js";
-import { createNote, deferUpdatesDuringClicks, setContent } from "./dom.js";
+import { createBadge, createNote, deferUpdatesDuringClicks, setContent } from "./dom.js";
 import { formatDuration, formatTime } from "./format.js";
 import { pollers, resetState, state } from "./panels.js";
 import { renderDiff } from "./views.js";
 
 const AGE_INTERVAL_MILLIS = 250;
 const COMMAND_TIMEOUT_MILLIS = 30_000;
+/** Longer than an election, and than the gateway's probes of the other nodes. */
+const DIRECTORY_TIMEOUT_MILLIS = 8000;
 
 /** The latest on-demand request of each panel. */
 const controllersByPanelId = new Map();
@@ -35,17 +37,30 @@ function showDataAge() {
   }
   const ageMillis = Math.max(...allPollers.map((poller) => poller.getAgeMillis()));
   const stalePollers = allPollers.filter((poller) => poller.isStale());
+  if (isDirectorySilent()) {
+    setContent("health", createBadge("The directory does not answer", "failed"));
+  }
   setContent("stale", stalePollers.length ? describeStaleData(stalePollers, ageMillis) : []);
   if (!document.querySelector("main").hidden) {
     setContent("updated", `Updated ${formatTime(Date.now() - ageMillis)} UTC`);
   }
 }
 
+function isDirectorySilent() {
+  return (
+    pollers.health.getAgeMillis() > DIRECTORY_TIMEOUT_MILLIS &&
+    pollers.gateway.wasFreshFor(DIRECTORY_TIMEOUT_MILLIS)
+  );
+}
+
 function describeStaleData(stalePollers, ageMillis) {
   const age = formatDuration(Math.max(1, Math.floor(ageMillis / 1000)) * 1000);
   const labels = stalePollers.map((poller) => poller.label).join(", ");
   const cause = stalePollers.find((poller) => poller.error)?.error.message;
-  return `No update for ${age} (${labels}); retrying. ${cause ?? "The gateway has not answered."}`;
+  const diagnosis = isDirectorySilent()
+    ? "The gateway answers, but the directory does not. Do not restart gateways."
+    : pollers.gateway.isStale() && !cause && "The gateway has not answered.";
+  return [`No update for ${age} (${labels}); retrying.`, diagnosis, cause].filter(Boolean).join(" ");
 }
 
 /** Displays the content that `loadContent(signal)` promises, unless a later request replaces it. */
@@ -106,9 +121,11 @@ const ACTIONS = {
   resource: ({ kind, name }) => selectDetails("resource", { resource: name && { kind, name } }),
   // A diff reads every file of the old copy, and an audit every record, so neither is polled.
   diff: ({ moveId }) =>
-    loadPanel("diff", (signal) =>
-      fetchJson(`/moves/${encodeURIComponent(moveId)}/diff`, {}, signal).then(renderDiff),
-    ),
+    loadPanel("diff", async (signal) => {
+      const diff = await fetchJson(`/moves/${encodeURIComponent(moveId)}/diff`, {}, signal);
+      state.diffMoveId = moveId;
+      return renderDiff(diff);
+    }),
   audit: () =>
     loadPanel("audit-progress", async (signal) => {
       state.audit = await fetchJson("/audit", {}, signal);

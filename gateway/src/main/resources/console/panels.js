@@ -1,7 +1,7 @@
 // What each panel requests, and which views display it.
 
-import { fetchAllItems, fetchJson, fetchResponse } from "./api.js";
-import { setContent } from "./dom.js";
+import { NotFoundError, fetchAllItems, fetchJson, fetchResponse } from "./api.js";
+import { createNote, setContent } from "./dom.js";
 import { renderDrains } from "./drain-views.js";
 import { renderResource, renderSearchResults } from "./resource-views.js";
 import { parsePushBuckets } from "./series.js";
@@ -23,6 +23,7 @@ export function resetState() {
     drainSamples: [],
     pushSamples: [],
     moveId: null,
+    diffMoveId: null,
     resource: null,
     history: null,
     audit: null,
@@ -75,6 +76,10 @@ function showMoves([latest, filtered, diverged]) {
     filtered ? views.renderMovePage(filtered) : views.renderLatestMoves(latest.items, MOVE_LIMIT),
   );
   setContent("diverged", views.renderDivergedMoves(diverged));
+  if (state.diffMoveId && !diverged.items.some((move) => move.id === state.diffMoveId)) {
+    state.diffMoveId = null;
+    setContent("diff", []);
+  }
 }
 
 function showSweeps(page) {
@@ -110,10 +115,29 @@ async function fetchResource(signal) {
 
 /** Returns the poller of one panel, which is empty while `fetchData` gives null. */
 function createPanelPoller(id, fetchData, renderData) {
-  return new Poller(id, [id], fetchData, (data) => setContent(id, data ? renderData(data) : []));
+  const fetchContent = async (signal) => {
+    try {
+      const data = await fetchData(signal);
+      return data ? renderData(data) : [];
+    } catch (error) {
+      // The selection was renamed or purged, which is no outage.
+      if (error instanceof NotFoundError) {
+        return createNote(error.message);
+      }
+      throw error;
+    }
+  };
+  return new Poller(id, [id], fetchContent, (content) => setContent(id, content));
 }
 
 export const pollers = {
+  // The only request that needs no other node.
+  gateway: new Poller(
+    "gateway",
+    [],
+    async (signal) => (await fetch("/healthz", { signal, cache: "no-store" })).text(),
+    () => {},
+  ),
   health: new Poller("health", ["health", "namespaces"], fetchHealth, showHealth),
   drains: new Poller(
     "drains",

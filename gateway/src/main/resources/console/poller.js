@@ -11,6 +11,7 @@ export class Poller {
   #controller = null;
   #timer;
   #updatedAtMillis = 0;
+  #freshSinceMillis = 0;
 
   /** `fetchData(signal)` returns a promise of the argument of `showData`. */
   constructor(label, panelIds, fetchData, showData) {
@@ -32,6 +33,9 @@ export class Poller {
       );
       signal.throwIfAborted();
       this.#showData(data);
+      if (this.isStale()) {
+        this.#freshSinceMillis = Date.now();
+      }
       this.#updatedAtMillis = Date.now();
       this.error = null;
     } catch (error) {
@@ -56,6 +60,11 @@ export class Poller {
 
   isStale() {
     return this.error !== null || this.getAgeMillis() > MAX_FRESH_AGE_MILLIS;
+  }
+
+  /** Returns whether the data is fresh, and was so throughout the last `durationMillis`. */
+  wasFreshFor(durationMillis) {
+    return !this.isStale() && Date.now() - this.#freshSinceMillis >= durationMillis;
   }
 
   #cancelRequest() {

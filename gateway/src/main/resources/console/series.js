@@ -72,17 +72,30 @@ export function computeThroughputs(samples) {
   });
 }
 
+/** Returns null unless two recent samples have the drain's progress. */
 export function computeThroughput(samples, drain) {
-  const getBytes = (status) => status.movedBytes + status.activeBytes;
-  return computeRate(splitAtGaps(samples.slice(-RATE_SAMPLE_COUNT)).at(-1), drain, getBytes);
+  const recent = splitAtGaps(samples.slice(-RATE_SAMPLE_COUNT)).at(-1);
+  // Without a coordinator's report, the bytes of the active moves are missing.
+  const first = recent.find((sample) => {
+    const status = findDrain(sample, drain);
+    return status && !(status.activeCount > 0 && status.activeBytes === 0);
+  });
+  if (!first || first === samples.at(-1)) {
+    return null;
+  }
+  const earlierSamples = samples.slice(0, samples.indexOf(first) + 1);
+  const increase = computeCopiedBytes(samples, drain) - computeCopiedBytes(earlierSamples, drain);
+  return (1000 * increase) / (samples.at(-1).timeMillis - first.timeMillis);
 }
 
-/** Returns the increase per second, or null if fewer than two samples have the drain. */
-function computeRate(samples, drain, getValue) {
-  const isSameDrain = (other) =>
-    other.namespace === drain.namespace && other.startedAtMillis === drain.startedAtMillis;
-  const first = samples.find((sample) => sample.drains.some(isSameDrain));
-  const elapsedMillis = samples.at(-1).timeMillis - first.timeMillis;
-  const increase = Math.max(0, getValue(drain) - getValue(first.drains.find(isSameDrain)));
-  return elapsedMillis > 0 ? (1000 * increase) / elapsedMillis : null;
+/** Returns the highest reported value, because a coordinator's restart only hides progress. */
+export function computeCopiedBytes(samples, drain) {
+  const statuses = samples.map((sample) => findDrain(sample, drain)).filter(Boolean);
+  return Math.max(...statuses.map((status) => status.movedBytes + status.activeBytes));
+}
+
+function findDrain(sample, { namespace, startedAtMillis }) {
+  return sample.drains.find(
+    (drain) => drain.namespace === namespace && drain.startedAtMillis === startedAtMillis,
+  );
 }

@@ -13,6 +13,10 @@ record ClusterAccess(
     DirectoryClient directory, Topology topology, StorageClient storage, StepExecutor executor) {
   private static final int PAGE_SIZE = 5_000;
 
+  WorkOwnership getOwnership(String nodeId) {
+    return new WorkOwnership(nodeId, topology.getClusterView().getCoordinatorsList());
+  }
+
   void forEachResource(DirectoryQuery.Builder query, Consumer<ResourceRecord> consumer)
       throws IOException {
     forEachPage(query, page -> page.getResourcesList().forEach(consumer));

@@ -44,6 +44,7 @@ public final class CoordinatorNode implements Closeable {
   private final WorkDispatcher dispatcher;
   private final SweepService sweeps;
   private final LeaderBalancer leaders;
+  private final ReachabilityProbe reachability;
   private final List<PeriodicTask> tasks = new ArrayList<>();
 
   private CoordinatorNode(NodeConfig config, RpcClient client) {
@@ -54,6 +55,7 @@ public final class CoordinatorNode implements Closeable {
     StepExecutor executor = new StepExecutor(storage, directory, config.id());
     cluster = new ClusterAccess(directory, topology, storage, executor);
     moves = new MoveRegistry(createMovePolicy(settings), executor);
+    reachability = new ReachabilityProbe(client);
     dispatcher = new WorkDispatcher(config.id(), cluster, moves);
     leaders =
         new LeaderBalancer(config.id(), cluster, settings.get(Settings.LEADERS_STABILITY_PERIOD));
@@ -106,7 +108,19 @@ public final class CoordinatorNode implements Closeable {
         PeriodicTask.start(
             "coordinator-heartbeat",
             HEARTBEAT_INTERVAL,
-            () -> cluster.directory().sendHeartbeat(heartbeat)));
+            () ->
+                cluster
+                    .directory()
+                    .sendHeartbeat(
+                        heartbeat.toBuilder()
+                            .addAllUnreachableNamespaces(reachability.listUnreachableNamespaces())
+                            .build())));
+    tasks.add(
+        PeriodicTask.start(
+            "probe-namespaces",
+            ReachabilityProbe.ROUND_INTERVAL,
+            ReachabilityProbe.ROUND_INTERVAL,
+            () -> reachability.runRound(cluster.topology().getNamespaces())));
     tasks.add(PeriodicTask.start("dispatch-work", MIN_DISPATCH_INTERVAL, dispatcher::dispatchWork));
     if (settings.get(Settings.LEADERS_STABILITY_PERIOD).isPositive()) {
       tasks.add(

@@ -47,7 +47,7 @@ final class LeaderBalancer {
 
   /** One thread calls this periodically. */
   void runRound() throws IOException {
-    if (!new WorkOwnership(nodeId, cluster.topology().getCoordinators()).ownsKey(OWNERSHIP_KEY)) {
+    if (!cluster.getOwnership(nodeId).ownsKey(OWNERSHIP_KEY)) {
       tracker = new LeaderTracker(stabilityPeriod);
       return;
     }

@@ -1,6 +1,8 @@
 package dev.mover.coordinator;
 
 import com.google.common.base.Stopwatch;
+import com.google.protobuf.ByteString;
+import dev.mover.protocol.CopyId;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.RunSweepRequest;
@@ -15,7 +17,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,9 +47,7 @@ final class SweepService {
     this.policy = policy;
     this.interval = interval;
     this.sweeps = new CoalescingCall<>(this::sweepAndRecord);
-    this.dryRuns =
-        new CoalescingCall<>(
-            () -> new Sweep(cluster, policy, new SweepQueue(), /* dryRun= */ true).sweepCluster());
+    this.dryRuns = new CoalescingCall<>(this::runDryRun);
   }
 
   RunSweepResponse runSweep(RunSweepRequest request) throws IOException {
@@ -72,15 +75,43 @@ final class SweepService {
   }
 
   private boolean isOwner() {
-    return new WorkOwnership(nodeId, cluster.topology().getCoordinators()).ownsKey(OWNERSHIP_KEY);
+    return cluster.getOwnership(nodeId).ownsKey(OWNERSHIP_KEY);
   }
 
   private boolean isHistoryOverdue() throws IOException {
+    long thresholdMillis = System.currentTimeMillis() - interval.toMillis();
+    return findLatestSweep().stream()
+        .anyMatch(sweep -> sweep.getFinishedAtMillis() <= thresholdMillis);
+  }
+
+  private Optional<SweepRecord> findLatestSweep() throws IOException {
     DirectoryQuery latest =
         DirectoryQuery.newBuilder().setTable(DirectoryQuery.Table.SWEEPS).setLimit(1).build();
-    long thresholdMillis = System.currentTimeMillis() - interval.toMillis();
-    return cluster.directory().query(latest).getSweepsList().stream()
-        .anyMatch(sweep -> sweep.getFinishedAtMillis() <= thresholdMillis);
+    return cluster.directory().query(latest).getSweepsList().stream().findFirst();
+  }
+
+  /** A dry run reads no files, so the latest sweep's failed checks overrule it. */
+  private RunSweepResponse runDryRun() throws IOException {
+    RunSweepResponse dryRun =
+        new Sweep(cluster, policy, new SweepQueue(), /* dryRun= */ true).sweepCluster();
+    Map<CopyId, String> failedChecks = new HashMap<>();
+    ByteString report = findLatestSweep().map(SweepRecord::getReport).orElse(ByteString.EMPTY);
+    RunSweepResponse.parseFrom(report).getKeptList().stream()
+        .filter(SweptCopy::getFailedCheck)
+        .forEach(copy -> failedChecks.put(copy.getCopy(), copy.getReason()));
+    RunSweepResponse.Builder result = dryRun.toBuilder().clearReclaimed();
+    for (SweptCopy copy : dryRun.getReclaimedList()) {
+      String reason = failedChecks.get(copy.getCopy());
+      if (reason == null) {
+        result.addReclaimed(copy);
+      } else {
+        result
+            .addKept(copy.toBuilder().setReason("the last sweep kept it: " + reason))
+            .setKeptCopyCount(result.getKeptCopyCount() + 1)
+            .setReclaimedCopyCount(result.getReclaimedCopyCount() - 1);
+      }
+    }
+    return result.build();
   }
 
   /** Prefers the copies whose reason no dry run can reproduce. */

@@ -54,10 +54,13 @@ final class WorkDispatcher implements Closeable {
     cluster.forEachPage(
         DirectoryQuery.newBuilder().setTable(DirectoryQuery.Table.DRAINS),
         page -> drains.addAll(page.getDrainsList()));
-    WorkOwnership ownership = new WorkOwnership(nodeId, cluster.topology().getCoordinators());
+    WorkOwnership ownership = cluster.getOwnership(nodeId);
     synchronized (this) {
       if (!closed) {
-        dispatchDrains(drains.stream().filter(drain -> ownership.ownsKey(drain.getId())).toList());
+        dispatchDrains(
+            drains.stream()
+                .filter(drain -> ownership.ownsDrain(drain.getId(), drain.getNamespace()))
+                .toList());
         dispatchMoves(unfinishedMoves.stream().filter(ownership::ownsMove).toList(), driversById);
       }
     }

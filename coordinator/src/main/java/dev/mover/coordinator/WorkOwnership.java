@@ -1,28 +1,62 @@
 package dev.mover.coordinator;
 
 import com.google.common.hash.Hashing;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.MoveRecord;
-import dev.mover.protocol.NodeAddress;
+import dev.mover.protocol.NodeHeartbeat;
+import java.util.Comparator;
 import java.util.List;
 
 /**
  * Divides work between the live coordinators by rendezvous hashing, so that a coordinator that
- * starts or stops changes the owner of its own share only. Coordinators may disagree about who is
- * live; two owners of one move are harmless.
+ * starts or stops changes the owner of its own share only. One that reaches fewer namespaces than
+ * another has no share. Coordinators may disagree about who is live; two owners of one move are
+ * harmless.
  */
-record WorkOwnership(String nodeId, List<NodeAddress> liveCoordinators) {
-  boolean ownsKey(String key) {
-    long weight = computeWeight(nodeId, key);
-    return liveCoordinators.stream()
-        .allMatch(coordinator -> computeWeight(coordinator.getNodeId(), key) <= weight);
+record WorkOwnership(String nodeId, List<NodeHeartbeat> liveCoordinators) {
+  /** {@code namespaces} are those without which the work of {@code key} cannot proceed at all. */
+  boolean ownsKey(String key, String... namespaces) {
+    Comparator<NodeHeartbeat> priority = Comparator.comparingLong(node -> computeWeight(node, key));
+    // An older coordinator would not take over the share that a newer one gives up.
+    if (liveCoordinators.stream()
+        .allMatch(node -> node.getFeatureLevel() >= FeatureLevel.RELEASE_0_3)) {
+      priority =
+          Comparator.comparingLong((NodeHeartbeat node) -> countUnreachable(node, namespaces))
+              .thenComparingInt(NodeHeartbeat::getUnreachableNamespacesCount)
+              .reversed()
+              .thenComparing(priority);
+    }
+    NodeHeartbeat.Builder unlisted = NodeHeartbeat.newBuilder();
+    unlisted.getNodeBuilder().setNodeId(nodeId);
+    NodeHeartbeat self =
+        liveCoordinators.stream()
+            .filter(node -> node.getNode().getNodeId().equals(nodeId))
+            .findAny()
+            .orElseGet(unlisted::build);
+    return priority.compare(self, liveCoordinators.stream().max(priority).orElse(self)) >= 0;
+  }
+
+  boolean ownsDrain(String drainId, String source) {
+    return ownsKey(drainId, source);
   }
 
   /** A drain's moves have the drain's owner, which divides the drain's bandwidth between them. */
   boolean ownsMove(MoveRecord move) {
-    return ownsKey(move.getDrainId().isEmpty() ? move.getId() : move.getDrainId());
+    String source = move.getSource().getNamespace();
+    return move.getDrainId().isEmpty()
+        ? ownsKey(move.getId(), source, move.getDestination().getNamespace())
+        : ownsDrain(move.getDrainId(), source);
   }
 
-  private static long computeWeight(String nodeId, String key) {
-    return Hashing.murmur3_128().hashUnencodedChars(nodeId + "/" + key).asLong();
+  private static long countUnreachable(NodeHeartbeat coordinator, String... namespaces) {
+    return coordinator.getUnreachableNamespacesList().stream()
+        .filter(List.of(namespaces)::contains)
+        .count();
+  }
+
+  private static long computeWeight(NodeHeartbeat coordinator, String key) {
+    return Hashing.murmur3_128()
+        .hashUnencodedChars(coordinator.getNode().getNodeId() + "/" + key)
+        .asLong();
   }
 }

@@ -107,6 +107,20 @@ final class CoordinatorNodeTest {
   }
 
   @Test
+  void aDryRunKeepsAnOldCopyWhoseCurrentCopyFailedTheLastSweepsCheck() throws Exception {
+    destinations.getFirst().isDamaged = true;
+    moveOneResource();
+    RunSweepResponse sweep = runSweep(false);
+    assertThat(sweep.getKeptList()).singleElement().matches(copy -> copy.getFailedCheck());
+
+    RunSweepResponse dryRun = runSweep(true);
+
+    assertThat(dryRun.getReclaimedCopyCount()).isZero();
+    assertThat(dryRun.getKeptCopyCount()).isOne();
+    assertThat(dryRun.getKept(0).getReason()).endsWith(sweep.getKept(0).getReason());
+  }
+
+  @Test
   void keepsADrainsLimitsWhenAnotherCoordinatorTakesOver() throws Exception {
     createResources(10);
     destinations.forEach(namespace -> namespace.transfersBlocked = true);

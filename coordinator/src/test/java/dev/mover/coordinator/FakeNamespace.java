@@ -42,6 +42,7 @@ final class FakeNamespace implements Closeable {
   final Set<String> blockedInspectionIds = ConcurrentHashMap.newKeySet();
   final Multiset<String> inspectedResourceIds = ConcurrentHashMultiset.create();
   volatile boolean transfersBlocked;
+  volatile boolean isDamaged;
   volatile long requestedBytesPerSecond;
   private final String name;
   private final RpcServer server;
@@ -108,9 +109,13 @@ final class FakeNamespace implements Closeable {
     while (blockedInspectionIds.contains(request.getCopy().getResourceId())) {
       Thread.sleep(20);
     }
+    ReplicaReport.Builder report = createReport(request.getCopy()).toBuilder();
+    if (isDamaged) {
+      report.setCondition(ReplicaReport.Condition.MODIFIED);
+    }
     return InspectResponse.newBuilder()
         .setRecord(state.getRecord(request.getCopy()))
-        .addReports(createReport(request.getCopy()))
+        .addReports(report)
         .build();
   }
 

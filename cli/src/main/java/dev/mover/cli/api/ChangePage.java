@@ -24,6 +24,11 @@ public record ChangePage(JsonNode json) {
     return json.path("cursor").asText();
   }
 
+  /** Returns the cursor for the next page of this read. It must not be stored for a later one. */
+  public String getNextPageCursor() {
+    return json.path("nextPageCursor").asText(getCursor());
+  }
+
   public boolean hasMore() {
     return json.path("hasMore").asBoolean();
   }

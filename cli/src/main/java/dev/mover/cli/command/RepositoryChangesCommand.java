@@ -62,10 +62,12 @@ final class RepositoryChangesCommand extends BaseCommand {
     if (follow) {
       followChanges(client);
     }
+    String pageCursor = cursor;
     ChangePage page;
     do {
-      page = ChangePage.read(client, cursor, Duration.ZERO);
+      page = ChangePage.read(client, pageCursor, Duration.ZERO);
       deliverPage(page);
+      pageCursor = page.getNextPageCursor();
     } while (page.hasMore());
     if (!page.describeUnavailableNamespaces().isEmpty()) {
       throw new IOException(String.join("; ", page.describeUnavailableNamespaces()));

@@ -47,14 +47,14 @@ public record PendingExports(String cursor, Set<String> ids, boolean includesAll
         warnings.accept("every repository is compared, because of: " + e.getMessage());
         return ALL;
       }
-      cursor = page.getCursor();
+      cursor = page.getNextPageCursor();
       includesAll |= page.findResyncReason().isPresent();
       for (JsonNode item : page.getItems()) {
         ids.add(item.path("id").asText());
       }
     } while (page.hasMore());
     return new PendingExports(
-        cursor, ids, includesAll || !page.describeUnavailableNamespaces().isEmpty());
+        page.getCursor(), ids, includesAll || !page.describeUnavailableNamespaces().isEmpty());
   }
 
   boolean includes(RepositoryIdentity repository) {

@@ -30,7 +30,8 @@ class ConsoleAcceptanceTest extends ClusterTestBase {
 
   @Test
   void dataIsShownOnlyWhileAnAdminTokenIsValid() {
-    for (String token : List.of("malformed", gateway.createToken("write", "*").token())) {
+    for (String token :
+        List.of("malformed", "“quoted”", gateway.createToken("write", "*").token())) {
       signIn(token);
       browser.waitForText("#sign-in", "Admin token");
       assertThat(browser.getText("body")).contains("The token was refused").doesNotContain("ns-1");
@@ -74,6 +75,44 @@ class ConsoleAcceptanceTest extends ClusterTestBase {
                     "try { document.body.innerHTML = '<b>' } catch (error) { return error.message }")
                 .asText())
         .contains("TrustedHTML");
+
+    String fingerprint = gateway.getJson("/moves/" + moveId + "/diff").get("fingerprint").asText();
+    cluster.runMover("move", "resolve", moveId, "--discard", "--fingerprint", fingerprint);
+    browser.waitForText("#diverged", "No old copy has diverged");
+    assertThat(browser.getText("#diff")).isEmpty();
+  }
+
+  @Test
+  void aRenameOfTheSelectedResourceIsNoOutage() {
+    createRepository("console/selected");
+    signIn(gateway.token());
+    browser.waitForText("#health", "leader");
+    browser.typeText("#search", "console/selected");
+    browser.waitForText("#matches", "console/selected");
+    browser.clickElement("#matches button");
+    browser.waitForText("#resource", "console/selected is in");
+
+    cluster.runMover("repo", "rename", "console/selected", "console/renamed");
+
+    browser.waitForText("#resource:not(.stale) > .note", "console/selected");
+  }
+
+  @Test
+  void aRestartOfTheCoordinatorsAddsNoThroughput() {
+    JsonNode results =
+        browser.runScript(
+            """
+        const samples = [9000, 0, 0, 0, 0, 9200, 9400].map((activeBytes, index) => ({
+          timeMillis: index * 2000,
+          drains: [{namespace: 'ns', movedBytes: 0, activeCount: 1, activeBytes}],
+        }));
+        return import('/console/series.js').then((series) => [
+          series.computeThroughput(samples, samples[6].drains[0]),
+          series.computeCopiedBytes(samples.slice(0, 3), samples[2].drains[0]),
+        ]);
+        """);
+
+    assertThat(results).map(JsonNode::asInt).containsExactly(100, 9000);
   }
 
   @Test

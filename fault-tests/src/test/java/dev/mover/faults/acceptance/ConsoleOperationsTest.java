@@ -71,6 +71,15 @@ class ConsoleOperationsTest {
     assertThat(browser.takeErrors()).isEmpty();
   }
 
+  @Test
+  void anOutageOfTheDirectoryIsNotBlamedOnTheGateway() {
+    cluster.killNodes(listNodes("role", "directory").subList(0, 2));
+
+    browser.waitForText("#health", "The directory does not answer");
+    assertThat(browser.getText("#stale"))
+        .contains("The gateway answers, but the directory does not");
+  }
+
   private void searchResource() {
     browser.typeText("#search", "ACME/w");
     browser.waitForText("#matches", "ns-1, moving");
@@ -139,7 +148,8 @@ class ConsoleOperationsTest {
             .orElseThrow();
     String memberId = member.get("id").asText();
     cluster.killNodes(List.of(member));
-    browser.waitForText("#drains", "Next: mover node remove " + memberId);
+    browser.waitForText("#drains", "If it is gone for good, run `mover node remove " + memberId);
+    assertThat(browser.getText("#drains")).contains("Next: mover node run");
     assertThat(browser.getText("#drains .summary"))
         .isEqualTo(cluster.runMover("drain", "show", "ns-1").get("summary").asText());
     assertThat(countElements("#drains .healthy")).isZero();

@@ -39,12 +39,14 @@ final class DrainStatusTest extends RecoveryTestBase {
           .allMatch(text -> text.startsWith(reason));
     }
     assertRefused("drain finish ns-1 --timeout 2s", "do not switch off: ns-1 holds 2 old copies");
-    assertThat(status.get("nextCommand").asText()).isEqualTo("mover node remove " + deadId);
+    assertThat(status.get("nextCommand").asText())
+        .isEqualTo("mover node run --config NODE_CONFIG_FILE");
+    assertThat(reason).contains("If it is gone for good, run `mover node remove " + deadId + "`");
     String changedPath =
         "/drains/ns-1/changed?changeToken="
             + gateway.getJson("/drains/ns-1").get("changeToken").asText();
     assertThat(gateway.getJson(changedPath).get("changed").asBoolean()).isFalse();
-    runNextCommand(status);
+    runMover("node remove " + deadId);
     assertThat(gateway.getJson(changedPath).get("changed").asBoolean()).isTrue();
 
     assertStatus("RECLAIMING", "SWEEP_PENDING");

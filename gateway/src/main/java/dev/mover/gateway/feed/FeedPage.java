@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cursor continues after this page
  * @param hasMore the next page should be read at once
+ * @param nextPageCursor set with {@code hasMore}: like {@code cursor}, but it keeps this read's end
  * @param resyncReason if set, changes before {@code cursor} are not reported
  * @param unavailableNamespaces their changes are reported once they answer
  */
@@ -15,6 +16,7 @@ public record FeedPage(
     List<Change> items,
     String cursor,
     boolean hasMore,
+    @Nullable String nextPageCursor,
     @Nullable String resyncReason,
     List<UnavailableNamespace> unavailableNamespaces) {
   /** What a consumer learns about a repository. */

@@ -35,6 +35,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /** Reads the feed that {@link FeedCursors} describes. It keeps no state for a consumer. */
@@ -129,7 +130,6 @@ public record FeedReader(DirectoryClient directory, Topology topology) {
     unavailable.keySet().stream()
         .filter(cursor::containsNamespaces)
         .forEach(name -> next.putNamespaces(name, cursor.getNamespacesOrThrow(name)));
-    boolean hasMore = !next.getDirectoryPosition().equals(routes.getEnd());
     for (Map.Entry<String, ListChangedCopiesResponse> entry : responses.entrySet()) {
       ListChangedCopiesResponse response = entry.getValue();
       NamespacePosition position =
@@ -137,14 +137,22 @@ public record FeedReader(DirectoryClient directory, Topology topology) {
               ? FeedCursors.skipToEnd(response)
               : FeedCursors.advancePosition(getPosition(cursor, entry.getKey()), response);
       next.putNamespaces(entry.getKey(), position);
-      hasMore |= position.hasScanAfter() || position.getIndex() < response.getIndex();
     }
+    Optional<FeedCursor> continuation =
+        isResync
+            ? Optional.empty()
+            : FeedCursors.continueRead(cursor, next.build(), routes, responses);
     return new FeedPage(
         isResync ? List.of() : items,
-        CURSOR_ENCODING.encode(next.build().toByteArray()),
-        hasMore,
+        formatCursor(next.build()),
+        continuation.isPresent(),
+        continuation.map(FeedReader::formatCursor).orElse(null),
         resyncReason,
         List.copyOf(unavailable.values()));
+  }
+
+  private static String formatCursor(FeedCursor cursor) {
+    return CURSOR_ENCODING.encode(cursor.toByteArray());
   }
 
   /** A fenced namespace holds no current copy, and the directory reports what it has lost. */

@@ -53,6 +53,38 @@ public final class FeedCursors {
         .build();
   }
 
+  /**
+   * Returns the cursor of the next page of the read that has advanced from {@code previous} to
+   * {@code next}, or empty if that read has reached its end. The end is fixed, so that writers
+   * cannot postpone it. The directory's is fixed last, so that it covers the move of every copy
+   * that was retired before a scan reached it.
+   */
+  public static Optional<FeedCursor> continueRead(
+      FeedCursor previous,
+      FeedCursor next,
+      ListChangedRoutesResponse routes,
+      Map<String, ListChangedCopiesResponse> responsesByNamespace) {
+    FeedCursor.Builder continuation = next.toBuilder();
+    boolean isScanning = false;
+    for (Map.Entry<String, ListChangedCopiesResponse> entry : responsesByNamespace.entrySet()) {
+      String name = entry.getKey();
+      long endIndex = previous.getEndIndexesOrDefault(name, entry.getValue().getIndex());
+      continuation.putEndIndexes(name, endIndex);
+      isScanning |= next.getNamespacesOrThrow(name).getIndex() < endIndex;
+    }
+    if (isScanning) {
+      return Optional.of(continuation.build());
+    }
+    long endRevision =
+        previous.hasEndRevision()
+                && previous.getEndIndexesMap().equals(continuation.getEndIndexesMap())
+            ? previous.getEndRevision()
+            : routes.getEnd().getRevision();
+    return next.getDirectoryPosition().getRevision() < endRevision
+        ? Optional.of(continuation.setEndRevision(endRevision).build())
+        : Optional.empty();
+  }
+
   /** Returns why the responses do not continue {@code cursor}, if they do not. */
   public static Optional<String> findDiscontinuity(
       FeedCursor cursor,

@@ -110,16 +110,17 @@ public final class ClusterHealth {
             null));
   }
 
-  /** A namespace that will hold no resource again needs no replacement. */
+  /** Only the operator knows whether the node is gone for good, so the command starts it. */
   private static Blocker describeDownMember(NamespaceRecord namespace, String nodeId) {
-    boolean isVacated = Namespaces.isVacated(namespace);
+    // A namespace that will hold no resource again needs no replacement.
+    String alternative =
+        Namespaces.isVacated(namespace)
+            ? "run `mover node remove %s` and erase its disk yourself".formatted(nodeId)
+            : "run `mover node replace %s`".formatted(nodeId);
     return new Blocker(
         Kind.MEMBER_DOWN,
-        "node %s of %s is down or not ready, and old copies are kept until its files can be checked. Start it or, if it is gone for good, %s"
-            .formatted(
-                nodeId,
-                namespace.getName(),
-                isVacated ? "remove it and erase its disk yourself" : "replace it"),
-        "mover node " + (isVacated ? "remove " : "replace ") + nodeId);
+        "node %s of %s is down or not ready, and old copies are kept until its files can be checked. If it is gone for good, %s. Otherwise start it (in a local cluster, with `mover cluster start-node %s`)"
+            .formatted(nodeId, namespace.getName(), alternative, nodeId),
+        "mover node run --config NODE_CONFIG_FILE");
   }
 }

@@ -129,16 +129,16 @@ public record DrainObservation(
   }
 
   private @Nullable String chooseCommand(NamespaceRecord source, List<Blocker> blockers) {
+    boolean needsNewDrain =
+        drain.getState() == DrainRecord.State.CANCELLED
+            && !drain.getPartial()
+            && staysInUse(source);
     return blockers.stream()
+        .filter(blocker -> !needsNewDrain || !blocker.kind().isTemporary())
         .map(Blocker::command)
         .filter(Objects::nonNull)
         .findFirst()
-        .orElse(
-            drain.getState() == DrainRecord.State.CANCELLED
-                    && !drain.getPartial()
-                    && staysInUse(source)
-                ? "mover drain start " + source.getName()
-                : null);
+        .orElse(needsNewDrain ? "mover drain start " + source.getName() : null);
   }
 
   private @Nullable Long findResourceBytes(long resourceCount) {

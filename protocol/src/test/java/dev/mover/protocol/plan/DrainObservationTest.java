@@ -62,6 +62,26 @@ final class DrainObservationTest {
   }
 
   @Test
+  void aCancelledDrainWithOldCopiesAndResourcesNeedsANewDrain() {
+    moveResource();
+    cluster.nowMillis += RETENTION.toMillis();
+    source.getRecordBuilder().setResourceCount(1).setCopyCount(2);
+    drain.setState(DrainRecord.State.CANCELLED);
+
+    assertStatus(Verdict.IN_USE, Kind.SWEEP_PENDING);
+    assertThat(computeStatus().nextCommand()).isEqualTo("mover drain start ns-1");
+  }
+
+  @Test
+  void theNextCommandStartsAMemberThatIsDown() {
+    source.removeReports(2);
+
+    assertStatus(Verdict.BLOCKED, Kind.MEMBER_DOWN);
+    assertThat(computeStatus().nextCommand()).startsWith("mover node run");
+    assertThat(computeStatus().blockers().getFirst().reason()).contains("mover node remove ns-1-3");
+  }
+
+  @Test
   void aRunningDrainNeedsACoordinatorAndADestination() {
     source.getRecordBuilder().setResourceCount(1).setCopyCount(1);
     source.removeReports(2);

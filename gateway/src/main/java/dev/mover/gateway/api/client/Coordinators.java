@@ -1,5 +1,6 @@
 package dev.mover.gateway.api.client;
 
+import com.google.common.collect.ImmutableList;
 import com.google.protobuf.MessageLite;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
@@ -17,6 +18,7 @@ import dev.mover.rpc.service.NamespaceProber;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,11 +46,14 @@ public final class Coordinators {
     this.directory = directory;
   }
 
-  /** Tries each coordinator in turn. */
+  /** Tries each coordinator in turn, first the one that reaches the most namespaces. */
   public <Q extends MessageLite, R extends MessageLite> R callAny(
       RpcMethod<Q, R> method, Q request, Duration timeout) throws IOException {
     String failure = "none is running";
-    for (NodeHeartbeat coordinator : directory.getCompleteClusterView().getCoordinatorsList()) {
+    for (NodeHeartbeat coordinator :
+        ImmutableList.sortedCopyOf(
+            Comparator.comparingInt(NodeHeartbeat::getUnreachableNamespacesCount),
+            directory.getCompleteClusterView().getCoordinatorsList())) {
       try {
         return client.call(coordinator.getNode().getAddress(), method, request, timeout);
       } catch (RpcException e) {

@@ -31,6 +31,7 @@ import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
@@ -56,6 +57,7 @@ final class FeedRoutesTest {
   private final String initialCursor;
   private volatile IntPredicate failsAtLimit = _ -> false;
   private volatile long logIndex;
+  private int limit = 10_000;
 
   FeedRoutesTest() throws IOException {
     NamespaceRecord namespace =
@@ -108,6 +110,34 @@ final class FeedRoutesTest {
     assertThat(page.cursor()).isEqualTo(initialCursor);
   }
 
+  @Test
+  void readEndsAlthoughEveryPageIsFollowedByMoreWritesThanItLists() throws IOException {
+    limit = 4;
+    FeedPage page = readPage(initialCursor);
+    List<FeedPage.Change> items = new ArrayList<>(page.items());
+    for (int pageCount = 1; page.hasMore(); pageCount++) {
+      assertThat(pageCount).isLessThan(CHANGE_COUNT);
+      logIndex = CHANGE_INDEX + pageCount;
+      page = readPage(page.nextPageCursor());
+      items.addAll(page.items());
+    }
+
+    assertThat(items).hasSize(CHANGE_COUNT).doesNotHaveDuplicates();
+    assertThat(readPage(page.cursor()).items()).as("the writes during the read").isNotEmpty();
+  }
+
+  @Test
+  void readThatResumesFromAStoredCursorIncludesTheWritesBeforeItsOwnStart() throws IOException {
+    limit = 6;
+    String storedCursor = readPage(initialCursor).cursor();
+    logIndex = CHANGE_INDEX + 1;
+
+    FeedPage lastPageOfScan = readPage(storedCursor);
+
+    assertThat(lastPageOfScan.items()).hasSize(2);
+    assertThat(lastPageOfScan.hasMore()).isTrue();
+  }
+
   private ListChangedCopiesResponse listChangedCopies(ListChangedCopiesRequest request)
       throws RpcException {
     reservedBytes.set(budget.getUsedBytes(MemoryPool.RESPONSES));
@@ -115,11 +145,14 @@ final class FeedRoutesTest {
       throw new RpcException(RpcException.Status.INVALID, "scripted failure");
     }
     int changeCount = request.getAfterIndex() < logIndex ? CHANGE_COUNT : 0;
+    String lastId = request.getAfter().getResourceId();
+    int firstIndex = lastId.isEmpty() ? 0 : Integer.parseInt(lastId, 16) + 1;
+    int endIndex = Math.min(changeCount, firstIndex + request.getLimit());
     ListChangedCopiesResponse.Builder response =
         ListChangedCopiesResponse.newBuilder()
             .setIndex(logIndex)
-            .setHasMore(changeCount > request.getLimit());
-    for (int index = 0; index < Math.min(changeCount, request.getLimit()); index++) {
+            .setHasMore(changeCount > endIndex);
+    for (int index = firstIndex; index < endIndex; index++) {
       CopyRecord.Builder copy = response.addRecordsBuilder();
       copy.setId(Copies.createId("%032x".formatted(index), 1)).setState(CopyState.ACTIVE);
       copy.getAttributesBuilder().setName("repository-" + index);
@@ -131,7 +164,7 @@ final class FeedRoutesTest {
     ApiRoute route = new FeedRoutes(directory, topology).getRoutes().getFirst();
     Parameters parameters =
         new Parameters(
-            JsonNodeFactory.instance.objectNode().put("cursor", cursor),
+            JsonNodeFactory.instance.objectNode().put("cursor", cursor).put("limit", limit),
             /* isQuery= */ false,
             route.fieldNames());
     Claims claims = Claims.create(Scope.READ, Claims.ALL_RESOURCES, Claims.NO_EXPIRY);

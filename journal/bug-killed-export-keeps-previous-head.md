@@ -1,13 +1,16 @@
-# A killed bare export had new refs and the previous HEAD
+# killed-export-keeps-previous-head
 
-**Found by.** It was a documented limit; a model's review listed it as a bug.
+**Found by** a model's review; it was a documented limit.
 
-**How it showed.** A restore after a kill between the two replacements gave a version that never existed.
+**Symptom.** After a kill between two replacements, a bare export had the new refs and the previous HEAD, a version that never existed.
 
 **Cause.** Git stores the refs and HEAD in two files.
 
-**Fix.** The exporter first records the new HEAD with the hash of its refs (`PendingHead`). A restore reads that, and the next export applies it. Stock git still sees the previous HEAD until then. Only an exchange of whole directories would prevent that, which NFS does not offer; it was not attempted.
+**Fix.** `RefSwitch` makes both files symbolic links through one link, replaces that link, and makes them regular files again. Git accepts a link at HEAD
+only if it starts with `refs/`, and follows it if the target is not a ref name, so the target starts with `refs/..`. An exchange of directories was rejected, because NFS lacks it.
 
-**Test.** `BackupRestoreTest.restoresTheHeadOfAnExportThatWasInterruptedBeforeWritingIt`.
+Without symbolic links, no operation changes two files at once, so that case remains. There, `PendingHead` records the new HEAD with the hash of its refs; a restore reads it, and the next export applies it.
 
-**Cost.** One more durable file when the default branch changes.
+**Test.** `RefSwitchTest`, whose case without symbolic links is expected to fail, and `BackupRestoreTest.restoresTheHeadOfAnExportThatWasInterruptedBeforeWritingIt`.
+
+**Cost.** When the default branch changes, the refs are written four times instead of once (not measured).

@@ -243,11 +243,14 @@ final class BackupRestoreTest extends ImportTestBase {
     runScript(source, "git branch -m next");
     runner.runJson("repo import %s --name %shead".formatted(source, prefix));
     Path export = backup.resolve(prefix + "head.git");
-    // The replacement of HEAD fails, as if the process were killed before it.
+    // No symbolic link can be created, and the replacement of HEAD fails as in a kill before it.
     try (ImportProxy proxy = new ImportProxy(getGatewayUrl())) {
       proxy.runBeforeResponses(
           "/" + prefix + "head.git/git-upload-pack",
-          () -> runScript(export, "[ -d HEAD ] || { mv HEAD ../HEAD; mkdir HEAD; }"));
+          () ->
+              runScript(
+                  export,
+                  "[ -d HEAD ] || { mv HEAD ../HEAD; mkdir -p HEAD mover-export.switch/current; }"));
       assertThat(
               runner
                   .runCommand("repo export --to " + backup + " --url " + proxy.getUrl())
@@ -326,6 +329,27 @@ final class BackupRestoreTest extends ImportTestBase {
 
     assertExportMatches("web", newOwner);
     assertExportMatches("site", source);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"third", "web"})
+  void duplicateExportsOfATwiceRenamedRepositoryFreeTheFormerName(String currentName)
+      throws Exception {
+    Path source = importRepository("web");
+    exportAll(prefix + "web");
+    runScript(directory, "cp -a backup/%sweb.git .".formatted(prefix));
+    renameRepository("web", "site");
+    pushCommit(source, "site");
+    exportAll(prefix + "site");
+    runScript(directory, "touch -d tomorrow web.git; mv web.git backup/" + prefix);
+    renameRepository("site", currentName);
+    Path newOwner = createRepository("sources/new-site");
+    runner.runJson("repo import %s --name %ssite".formatted(newOwner, prefix));
+
+    exportAll(prefix + "site");
+
+    assertExportMatches("site", newOwner);
+    assertExportMatches(currentName, source);
   }
 
   private Path importRepository(String name) throws Exception {

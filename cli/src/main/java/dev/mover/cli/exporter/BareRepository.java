@@ -32,8 +32,9 @@ import org.eclipse.jgit.transport.PackParser;
 /**
  * An export that is a bare repository. An update has four durable steps: it adds a pack, records
  * the hash of the new refs, replaces packed-refs, and replaces HEAD if that has changed. After a
- * crash the refs are those of one version, with all of their objects. A crash before the last step
- * leaves HEAD's target in a {@link PendingHead}, which a restore reads and the next run applies.
+ * crash the refs are those of one version, with all of their objects, and a {@link RefSwitch} keeps
+ * HEAD at that version. Without symbolic links, a crash before the last step leaves HEAD's target
+ * in a {@link PendingHead}, which a restore reads and the next run applies.
  */
 record BareRepository(Path directory, TemporaryFiles temporaryFiles) implements ExportTarget {
   private static final String CONFIG = "[core]\n\trepositoryformatversion = 0\n\tbare = true\n";
@@ -53,6 +54,7 @@ record BareRepository(Path directory, TemporaryFiles temporaryFiles) implements 
     if (expectedHashes.isEmpty()) {
       return RefSnapshot.ABSENT;
     }
+    new RefSwitch(directory, temporaryFiles).removeLinks();
     ForeignRefFiles files = ForeignRefFiles.read(directory);
     SortedMap<String, String> contents = new TreeMap<>(files.packed());
     files.loose().forEach((name, content) -> contents.put(name, content.trim()));
@@ -159,6 +161,9 @@ record BareRepository(Path directory, TemporaryFiles temporaryFiles) implements 
     boolean changesHead = !next.headTarget().equals(previous.headTarget());
     if (changesHead && !previous.equals(RefSnapshot.ABSENT)) {
       PendingHead.writeFile(directory, next, temporaryFiles);
+      RefSwitch refSwitch = new RefSwitch(directory, temporaryFiles);
+      refSwitch.switchVersion(previous, next, () -> {});
+      refSwitch.removeLinks();
     }
     temporaryFiles.replaceFile(directory.resolve(Constants.PACKED_REFS), next.encodeRefs());
     if (changesHead) {

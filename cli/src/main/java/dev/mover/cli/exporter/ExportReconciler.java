@@ -39,6 +39,7 @@ final class ExportReconciler {
   private final Consumer<String> warnings;
   private final List<ExportResult> results = new ArrayList<>();
   private final Set<String> renamedIds = new HashSet<>();
+  private final List<RepositoryIdentity> additionalRepositories = new ArrayList<>();
 
   /** The exports that must be renamed, by id. */
   private final Map<String, RepositoryIdentity> misnamedExports = new LinkedHashMap<>();
@@ -79,15 +80,17 @@ final class ExportReconciler {
       RepositoryIdentity export = selectLatestExport(sameRepository);
       if (sameRepository.size() > 1) {
         // The choice may be wrong, which is harmless only if this run then updates the export.
+        RepositoryIdentity owner = repositoriesById.get(export.id());
         if (firstListing.containsKey(export.id())) {
           renamedIds.add(export.id());
+        } else if (owner != null && occupiesOtherName(sameRepository, owner, liveNames)) {
+          renamedIds.add(export.id());
+          additionalRepositories.add(owner);
         } else {
-          if (!repositoriesById.containsKey(export.id())) {
+          if (owner == null) {
             for (RepositoryIdentity obsolete : sameRepository) {
               results.add(reconcileObsoleteExport(obsolete, liveNames, archivesObsolete));
             }
-          } else if (sameRepository.contains(repositoriesById.get(export.id()))) {
-            archiveBlockingExports(sameRepository, requiredNames);
           }
           continue;
         }
@@ -127,20 +130,16 @@ final class ExportReconciler {
     return results;
   }
 
-  /** Frees the names that this run needs. The export under the repository's own name stays. */
-  private void archiveBlockingExports(
-      Collection<RepositoryIdentity> duplicates, Set<String> requiredNames) {
-    for (RepositoryIdentity duplicate : duplicates) {
-      try {
-        if (requiredNames.contains(normalizeName(duplicate))) {
-          warnings.accept(
-              "an earlier export of %s is kept in %s"
-                  .formatted(duplicate.name(), output.archiveExport(duplicate).path()));
-        }
-      } catch (IOException e) {
-        results.add(ExportResult.createFailure(duplicate, output.getPath(duplicate), e));
-      }
-    }
+  private static boolean occupiesOtherName(
+      Collection<RepositoryIdentity> duplicates, RepositoryIdentity owner, Set<String> liveNames) {
+    return duplicates.stream()
+        .map(ExportReconciler::normalizeName)
+        .anyMatch(name -> liveNames.contains(name) && !name.equals(normalizeName(owner)));
+  }
+
+  /** Returns the unselected repositories whose duplicates were resolved, and need an update. */
+  List<RepositoryIdentity> getAdditionalRepositories() {
+    return additionalRepositories;
   }
 
   Set<String> getRenamedIds() {

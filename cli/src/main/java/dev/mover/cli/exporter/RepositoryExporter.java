@@ -130,7 +130,12 @@ public final class RepositoryExporter {
         reconciler.reconcileExports(
             repositories, () -> listRepositories(client, Map.of()), archivesObsolete);
     renamedIds.addAll(reconciler.getRenamedIds());
-    return results;
+    List<RepositoryIdentity> additional = reconciler.getAdditionalRepositories();
+    return additional.isEmpty()
+        ? results
+        : exportReconciled(additional, PendingExports.ALL, results).stream()
+            .filter(result -> !List.of(Status.EXPORTED, Status.UNCHANGED).contains(result.status()))
+            .toList();
   }
 
   /** Skips a repository whose export could not be moved, which would otherwise get a second one. */

@@ -40,9 +40,14 @@ public record ForeignRefFiles(Map<String, String> loose, Map<String, String> pac
     return new ForeignRefFiles(loose, packed);
   }
 
-  /** With core.preferSymlinkRefs, git stores a symbolic ref as a symbolic link. */
+  /**
+   * With core.preferSymlinkRefs, git stores a symbolic ref as a symbolic link. It follows one whose
+   * target has "..", which is not a ref name.
+   */
   private static String interpretLink(Path file, String content) throws IOException {
     String target = Files.isSymbolicLink(file) ? Files.readSymbolicLink(file).toString() : "";
-    return target.startsWith(Constants.R_REFS) ? "ref: " + PacketLines.encodeText(target) : content;
+    return target.startsWith(Constants.R_REFS) && !target.contains("..")
+        ? "ref: " + PacketLines.encodeText(target)
+        : content;
   }
 }

@@ -9,6 +9,7 @@ import dev.mover.git.wire.PacketLines;
 import dev.mover.storage.spi.InvalidRequestException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
@@ -105,6 +106,21 @@ class FetchTest extends RepositoryFixture {
     }
     compareClones("--filter=blob:none");
     compareClones("--filter=tree:0 --depth 2", "--unshallow");
+  }
+
+  @Test
+  void unshallowSendsTheParentsOfTheBoundaryDespiteAFilter() throws IOException {
+    client.runScript(
+        "git config uploadpack.allowFilter true; git config uploadpack.allowAnySHA1InWant true");
+    for (int version : List.of(0, 2)) {
+      List<GitClient> clones = new ArrayList<>();
+      for (String url : List.of("file://" + client.directory, repository.url)) {
+        clones.add(cloneRepository(url, "--bare --depth 1 -c protocol.version=" + version));
+        clones.getLast().tryScript("git fetch --no-tags --unshallow --filter=object:type=tree");
+      }
+
+      assertThat(clones.getLast().listObjects()).isEqualTo(clones.getFirst().listObjects());
+    }
   }
 
   @Test

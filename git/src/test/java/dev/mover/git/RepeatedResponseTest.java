@@ -14,6 +14,7 @@ import java.util.Random;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RepeatedResponseTest extends RepositoryFixture {
   /** The gateway can resume a response on another member only if the bytes are equal. */
@@ -59,6 +60,22 @@ class RepeatedResponseTest extends RepositoryFixture {
     repository.restartStore();
 
     assertThat(repository.listPackFiles()).hasSize(2);
+    assertThat(Arrays.mismatch(fetchPack(tip), expected)).isEqualTo(-1);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class, value = "a response follows the packs")
+  void responseDoesNotDependOnMerges() throws IOException {
+    pushChange();
+    repository.store.flush();
+    client.commitRandomFile("large", 1_100_000);
+    pushChange();
+    pushChange();
+    ObjectId tip = ObjectId.fromString(client.runScript("git rev-parse main"));
+    byte[] expected = fetchPack(tip);
+
+    repository.store.flush();
+
     assertThat(Arrays.mismatch(fetchPack(tip), expected)).isEqualTo(-1);
   }
 

@@ -196,10 +196,13 @@ final class FetchResponder {
     Set<ObjectId> shallowCommits = new HashSet<>(request.clientShallows);
     shallowCommits.addAll(shallowUpdate.shallow());
     List<Node> wants = new ArrayList<>(requestedCommits);
+    Set<ObjectId> wantedIds = new HashSet<>(peeledWants);
     List<Node> haves = new ArrayList<>(commonCommits);
     for (Node commit : shallowUpdate.unshallow()) {
       haves.add(commit);
       wants.addAll(graph.findCommits(commit.parents));
+      // As in git, the parents of a former boundary count as wants, so no filter omits them.
+      wantedIds.addAll(commit.parents);
     }
     List<Node> commits =
         new CommitSelection(graph, shallowCommits, keepalive).selectCommits(wants, haves);
@@ -213,7 +216,7 @@ final class FetchResponder {
     }
     for (Node commit : commits) {
       keepalive.sendIfDue();
-      selection.addCommit(commit, peeledWants.contains(commit));
+      selection.addCommit(commit, wantedIds.contains(commit));
     }
   }
 

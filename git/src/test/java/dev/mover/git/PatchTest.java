@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three replicas apply the same log and flush independently; each is then damaged. */
 class PatchTest extends RepositoryFixture {
@@ -118,6 +119,59 @@ class PatchTest extends RepositoryFixture {
     byte[] expected = Files.readAllBytes(findLargestPack(repository));
     patchFromPeers();
     assertThat(findLargestPack(repository)).hasBinaryContent(expected);
+  }
+
+  @Test
+  void rebuildsAnIndexThatNoPeerHas() throws IOException {
+    for (int index = 0; index < 4; index++) {
+      client.runScript("seq %d >file; git add file; git commit -qm change".formatted(200 + index));
+    }
+    createUnequalReplicas();
+    Path index = findIndex(findLargestPack(repository));
+    byte[] expected = Files.readAllBytes(index);
+    for (int offset = 0; offset < expected.length; offset += 37) {
+      flipBit(index, offset);
+      patchFromPeers();
+      assertThat(index).as("offset %s", offset).hasBinaryContent(expected);
+    }
+    Files.delete(index);
+    assertPatchSucceeds();
+  }
+
+  @Test
+  void patchesAnEntryAndTheIndexOfOnePack() throws IOException {
+    client.commitRandomFile("file", 8 << 10);
+    createUnequalReplicas();
+    flipBit(findLargestPack(repository), 4000);
+    flipBit(findIndex(findLargestPack(repository)), 100);
+    assertPatchSucceeds();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class, value = "only the index names an entry")
+  void patchesAnEntryOfAPackWithoutAnIndex() throws IOException {
+    client.commitRandomFile("file", 8 << 10);
+    createUnequalReplicas();
+    Path pack = findLargestPack(repository);
+    byte[] expected = Files.readAllBytes(pack);
+    flipBit(pack, 4000);
+    Files.delete(findIndex(pack));
+    patchFromPeers();
+    assertThat(pack).hasBinaryContent(expected);
+  }
+
+  @Test
+  void repeatsPatchMoreEntriesThanOneAttempt() throws IOException {
+    client.runScript("seq 5000 | split -l 1 -a 4; git add .; git commit -qm files");
+    createUnequalReplicas();
+    Path pack = findLargestPack(repository);
+    Files.write(pack, new byte[Math.toIntExact(Files.size(pack))]);
+    patchFromPeers();
+    assertPatchSucceeds();
+  }
+
+  private static Path findIndex(Path pack) {
+    return Path.of(pack.toString().replaceFirst("pack$", "idx"));
   }
 
   private void createReplicas(int sizeBytes) throws IOException {

@@ -296,6 +296,27 @@ class RestoreTest extends RepositoryFixture {
     assertThatThrownBy(this::rebaseRepository).isInstanceOf(CorruptCopyException.class);
   }
 
+  @Test
+  void rebaseFailsIfAnUnreachableCommitWouldLoseItsParent() throws IOException {
+    pushChange();
+    repository.store.flush();
+    restoreAndVerify(false);
+    List<Path> earlierPacks = repository.listPackFiles();
+    client.commitRandomFile("parent", 1_100_000);
+    client.runScript("git push origin HEAD:refs/heads/topic");
+    Path parentPack =
+        repository.listPackFiles().stream()
+            .filter(pack -> !earlierPacks.contains(pack))
+            .findFirst()
+            .orElseThrow();
+    client.commitRandomFile("child", 1_100_000);
+    client.runScript("git push origin HEAD:refs/heads/topic; git push origin :topic");
+    repository.store.flush();
+    flipBit(parentPack, 1000);
+
+    assertThatThrownBy(this::rebaseRepository).isInstanceOf(CorruptCopyException.class);
+  }
+
   private void rebaseRepository() throws IOException {
     TestRepository.RESOURCE_STORE.rebaseReplica(
         repository.directory, destination, TestRepository.SPEC);

@@ -158,6 +158,19 @@ final class StockMaintenanceTest extends RepositoryFixture {
     assertReplicaIsIntact();
   }
 
+  @Test
+  void mergeLeavesNoMultiPackIndexThatListsADeletedPack() throws IOException {
+    repository.store.flush();
+    replica.runScript("git multi-pack-index write");
+    Path pack = repository.listPackFiles().getFirst();
+
+    pushChange();
+    repository.store.flush();
+
+    assertThat(pack).doesNotExist();
+    replica.runScript("git fsck");
+  }
+
   private void assertReplicaIsIntact() throws IOException {
     repository.store.verifyOverwrittenData();
     String expectedRefs = client.listRefs("origin");

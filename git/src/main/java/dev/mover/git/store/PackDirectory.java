@@ -105,6 +105,8 @@ final class PackDirectory {
   }
 
   void deletePack(StoredPack pack) throws IOException {
+    // Stock git may have written this cache, and fails `git fsck` if it lists an absent pack.
+    Files.deleteIfExists(directory.resolve("multi-pack-index"));
     for (ChunkedFile file : pack.getFiles().reversed()) {
       file.content().deleteFile();
     }

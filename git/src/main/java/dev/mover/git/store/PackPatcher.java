@@ -2,6 +2,8 @@ package dev.mover.git.store;
 
 import com.google.common.collect.Lists;
 import com.google.common.io.ByteStreams;
+import com.google.protobuf.ByteString;
+import dev.mover.git.pack.receive.IndexRebuilder;
 import dev.mover.git.pack.verify.EntryPatcher;
 import dev.mover.git.store.ChunkedFile.Chunk;
 import dev.mover.runtime.file.DurableFiles;
@@ -19,8 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Rewrites the damaged chunks of a pack in place, with those of other replicas that hold an equal
- * pack, or else its damaged entries. It writes only what passes the pack's own checksums, so an
- * interruption leaves no more damage than there was.
+ * pack, or else its damaged entries and its index. It writes only what passes the pack's own
+ * checksums, so an interruption leaves no more damage than there was.
  */
 final class PackPatcher {
   private static final Logger LOG = LoggerFactory.getLogger(PackPatcher.class);
@@ -35,8 +37,10 @@ final class PackPatcher {
 
   /** Returns whether a file of {@code pack} was modified. */
   boolean patchPack(StoredPack pack) throws IOException {
+    ChunkedFile data = pack.getFiles().getFirst();
     boolean isModified = false;
-    boolean isDamaged = false;
+    boolean isDataDamaged = false;
+    List<Chunk> damagedIndexChunks = new ArrayList<>();
     for (Chunk chunk : PackDirectory.listChunks(List.of(pack))) {
       Path path = packs.getPath(chunk.file());
       if (!PackFile.isStored(path, chunk)) {
@@ -44,12 +48,47 @@ final class PackPatcher {
         if (content.isPresent()) {
           writeChunk(path, chunk, content.get());
           isModified = true;
+        } else if (chunk.file().name().equals(data.name())) {
+          isDataDamaged = true;
         } else {
-          isDamaged = true;
+          damagedIndexChunks.add(chunk);
         }
       }
     }
-    return (isDamaged && patchEntries(packs.openPack(pack.record()))) || isModified;
+    isModified |= isDataDamaged && patchEntries(packs.openPack(pack.record()));
+    return (!damagedIndexChunks.isEmpty() && rebuildIndex(pack, damagedIndexChunks)) || isModified;
+  }
+
+  /** Returns whether a chunk was written. Members that merged differently have no equal index. */
+  private boolean rebuildIndex(StoredPack pack, List<Chunk> damagedChunks) throws IOException {
+    ChunkedFile data = pack.getFiles().getFirst();
+    for (Chunk chunk : data.getChunks()) {
+      if (!PackFile.isStored(packs.getPath(data), chunk)) {
+        return false;
+      }
+    }
+    ByteString.Output output = ByteString.newOutput();
+    try {
+      IndexRebuilder.writeIndex(
+          packs.getPath(data), data.getSizeBytes(), pack.record().getObjectCount(), output);
+    } catch (IOException e) {
+      LOG.warn("Cannot rebuild the index of {}: {}", packs.getPath(data), e.toString());
+      return false;
+    }
+    ByteString index = output.toByteString();
+    if (index.size() != pack.record().getIndex().getSizeBytes()) {
+      return false;
+    }
+    boolean isModified = false;
+    for (Chunk chunk : damagedChunks) {
+      int start = Math.toIntExact(chunk.getOffset());
+      byte[] content = index.substring(start, start + chunk.getSizeBytes()).toByteArray();
+      if (chunk.matchesChecksum(content)) {
+        writeChunk(packs.getPath(chunk.file()), chunk, content);
+        isModified = true;
+      }
+    }
+    return isModified;
   }
 
   /**

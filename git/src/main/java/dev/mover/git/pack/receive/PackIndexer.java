@@ -63,14 +63,15 @@ final class PackIndexer implements PackData {
       ByteSource data,
       ObjectReader repository,
       ReceivedObjects objects,
-      LargeDeltaExpander expander) {
+      LargeDeltaExpander expander,
+      long maxExpandedBytes) {
     this.data = data;
     this.repository = repository;
     this.objects = objects;
     this.expander = expander;
     this.cursor = repository.createCursor();
     this.hashes = new HashPipeline(repository.getMemory());
-    this.maxExpandedBytes = PackLimits.getMaxExpandedBytes(data.getSizeBytes());
+    this.maxExpandedBytes = maxExpandedBytes;
   }
 
   void indexObjects(int objectCount) throws IOException {

@@ -176,7 +176,13 @@ public final class PackReceiver implements TemporaryStorage, Closeable {
     ReceivedObjects indexed = new ReceivedObjects(repository);
     data.retain();
     try {
-      new PackIndexer(data, repository, indexed, expander).indexObjects(objectCount);
+      new PackIndexer(
+              data,
+              repository,
+              indexed,
+              expander,
+              PackLimits.getMaxExpandedBytes(data.getSizeBytes()))
+          .indexObjects(objectCount);
     } finally {
       data.release();
     }

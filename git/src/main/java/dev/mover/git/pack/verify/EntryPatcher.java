@@ -3,6 +3,7 @@ package dev.mover.git.pack.verify;
 import static org.eclipse.jgit.lib.Constants.OBJ_OFS_DELTA;
 import static org.eclipse.jgit.lib.Constants.OBJ_REF_DELTA;
 
+import com.google.common.collect.Iterables;
 import dev.mover.git.pack.Pack;
 import dev.mover.git.pack.PackData;
 import dev.mover.git.pack.io.ByteCursor;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -31,8 +33,8 @@ public final class EntryPatcher {
   private static final Logger LOG = LoggerFactory.getLogger(EntryPatcher.class);
   private static final int WINDOW_BYTES = 1 << 20;
 
-  /** Each entry costs several calls, so more damage than this is left to a restore. */
-  private static final int MAX_DAMAGED_ENTRY_COUNT = 4096;
+  /** Each entry costs several calls, so a restore is tried after this many, and then a repeat. */
+  private static final int MAX_ENTRIES_PER_ATTEMPT = 4096;
 
   /** Another replica. */
   public interface Peer {
@@ -60,16 +62,17 @@ public final class EntryPatcher {
     this.peers = peers;
   }
 
-  /** Returns whether the file was modified. Throws if the pack's index is damaged. */
+  /**
+   * Returns whether the file was modified. The index may be damaged too: no replacement passes the
+   * CRC-32 of a damaged row.
+   */
   public boolean patchEntries() throws IOException {
-    pack.verifyIndex();
     Pack.ReverseIndex order = pack.getReverseIndex();
     List<Integer> damagedRanks = listDamagedRanks(order);
-    if (damagedRanks.size() > MAX_DAMAGED_ENTRY_COUNT) {
-      return false;
-    }
+    // Entries that no peer has must not keep every repeat from reaching the others.
+    Collections.shuffle(damagedRanks);
     boolean isModified = false;
-    for (int rank : damagedRanks) {
+    for (int rank : Iterables.limit(damagedRanks, MAX_ENTRIES_PER_ATTEMPT)) {
       try {
         isModified |= patchEntry(order, rank);
       } catch (IOException e) {
@@ -77,6 +80,11 @@ public final class EntryPatcher {
       }
     }
     isModified |= writeIfDifferent(0, PackEncoder.encodePackHeader(pack.getObjectCount()));
+    try {
+      pack.verifyIndex();
+    } catch (CorruptCopyException _) {
+      return isModified;
+    }
     // The index ends with the pack's trailer and its own.
     indexCursor.seek(pack.getIndex(), pack.getIndex().getSizeBytes() - 2 * PackData.TRAILER_BYTES);
     isModified |= writeIfDifferent(order.getOffset(pack.getObjectCount()), indexCursor.readRawId());

@@ -19,9 +19,14 @@ public final class ApiException extends IOException {
     return status;
   }
 
-  /** Returns whether {@code failure} is a connection error or an unavailable service. */
+  /**
+   * Returns whether {@code failure} is a connection error, also a proxy's, or an unavailable
+   * service.
+   */
   public static boolean isTransient(IOException failure) {
     return !(failure instanceof ApiException response)
-        || response.status == HttpURLConnection.HTTP_UNAVAILABLE;
+        || response.status == HttpURLConnection.HTTP_UNAVAILABLE
+        || response.status == HttpURLConnection.HTTP_BAD_GATEWAY
+        || response.status == HttpURLConnection.HTTP_GATEWAY_TIMEOUT;
   }
 }

@@ -1,13 +1,16 @@
-# A finalized source accepts some writes that run no hooks (open)
+# finalized-source-accepts-hookless-writes
 
-**Found by.** It was a documented limit; a model's review listed it as a bug.
+**Found by** a model's review; it was a documented limit.
 
-**How it showed.** Root, a change of HEAD, and the deletion of a packed ref that is already locked succeed after the final step.
+**Symptom.** Without hooks, a change of HEAD, the deletion of a packed ref that was already locked, and writes by root succeeded after the final step.
 
-**Cause.** Permissions do not restrict root, and git replaces `HEAD` and `packed-refs` in the git directory itself, whose owner can write there.
+**Cause.** Git replaces `HEAD` and `packed-refs` in the git directory itself, which stayed writable. Permissions do not restrict root.
 
-**Fix.** None. Root cannot be excluded by anything that the importer, which runs as the server's user, may do. A read-only git directory would cover the other two, but would also stop the server from writing its own files there; that was not attempted. A later import sends such writes and exits with 1.
+**Fix.** The final step also makes the git directory and `worktrees/` read-only.
 
-**Test.** `LiveImportTest.finalizedSourceRefusesAChangeOfHeadThatRunsNoHooks`, which is expected to fail.
+Root remains. Nothing that the server's user may do excludes it: a lock file cannot cover a ref that does not exist yet, the immutable attribute needs a capability,
+and a format that git refuses would also end the fetches, which must continue. A later import sends such writes and exits with 1.
 
-**Cost.** None.
+**Test.** `LiveImportTest.finalizedSourceRefusesAChangeOfHeadThatRunsNoHooks`. `finalizedSourceRefusesAWriteByRootThatRunsNoHooks` is expected to fail.
+
+**Cost.** The old server cannot create files in a finalized git directory, or move it to another parent, and a work tree's index cannot be changed.

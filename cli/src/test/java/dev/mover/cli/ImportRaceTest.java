@@ -2,6 +2,8 @@ package dev.mover.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.namespace.ClientChangedRefs;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
@@ -10,6 +12,9 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import overwrites no accepted write, wherever its own write is delayed or interrupted. */
 final class ImportRaceTest extends ImportTestBase {
@@ -21,7 +26,7 @@ final class ImportRaceTest extends ImportTestBase {
   /** The source and mover have trunk at the tag "first", and the branches "left" and "right". */
   @BeforeEach
   void importSource(TestInfo test) throws Exception {
-    name = test.getTestMethod().orElseThrow().getName();
+    name = test.getTestMethod().orElseThrow().getName() + directory.getFileName();
     work = createRepository("work");
     runScript(work, "git tag first; git branch left; git branch right");
     command = "repo import %s --name %s".formatted(work, name);
@@ -66,6 +71,80 @@ final class ImportRaceTest extends ImportTestBase {
     assertHeadEquals("right");
     assertThat(result.standardError()).contains("HEAD was changed concurrently");
     runner.assertFailure(command, 1, "HEAD changed in both");
+  }
+
+  @Test
+  void keepsARevertThatPrecedesItsWrite() throws Exception {
+    commitRandomFile(work, "second", 10);
+
+    CommandRunner.Result result =
+        importThroughProxy(
+            delivery -> {
+              runScript(work, "git push %s trunk; git push %s +first:trunk".formatted(url, url));
+              return delivery.call();
+            });
+
+    assertTrunkEquals("first");
+    assertThat(result.standardError()).contains("a client has changed one of the refs");
+    runner.assertFailure(command, 1, "refs/heads/trunk changed in both");
+  }
+
+  @Test
+  void keepsARevertedSetHeadAcrossAMoveAndAnotherImport() throws Exception {
+    runner.runJson("repo set-head " + name + " right");
+    runner.runJson("repo set-head " + name + " trunk");
+    runner.runJson("move start " + name + " --to ns-2 --wait");
+    runGit(work, "tag other");
+    runner.runJson(command);
+    runGit(work, "checkout left");
+
+    runner.assertFailure(command, 1, "HEAD changed in both");
+
+    assertHeadEquals("trunk");
+  }
+
+  @Test
+  void adoptionUndoesNoDeletionOrRewind() throws Exception {
+    commitRandomFile(work, "second", 10);
+    runner.runJson(command);
+    runGit(work, "push " + url + " :left +first:trunk");
+
+    runner.assertFailure(
+        command + " --adopt --state-dir " + directory.resolve("other-state"),
+        1,
+        "refs/heads/left, refs/heads/trunk changed in both");
+
+    assertTrunkEquals("first");
+    assertThat(runGit(work, "ls-remote " + url)).doesNotContain("left");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class, value = "no import preceded the deletion")
+  void adoptionUndoesNoDeletionThatPrecedesTheFirstImport() throws Exception {
+    runner.runJson("repo create " + name + "-pushed");
+    String pushedUrl = formatAuthorizedUrl(name + "-pushed");
+    runScript(work, "git push %s trunk left; git push %s :left".formatted(pushedUrl, pushedUrl));
+
+    runner.runCommand(command + "-pushed --adopt");
+
+    assertThat(runGit(work, "ls-remote " + pushedUrl)).doesNotContain("left");
+  }
+
+  @Test
+  void treatsEveryRefAsChangedAfterTooManyUntilBothSidesAreEqual() throws Exception {
+    runScript(
+        work,
+        "for i in $(seq %d); do git tag t$i; done".formatted(ClientChangedRefs.MAX_NAME_COUNT + 1));
+    runGit(work, "push --tags " + url);
+    commitRandomFile(work, "second", 10);
+    runner.assertFailure(command, 1, "refs/heads/trunk changed in both");
+
+    runGit(work, "push " + url + " trunk");
+    runner.runJson(command);
+    commitRandomFile(work, "third", 10);
+    runner.runJson(command);
+
+    assertReplicaMatches(name, work);
   }
 
   @Test
@@ -139,6 +218,21 @@ final class ImportRaceTest extends ImportTestBase {
     assertThat(result.exitStatus()).isZero();
     assertThat(directory.resolve("root/late/.git/mover-import/moved")).exists();
     assertReplicaMatches(name + "-batch/late", directory.resolve("root/late"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "null"})
+  void createsNoRepositoryThatAnOldLeaderWouldLeaveEmpty(String featureLevel) throws Exception {
+    try (ImportProxy proxy = new ImportProxy(getGatewayUrl())) {
+      proxy.replaceInResponses(
+          "/api/v1/nodes",
+          "\"featureLevel\":" + FeatureLevel.CURRENT,
+          "\"featureLevel\":" + featureLevel);
+
+      runner.assertFailure(command + "-new --url " + proxy.getUrl(), 1, "runs version 0.1.0");
+    }
+
+    assertThat(runner.runJson("repo list --prefix " + name + "-new")).isEmpty();
   }
 
   private void importWithoutResponse(Callable<?> precedingAction) throws Exception {

@@ -1,6 +1,7 @@
 package dev.mover.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -219,7 +220,8 @@ final class LiveImportTest extends ImportTestBase {
         createRepository("work"),
         "git init --bare --shared=group ../source.git; git push ../source.git trunk");
     Path source = directory.resolve("source.git");
-    String listModes = "find refs -type d -printf '%m %p\\n' | sort";
+    String listModes =
+        "find . refs -maxdepth 2 -type d ! -path './mover-import*' ! -path './hooks*' -printf '%m %p\\n' | sort";
     String expectedModes = runScript(source, listModes);
     runner.runJson("repo import " + source + " --name live/undone --finalize");
 
@@ -256,18 +258,54 @@ final class LiveImportTest extends ImportTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class, value = "no permission protects HEAD")
   void finalizedSourceRefusesAChangeOfHeadThatRunsNoHooks() throws Exception {
     Path source = createServedRepository("unused");
-    runner.runJson("repo import " + source + " --name live/head --finalize");
+    runGit(source, "branch packed trunk; git pack-refs --all");
+    String command = "repo import " + source + " --name live/head --finalize";
+    runner.runJson(command);
+    runner.runJson(command);
 
-    runScript(source, "git -c core.hooksPath=/dev/null symbolic-ref HEAD refs/heads/late || true");
+    // The rename is the last step of the deletion of a packed ref.
+    runScript(
+        source,
+        """
+        [ $(id -u) != 0 ] || prefix='setpriv --bounding-set -dac_override --inh-caps -dac_override'
+        $prefix touch mover-import/writable
+        $prefix git -c core.hooksPath=/dev/null symbolic-ref HEAD refs/heads/late || true
+        grep -v heads/packed packed-refs >../next; $prefix mv -f ../next packed-refs || true
+        """);
 
     assertReplicaMatches("live/head", source);
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class, value = "the comparison uses values")
+  @ExpectedToFail(withExceptions = AssertionError.class, value = "root ignores permissions")
+  void finalizedSourceRefusesAWriteByRootThatRunsNoHooks() throws Exception {
+    assumeTrue(runScript(directory, "id -u").strip().equals("0"), "the test needs root");
+    Path source = createServedRepository("unused");
+    runner.runJson("repo import " + source + " --name live/root --finalize");
+
+    runScript(source, "git -c core.hooksPath=/dev/null tag late trunk || true");
+
+    assertReplicaMatches("live/root", source);
+  }
+
+  @Test
+  void finalizesASourceTogetherWithItsLinkedWorkTree() throws Exception {
+    Path primary = createRepository("root/primary");
+    runGit(primary, "worktree add ../linked");
+    String command = "repo import " + directory + "/root --name trees --finalize --concurrency 1";
+
+    runner.runJson(command);
+
+    assertThat(runner.runJson(command).findValuesAsText("status"))
+        .containsExactly("FINALIZED", "FINALIZED");
+    assertReplicaMatches("trees/primary", primary);
+    assertReplicaMatches("trees/linked", directory.resolve("root/linked"));
+    assertThat(primary.resolve(".git/mover-import/moved")).content().contains("trees/primary.git");
+  }
+
+  @Test
   void repeatKeepsARefThatWasChangedInMoverAndChangedBack() throws Exception {
     Path work = createRepository("work");
     runGit(work, "tag first");
@@ -277,10 +315,15 @@ final class LiveImportTest extends ImportTestBase {
     commitRandomFile(work, "second", 10);
     runScript(work, "git push %s trunk; git push --force %s first:trunk".formatted(url, url));
 
-    runner.runCommand(command);
+    runner.assertFailure(command, 1, "refs/heads/trunk changed in both");
 
     assertThat(runGit(work, "ls-remote " + url + " trunk"))
         .startsWith(runGit(work, "rev-parse first").strip());
+    runGit(work, "push " + url + " trunk");
+    runner.runJson(command);
+    commitRandomFile(work, "third", 10);
+    runner.runJson(command);
+    assertReplicaMatches("live/reverted", work);
   }
 
   @Test

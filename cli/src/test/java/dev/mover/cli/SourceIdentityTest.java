@@ -1,19 +1,35 @@
 package dev.mover.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only a change that git has made to the imported repository is mirrored. */
 final class SourceIdentityTest extends ImportTestBase {
+  /** The default temporary directory may be on a file system without birth times. */
+  static final class TmpfsFactory implements TempDirFactory {
+    @Override
+    public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext extension)
+        throws IOException {
+      return Files.createTempDirectory(Path.of("/dev/shm"), "mover-test");
+    }
+  }
+
   private String name = "";
   private String command = "";
   private Path source = Path.of("");
@@ -118,6 +134,51 @@ final class SourceIdentityTest extends ImportTestBase {
   }
 
   @Test
+  void refusesAForkWithABaselineOfThePreviousRelease(
+      @TempDir(factory = TmpfsFactory.class) Path tmpfs) throws Exception {
+    importSourceWithBirthTimes(tmpfs);
+    removeIdentityFromBaseline();
+    runScript(directory, "rm -rf source.git; git clone --bare --single-branch work source.git");
+
+    assertRefusal("created anew");
+  }
+
+  @Test
+  void refusesAnEarlierForkThatReplacesASourceWithoutAnId(
+      @TempDir(factory = TmpfsFactory.class) Path tmpfs) throws Exception {
+    importSourceWithBirthTimes(tmpfs);
+    // The importer cannot store an id in place of a dangling link, as in a read-only source.
+    runScript(
+        directory,
+        """
+        git clone --bare --single-branch work fork.git; ln -s absent fork.git/mover-source-id
+        ln -sf absent source.git/mover-source-id; rm -r state
+        """);
+    runner.runJson(command + " --adopt");
+    runner.runJson(command);
+    runScript(directory, "rm -rf source.git; mv fork.git source.git");
+
+    assertRefusal("created anew");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class, value = "git leaves the same files")
+  void refusesARemovalThatStallsAfterTheFirstRefFile() throws Exception {
+    runScript(source, "rm refs/heads/topic");
+
+    assertRefusal("");
+  }
+
+  @Test
+  void gitLeavesTheSameFilesAsARemovalThatStalls() throws Exception {
+    runScript(
+        directory,
+        "cp -a source.git stalled.git; rm stalled.git/refs/heads/topic; git -C source.git branch -D topic");
+
+    assertThat(runScript(directory, "diff -r source.git stalled.git")).isEmpty();
+  }
+
+  @Test
   void mirrorsDeletionsWithABaselineOfThePreviousRelease() throws Exception {
     removeIdentityFromBaseline();
     runScript(source, "rm mover-source-id; git branch -D release topic");
@@ -192,6 +253,12 @@ final class SourceIdentityTest extends ImportTestBase {
     runner.runJson(command);
 
     assertReplicaMatches(name, source);
+  }
+
+  private void importSourceWithBirthTimes(Path tmpfs) throws Exception {
+    assumeFalse(runScript(tmpfs, "stat -c %W .").strip().equals("0"), "the test needs birth times");
+    directory = tmpfs;
+    importSource();
   }
 
   private void assertRefusal(String expectedMessage) throws Exception {

@@ -88,13 +88,20 @@ public final class Topology implements NamespaceLocator, Closeable {
   }
 
   private void refreshMembers() throws RpcException {
-    directory
-        .findChangedMemberships(membershipFingerprint)
-        .ifPresent(
-            latest -> {
-              mergeRecords(latest);
-              membershipFingerprint = MembershipView.computeFingerprint(latest);
-            });
+    try {
+      directory
+          .findChangedMemberships(membershipFingerprint)
+          .ifPresent(
+              latest -> {
+                mergeRecords(latest);
+                membershipFingerprint = MembershipView.computeFingerprint(latest);
+              });
+    } catch (RpcException e) {
+      if (!e.isUnregisteredMethod()) {
+        throw e;
+      }
+      refresh(); // The directory's leader runs version 0.1.0.
+    }
   }
 
   private synchronized void mergeRecords(ClusterView latest) {

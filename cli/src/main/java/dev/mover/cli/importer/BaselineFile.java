@@ -9,6 +9,7 @@ import dev.mover.protocol.plan.ImportPlanner.Baseline;
 import dev.mover.runtime.file.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ final class BaselineFile implements Closeable {
   private final Path file;
   private final String sourcePath;
   private final Closeable lock;
+  private final long storedTimeMillis;
   private @Nullable Content content;
 
   BaselineFile(Path stateDirectory, String resourceId, Path gitDirectory) throws IOException {
@@ -30,6 +32,8 @@ final class BaselineFile implements Closeable {
     lock = FileLocks.acquireLock(stateDirectory, resourceId + ".lock");
     try {
       content = readContent(stateDirectory, resourceId);
+      storedTimeMillis =
+          content == null ? Long.MAX_VALUE : Files.getLastModifiedTime(file).toMillis();
     } catch (IOException e) {
       lock.close();
       throw e;
@@ -65,6 +69,11 @@ final class BaselineFile implements Closeable {
   /** Returns the identity of the source of {@link #getBaseline}. */
   SourceIdentity getIdentity() {
     return content != null && getBaseline() != null ? content.identity() : SourceIdentity.UNKNOWN;
+  }
+
+  /** Returns the modification time of the file when it was opened. */
+  long getStoredTimeMillis() {
+    return storedTimeMillis;
   }
 
   void saveBaseline(Baseline baseline, SourceIdentity identity) throws IOException {

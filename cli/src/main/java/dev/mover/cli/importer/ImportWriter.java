@@ -1,15 +1,20 @@
 package dev.mover.cli.importer;
 
+import com.google.common.collect.Sets;
 import dev.mover.git.proto.ImportHeader;
 import dev.mover.git.wire.ImportRequest;
 import dev.mover.git.wire.PacketLines;
 import dev.mover.protocol.ImportCondition;
 import dev.mover.protocol.ImportRecord;
+import dev.mover.protocol.RefSet;
+import dev.mover.protocol.namespace.ClientChangedRefs;
+import dev.mover.protocol.plan.ImportPlanner;
 import dev.mover.protocol.plan.ImportPlanner.Baseline;
 import dev.mover.protocol.plan.ImportPlanner.Update;
 import dev.mover.runtime.RandomIds;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +39,7 @@ final class ImportWriter implements Closeable {
   private @Nullable Baseline baseline;
   private String lastWriteId = "";
   private SourceIdentity identity;
+  private RefSet clientChangedRefs = RefSet.getDefaultInstance();
 
   /** Takes ownership of {@code file}. */
   ImportWriter(RemoteRepository remote, String resourceId, BaselineFile file) {
@@ -49,6 +55,7 @@ final class ImportWriter implements Closeable {
     Baseline stored = file.getBaseline();
     baseline = stored == null ? null : stored.resolveWrite(destination).orElse(null);
     lastWriteId = destination.getWriteId();
+    clientChangedRefs = destination.getClientChangedRefs();
   }
 
   /** Like {@link #loadBaseline}, and ensures that no earlier write can still apply. */
@@ -59,9 +66,7 @@ final class ImportWriter implements Closeable {
     }
     IOException failure = new IOException("the write of an interrupted import was not cancelled");
     try {
-      createTarget(baseline.deriveCancellationId(), ImportHeader.getDefaultInstance())
-          .sendPush(PacketLines::writeFlush)
-          .close();
+      sendEmptyWrite(baseline.deriveCancellationId(), RefSet.getDefaultInstance());
     } catch (IOException e) {
       failure = e; // The pending write may have applied meanwhile, which also resolves it.
     }
@@ -101,7 +106,7 @@ final class ImportWriter implements Closeable {
   void bindSource(SourceRepository source, boolean adopt) throws IOException {
     Optional<String> mismatch =
         baseline != null && hasImportedRefs()
-            ? identity.findMismatch(source, baseline, remote)
+            ? identity.findMismatch(source, baseline, file.getStoredTimeMillis(), remote)
             : Optional.empty();
     if (mismatch.isPresent()) {
       if (!adopt) {
@@ -113,6 +118,50 @@ final class ImportWriter implements Closeable {
       baseline = null;
     }
     identity = source.identity();
+  }
+
+  /** Returns whether a client had changed the ref {@code name} at {@link #loadBaseline}. */
+  boolean isChangedByClient(String name) {
+    return ClientChangedRefs.containsHash(clientChangedRefs, ImportRequest.hashRefName(name));
+  }
+
+  /**
+   * Permits later imports of the refs that a client has changed, if the source has followed with
+   * the same value, or {@code adopt} accepts an equal one. An overflowed set needs equal maps.
+   *
+   * @return whether that has replaced the baseline
+   */
+  boolean resolveClientChanges(
+      Map<String, String> source, Map<String, String> destination, boolean adopt)
+      throws IOException {
+    if (clientChangedRefs.equals(RefSet.getDefaultInstance()) || (baseline == null && !adopt)) {
+      return false;
+    }
+    Baseline base = baseline != null ? baseline : createBaseline(destination);
+    RefSet.Builder resolved = RefSet.newBuilder();
+    List<Update> baselineUpdates = new ArrayList<>();
+    for (String name : Sets.union(source.keySet(), base.common().keySet())) {
+      String value = source.getOrDefault(name, ImportPlanner.ABSENT);
+      String commonValue = base.common().getOrDefault(name, ImportPlanner.ABSENT);
+      if (value.equals(destination.getOrDefault(name, ImportPlanner.ABSENT))
+          && (adopt || !value.equals(commonValue))
+          && isChangedByClient(name)) {
+        resolved.addNameHashes(ImportRequest.hashRefName(name));
+        baselineUpdates.add(new Update(name, commonValue, value));
+      }
+    }
+    if (baselineUpdates.isEmpty()
+        || (clientChangedRefs.getHasAllNames() && !source.equals(destination))) {
+      return false;
+    }
+    Baseline pending = base.beginWrite(RandomIds.generateId(), baselineUpdates);
+    saveBaseline(pending);
+    sendEmptyWrite(
+        pending.pendingWriteId(),
+        clientChangedRefs.getHasAllNames() ? ClientChangedRefs.ALL_NAMES : resolved.build());
+    saveBaseline(pending.confirmWrite());
+    clientChangedRefs = remote.readImportRecord().getClientChangedRefs();
+    return true;
   }
 
   Baseline createBaseline(Map<String, String> commonValues) {
@@ -129,7 +178,7 @@ final class ImportWriter implements Closeable {
       throws IOException {
     Baseline pending = base.beginWrite(RandomIds.generateId(), updates);
     saveBaseline(pending);
-    transfer.sendTo(createTarget(pending.pendingWriteId(), header));
+    transfer.sendTo(createTarget(pending.pendingWriteId(), header, RefSet.getDefaultInstance()));
     saveBaseline(pending.confirmWrite());
   }
 
@@ -143,9 +192,19 @@ final class ImportWriter implements Closeable {
         && baseline.common().keySet().stream().anyMatch(name -> !name.equals(Constants.HEAD));
   }
 
-  private PushTarget createTarget(String writeId, ImportHeader header) {
+  private void sendEmptyWrite(String writeId, RefSet resolvedRefs) throws IOException {
+    createTarget(writeId, ImportHeader.getDefaultInstance(), resolvedRefs)
+        .sendPush(PacketLines::writeFlush)
+        .close();
+  }
+
+  private PushTarget createTarget(String writeId, ImportHeader header, RefSet resolvedRefs) {
     ImportCondition condition =
-        ImportCondition.newBuilder().setExpectedWriteId(lastWriteId).setWriteId(writeId).build();
+        ImportCondition.newBuilder()
+            .setExpectedWriteId(lastWriteId)
+            .setWriteId(writeId)
+            .setResolvedRefs(resolvedRefs)
+            .build();
     return remote.createImportTarget(new ImportRequest(resourceId, condition, header));
   }
 }

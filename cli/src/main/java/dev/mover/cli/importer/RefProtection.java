@@ -26,9 +26,11 @@ final class RefProtection {
   static void protectRefs(Path gitDirectory) throws IOException {
     List<Path> directories = new ArrayList<>();
     try {
-      for (String name : List.of("refs", "reftable")) {
+      for (String name : List.of("refs", "reftable", "worktrees")) {
         removeWritePermissions(gitDirectory.resolve(name), directories);
       }
+      // It has HEAD and packed-refs.
+      makeReadOnly(gitDirectory, directories);
     } catch (FileSystemException e) {
       throw new IOException(
           "the source's hooks refuse pushes, but %s cannot be made read-only for writers that run no hooks; repeat the command as its owner or as root"
@@ -44,8 +46,20 @@ final class RefProtection {
   /** Returns whether {@link #protectRefs} has run, and its first step has not been undone. */
   static boolean isProtected(Path gitDirectory) throws IOException {
     Path directory = gitDirectory.resolve("refs");
-    return DurableFiles.exists(directory)
-        && ((Integer) Files.getAttribute(directory, MODE_ATTRIBUTE) & WRITE_PERMISSIONS) == 0;
+    return DurableFiles.exists(directory) && isReadOnly(directory);
+  }
+
+  static boolean isReadOnly(Path directory) throws IOException {
+    return ((Integer) Files.getAttribute(directory, MODE_ATTRIBUTE) & WRITE_PERMISSIONS) == 0;
+  }
+
+  private static void makeReadOnly(Path directory, List<Path> protectedDirectories)
+      throws IOException {
+    int mode = (Integer) Files.getAttribute(directory, MODE_ATTRIBUTE);
+    if ((mode & WRITE_PERMISSIONS) != 0) {
+      Files.setAttribute(directory, MODE_ATTRIBUTE, mode & ~WRITE_PERMISSIONS);
+      protectedDirectories.add(directory);
+    }
   }
 
   /** Lists a directory after protecting it, so that no subdirectory can appear unnoticed. */
@@ -56,11 +70,7 @@ final class RefProtection {
       if (!DurableFiles.isDirectory(directory)) {
         return;
       }
-      int mode = (Integer) Files.getAttribute(directory, MODE_ATTRIBUTE);
-      if ((mode & WRITE_PERMISSIONS) != 0) {
-        Files.setAttribute(directory, MODE_ATTRIBUTE, mode & ~WRITE_PERMISSIONS);
-        protectedDirectories.add(directory);
-      }
+      makeReadOnly(directory, protectedDirectories);
       children = MoreFiles.listFiles(directory);
     } catch (NoSuchFileException e) {
       return; // Git has removed an empty directory.

@@ -68,7 +68,11 @@ final class RemoteRepository implements PushTarget {
   }
 
   /** Returns the id of the repository. */
-  String createIfAbsent(@Nullable String namespace) throws IOException {
+  String createIfAbsent(@Nullable String namespace, LeaderVersionCheck versionCheck)
+      throws IOException {
+    if (findResource("/repositories/show") == null) {
+      versionCheck.requireUpgradedLeaders(namespace);
+    }
     try {
       return client
           .post(
@@ -193,6 +197,8 @@ final class RemoteRepository implements PushTarget {
     return request -> {
       HttpURLConnection connection = openConnection(ImportRequest.PATH_SUFFIX);
       connection.setRequestProperty(ImportRequest.HEADER_NAME, conditions.formatHeaderValue());
+      connection.setRequestProperty(
+          ImportRequest.RESOLVED_REFS_HEADER_NAME, conditions.formatResolvedRefs());
       return postPush(connection, request);
     };
   }

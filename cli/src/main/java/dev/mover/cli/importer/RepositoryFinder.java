@@ -171,6 +171,7 @@ public final class RepositoryFinder {
     for (Path child : listChildren(directory)) {
       if (child.equals(dotGit)
           || child.endsWith(ExportDirectory.STATE_DIRECTORY_NAME)
+          || child.endsWith(FenceHooks.PARENT_MIRROR_DIRECTORY)
           || excludedDirectories.remove(child)) {
         continue;
       }

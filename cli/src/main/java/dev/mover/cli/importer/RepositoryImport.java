@@ -31,6 +31,7 @@ final class RepositoryImport {
   private final String name;
   private final Path gitDirectory;
   private final RepositoryNames names;
+  private final LeaderVersionCheck versionCheck;
   private final ImportOptions options;
   private final LongConsumer progress;
   private final Consumer<String> warnings;
@@ -41,6 +42,7 @@ final class RepositoryImport {
       ImportSource source,
       ApiClient client,
       RepositoryNames names,
+      LeaderVersionCheck versionCheck,
       ImportOptions options,
       LongConsumer progress,
       Consumer<String> warnings) {
@@ -48,6 +50,7 @@ final class RepositoryImport {
     this.gitDirectory = source.gitDirectory();
     this.remote = new RemoteRepository(client, name);
     this.names = names;
+    this.versionCheck = versionCheck;
     this.options = options;
     this.progress = progress;
     this.warnings = warnings;
@@ -59,12 +62,21 @@ final class RepositoryImport {
   Outcome runImport() throws IOException {
     Path commonDirectory = SourceRepository.findCommonDirectory(gitDirectory);
     ImportOptions.FinalStep finalStep = options.finalStep();
-    String movedId = findMovedId(commonDirectory);
-    String resourceId = movedId != null ? movedId : remote.createIfAbsent(options.namespace());
+    boolean isSecondary = isSecondaryWorkTree(commonDirectory);
+    String movedId = isSecondary ? null : findMovedId(commonDirectory);
+    String resourceId =
+        movedId != null ? movedId : remote.createIfAbsent(options.namespace(), versionCheck);
     try (ImportWriter writer = openWriter(resourceId)) {
       writer.recoverBaseline();
       if (options.adopt() || !writer.requiresSourceId()) {
         SourceIdentity.assignId(commonDirectory);
+      }
+      if (isSecondary) {
+        if (!RefProtection.isProtected(commonDirectory)) {
+          requireAllFinalizedValues(writer);
+        }
+        var _ = updateDestination(writer);
+        return new Outcome(Status.FINALIZED, resourceId);
       }
       SourceFence.Destination move = SourceFence.findDestination(commonDirectory);
       if (move == null || !move.resourceId().equals(resourceId)) {
@@ -85,6 +97,15 @@ final class RepositoryImport {
       checkFinalizedSource(commonDirectory, writer);
       return new Outcome(Status.FINALIZED, resourceId);
     }
+  }
+
+  /** Returns whether this is a linked work tree of a source that was finalized as another name. */
+  private boolean isSecondaryWorkTree(Path commonDirectory) throws IOException {
+    SourceFence.Destination move = SourceFence.findDestination(commonDirectory);
+    return move != null
+        && SourceRepository.isLinkedWorkTree(gitDirectory)
+        && !SourceFence.wasFinalizedAs(commonDirectory, name)
+        && !remote.hasId(move.resourceId());
   }
 
   /**
@@ -152,7 +173,8 @@ final class RepositoryImport {
    * Throws what an update of an existing destination would, and returns whether it has one to do.
    */
   boolean checkPendingUpdates(SourceRepository source) throws IOException {
-    String movedId = findMovedId(SourceRepository.findCommonDirectory(gitDirectory));
+    Path commonDirectory = SourceRepository.findCommonDirectory(gitDirectory);
+    String movedId = isSecondaryWorkTree(commonDirectory) ? null : findMovedId(commonDirectory);
     String resourceId = movedId != null ? movedId : remote.findId();
     if (resourceId == null) {
       return true;
@@ -178,7 +200,7 @@ final class RepositoryImport {
 
   private static IOException createMovedError(SourceFence.Destination move) {
     return new IOException(
-        "the source has already moved to another repository: %s (id %s); to import it again, delete its file mover-import/moved"
+        "the source has already moved to another repository: %s (id %s); to import it again, make it writable as docs/migration.md describes, which deletes its file mover-import/moved"
             .formatted(move.url(), move.resourceId()));
   }
 
@@ -188,15 +210,21 @@ final class RepositoryImport {
       writer.bindSource(source, options.adopt());
       RemoteRepository.Advertisement existing = remote.listRefs();
       boolean isNew = writer.getBaseline() == null && existing.refs().values().isEmpty();
+      // This throws on a conflict, before anything is written.
       Decision decision = compareRefs(source, existing, writer);
-      if (decision.updates().isEmpty() && !isNew) {
+      if (writer.resolveClientChanges(
+          source.refs().toValueMap(), existing.refs().toValueMap(), options.adopt())) {
+        decision = compareRefs(source, existing, writer);
+      }
+      List<Update> updates = decision.updates();
+      if (updates.isEmpty() && !isNew) {
         // Equal refs do not show that an import wrote them, or may replace them later.
         if (writer.getBaseline() != null || options.adopt()) {
           writer.saveBaseline(decision.baseline());
         }
         return false;
       }
-      for (Update update : decision.updates()) {
+      for (Update update : updates) {
         if (source.hasDroppedValue(update.name(), update.oldValue())) {
           source.requireNotBeingDeleted();
           break;
@@ -211,9 +239,9 @@ final class RepositoryImport {
       RepositoryTransfer transfer = new RepositoryTransfer(source, options.stageBytes());
       writer.writeUpdates(
           decision.baseline(),
-          decision.updates(),
+          updates,
           header,
-          target -> transfer.sendUpdates(decision.updates(), existing, remote, target, progress));
+          target -> transfer.sendUpdates(updates, existing, remote, target, progress));
       return true;
     }
   }
@@ -285,7 +313,8 @@ final class RepositoryImport {
             existing.refs().toValueMap(),
             baseline != null
                 ? baseline
-                : writer.createBaseline(findCommonValues(source, existing.refs())));
+                : writer.createBaseline(findCommonValues(source, existing.refs())),
+            writer::isChangedByClient);
     if (!decision.conflictingNames().isEmpty()) {
       throw new IOException(
           "repository %s already exists with different refs, and was not changed: %s changed in both the source and mover; give each the same value on both sides and repeat the command"

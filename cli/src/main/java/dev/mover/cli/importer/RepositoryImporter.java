@@ -7,6 +7,7 @@ import dev.mover.protocol.directory.ResourceNames;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -66,20 +67,42 @@ final class RepositoryImporter {
       ProgressListener listener)
       throws IOException {
     RepositoryNames names = new RepositoryNames(client);
+    LeaderVersionCheck versionCheck = new LeaderVersionCheck(client);
     AtomicLong finishedCount = new AtomicLong();
     AtomicLong totalSentBytes = new AtomicLong();
     LongConsumer progress =
         bytes -> listener.updateProgress(finishedCount.get(), totalSentBytes.addAndGet(bytes));
-    return mapInParallel(
-        inspections,
+    Function<ImportResult, ImportResult> importer =
         inspection -> {
           ImportResult result =
               inspection.status() == Status.IMPORTABLE
-                  ? importSource(inspection, client, names, options, progress)
+                  ? importSource(inspection, client, names, versionCheck, options, progress)
                   : inspection;
           listener.updateProgress(finishedCount.incrementAndGet(), totalSentBytes.get());
           return result;
+        };
+    // Work trees share one fence, so the linked ones follow the main one, which it then names.
+    ImportResult[] results = new ImportResult[inspections.size()];
+    ParallelTasks.runAll(
+        IntStream.range(0, results.length).iterator(),
+        concurrency,
+        index -> {
+          if (options.finalStep() == null || !isLinkedWorkTree(inspections.get(index))) {
+            results[index] = importer.apply(inspections.get(index));
+          }
         });
+    Arrays.setAll(
+        results,
+        index -> results[index] != null ? results[index] : importer.apply(inspections.get(index)));
+    return List.of(results);
+  }
+
+  private static boolean isLinkedWorkTree(ImportResult inspection) {
+    try {
+      return SourceRepository.isLinkedWorkTree(Path.of(inspection.path()));
+    } catch (IOException e) {
+      return false; // Its import reports the error.
+    }
   }
 
   /** Like {@link #importAll}, but modifies nothing and leaves each success IMPORTABLE. */
@@ -97,7 +120,13 @@ final class RepositoryImporter {
             if (client == null
                 || names == null
                 || new RepositoryImport(
-                        inspection.toSource(), client, names, options, _ -> {}, _ -> {})
+                        inspection.toSource(),
+                        client,
+                        names,
+                        new LeaderVersionCheck(client),
+                        options,
+                        _ -> {},
+                        _ -> {})
                     .checkPendingUpdates(repository)) {
               new RepositoryTransfer(repository, options.stageBytes()).runDryRun();
             }
@@ -132,6 +161,7 @@ final class RepositoryImporter {
       ImportResult inspection,
       ApiClient client,
       RepositoryNames names,
+      LeaderVersionCheck versionCheck,
       ImportOptions options,
       LongConsumer progress) {
     LongAdder sentBytes = new LongAdder();
@@ -142,6 +172,7 @@ final class RepositoryImporter {
                   inspection.toSource(),
                   client,
                   names,
+                  versionCheck,
                   options,
                   progress.andThen(sentBytes::add),
                   warnings::add)

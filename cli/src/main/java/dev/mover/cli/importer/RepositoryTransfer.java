@@ -1,5 +1,7 @@
 package dev.mover.cli.importer;
 
+import static dev.mover.git.wire.ImportRequest.CHECKPOINT_PREFIX;
+
 import dev.mover.protocol.plan.ImportPlanner;
 import dev.mover.protocol.plan.ImportPlanner.Update;
 import java.io.IOException;
@@ -31,8 +33,6 @@ import org.eclipse.jgit.transport.ReceiveCommand;
  * </ol>
  */
 final class RepositoryTransfer {
-  private static final String CHECKPOINT_PREFIX = "refs/import-checkpoints/";
-
   /** The size of the object files does not predict these limits, which smaller stages may meet. */
   private static final Pattern LIMIT_REFUSAL =
       Pattern.compile(

@@ -52,7 +52,9 @@ final class SourceFence implements Closeable {
     directory = gitDirectory.resolve(DIRECTORY);
     DurableFiles.createDirectories(directory);
     // Whoever can push must be able to unlink an expired block.
-    FenceHooks.copyAccess(gitDirectory, directory);
+    if (!RefProtection.isReadOnly(gitDirectory)) {
+      FenceHooks.copyAccess(gitDirectory, directory);
+    }
     lock = FileLocks.acquireLock(directory, "lock");
   }
 

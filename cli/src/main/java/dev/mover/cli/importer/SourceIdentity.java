@@ -9,6 +9,7 @@ import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
 import java.util.Set;
@@ -23,10 +24,13 @@ import org.eclipse.jgit.lib.ObjectId;
  * @param id the content of {@link #ID_FILE}, or an export's resource id, or empty
  * @param permanentPaths those of {@link #PERMANENT_PATHS} that the source has
  * @param exportTimeMillis the time of an export's last update, or 0
+ * @param creationTimeMillis the git directory's birth time if {@code id} is empty and the file
+ *     system has one, or 0
  */
-record SourceIdentity(String id, Set<String> permanentPaths, long exportTimeMillis) {
+record SourceIdentity(
+    String id, Set<String> permanentPaths, long exportTimeMillis, long creationTimeMillis) {
   /** The identity in a baseline of version 0.2.0. */
-  static final SourceIdentity UNKNOWN = new SourceIdentity("", Set.of(), 0);
+  static final SourceIdentity UNKNOWN = new SourceIdentity("", Set.of(), 0, 0);
 
   private static final String ID_FILE = "mover-source-id";
 
@@ -48,12 +52,23 @@ record SourceIdentity(String id, Set<String> permanentPaths, long exportTimeMill
       }
     }
     Path idFile = commonDirectory.resolve(ID_FILE);
-    return new SourceIdentity(
+    String id =
         DurableFiles.exists(idFile)
             ? Files.readString(idFile).strip()
-            : ExportMarker.findRepositoryId(commonDirectory).orElse(""),
+            : ExportMarker.findRepositoryId(commonDirectory).orElse("");
+    return new SourceIdentity(
+        id,
         paths,
-        ExportMarker.readUpdateTimeMillis(commonDirectory));
+        ExportMarker.readUpdateTimeMillis(commonDirectory),
+        id.isEmpty() ? readCreationTimeMillis(commonDirectory) : 0);
+  }
+
+  /** Returns 0 for the modification time, which Java reports if there is no birth time. */
+  private static long readCreationTimeMillis(Path directory) throws IOException {
+    BasicFileAttributes attributes = Files.readAttributes(directory, BasicFileAttributes.class);
+    return attributes.creationTime().equals(attributes.lastModifiedTime())
+        ? 0
+        : attributes.creationTime().toMillis();
   }
 
   /** Stores a random id in a source that has none, unless it is read-only or an export. */
@@ -87,8 +102,13 @@ record SourceIdentity(String id, Set<String> permanentPaths, long exportTimeMill
         && permanentPaths.containsAll(earlier.permanentPaths());
   }
 
-  /** Returns why {@code source} is not the complete repository that had {@code baseline}. */
-  Optional<String> findMismatch(SourceRepository source, Baseline baseline, RemoteRepository remote)
+  /**
+   * Returns why {@code source} is not the complete repository that had {@code baseline}.
+   *
+   * @param baselineTimeMillis when {@code baseline} was stored
+   */
+  Optional<String> findMismatch(
+      SourceRepository source, Baseline baseline, long baselineTimeMillis, RemoteRepository remote)
       throws IOException {
     SourceIdentity current = source.identity();
     if (!id.isEmpty() && !id.equals(current.id())) {
@@ -104,9 +124,18 @@ record SourceIdentity(String id, Set<String> permanentPaths, long exportTimeMill
     if (!missingPaths.isEmpty() && !source.usesReftable()) {
       return Optional.of("it no longer has " + String.join(", ", missingPaths));
     }
-    return id.isEmpty() && !sharesHistory(source, baseline, remote)
-        ? Optional.of("it has no refs, or none of the imported commits")
-        : Optional.empty();
+    if (!id.isEmpty()) {
+      return Optional.empty();
+    }
+    if (!sharesHistory(source, baseline, remote)) {
+      return Optional.of("it has no refs, or none of the imported commits");
+    }
+    long currentTimeMillis = readCreationTimeMillis(source.repository().getDirectory().toPath());
+    boolean isReplaced =
+        creationTimeMillis != 0
+            ? currentTimeMillis != creationTimeMillis
+            : currentTimeMillis > baselineTimeMillis;
+    return isReplaced ? Optional.of("its git directory was created anew") : Optional.empty();
   }
 
   private static boolean sharesHistory(

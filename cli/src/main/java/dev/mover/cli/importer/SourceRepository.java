@@ -109,6 +109,10 @@ record SourceRepository(
     return FS.DETECTED.getCommonDir(resolveGitFile(gitDirectory).toFile()).toPath();
   }
 
+  static boolean isLinkedWorkTree(Path gitDirectory) throws IOException {
+    return !Files.isSameFile(resolveGitFile(gitDirectory), findCommonDirectory(gitDirectory));
+  }
+
   /** Returns whether the ref {@code name} is at {@code id} or at a descendant of that commit. */
   boolean containsValue(String name, ObjectId id) throws IOException {
     ObjectId currentId = refs.values().get(name);

@@ -6,6 +6,7 @@ import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,5 +21,18 @@ final class FenceHooksTest {
     assertThat(originals.resolve("../policy").toRealPath()).isEqualTo(policy.toRealPath());
     assertThat(MoreFiles.listFiles(parent)).containsExactlyInAnyOrder(hooks, policy);
     assertThat(LiveFiles.listFiles(hooks)).isEmpty();
+  }
+
+  @Test
+  void searchIgnoresTheLinksOfTheMirror(@TempDir Path root) throws IOException {
+    for (String name : List.of("kept.git", "deleted.git")) {
+      Files.createDirectory(root.resolve(name));
+    }
+    FenceHooks.mirrorParent(Files.createDirectory(root.resolve("hooks")));
+    Files.delete(root.resolve("deleted.git"));
+
+    assertThat(RepositoryFinder.findRepositories(root, null, _ -> {}))
+        .extracting(ImportSource::name)
+        .containsExactly("kept");
   }
 }

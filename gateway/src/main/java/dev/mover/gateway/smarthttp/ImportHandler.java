@@ -10,6 +10,7 @@ import dev.mover.git.wire.GitRequests;
 import dev.mover.git.wire.ImportRequest;
 import dev.mover.git.wire.PushReport;
 import dev.mover.git.wire.PushRequest;
+import dev.mover.protocol.Attributes;
 import dev.mover.protocol.ResourceRoute;
 import dev.mover.protocol.routing.FailureReason;
 import dev.mover.storage.spi.AccessException;
@@ -23,15 +24,19 @@ import java.util.Optional;
 record ImportHandler(Router router, SpoolFactory spools, PushHandler pushes) {
   void serveRecord(Exchange exchange, ResourceRoute repository) throws IOException {
     exchange.setContentType("application/x-protobuf");
+    Attributes attributes = router.readAttributes(repository, GitRequests.encodeGetHead());
     exchange.finishResponse(
-        router
-            .readAttributes(repository, GitRequests.encodeGetHead())
-            .getLastImport()
+        attributes.getLastImport().toBuilder()
+            .setClientChangedRefs(attributes.getClientChangedRefs())
+            .build()
             .toByteArray());
   }
 
   void serveWrite(Exchange exchange, ResourceRoute repository, Claims claims) throws IOException {
-    ImportRequest request = ImportRequest.parse(exchange.getHeader(ImportRequest.HEADER_NAME));
+    ImportRequest request =
+        ImportRequest.parse(
+            exchange.getHeader(ImportRequest.HEADER_NAME),
+            exchange.getHeader(ImportRequest.RESOLVED_REFS_HEADER_NAME));
     try (Spool spool = spools.createSpool(repository, claims)) {
       Optional<HttpError> refusal = pushes.receiveBody(exchange, spool);
       if (refusal.isPresent()) {
@@ -65,7 +70,8 @@ record ImportHandler(Router router, SpoolFactory spools, PushHandler pushes) {
           PushHandler.computeTransferAllowance(spool.getSizeBytes()));
     } catch (AccessException e) {
       if (e.getReason() == FailureReason.FENCED) {
-        throw HttpError.refused("another import has written to the repository; repeat the command");
+        throw HttpError.refused(
+            "another import has written to the repository, or a client has changed one of the refs; repeat the command");
       }
       if (String.valueOf(e.getMessage()).contains(GitRequests.UNKNOWN_WRITE_MESSAGE)) {
         throw HttpError.refused(

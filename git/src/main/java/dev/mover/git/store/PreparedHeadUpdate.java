@@ -9,6 +9,7 @@ import dev.mover.git.proto.WriteHeader;
 import dev.mover.git.refs.RefNames;
 import dev.mover.git.refs.RefState;
 import dev.mover.git.refs.RefTable;
+import dev.mover.git.wire.ImportRequest;
 import dev.mover.protocol.Payload;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.WriteDecision;
@@ -54,6 +55,17 @@ record PreparedHeadUpdate(String target) implements RepositoryWrite {
             .setHead(RepositoryState.encodeHead(next))
             .build();
     return new Result(
-        new WriteDecision(ConnectivityProof.encodeValidatedChange(change), ByteString.EMPTY), next);
+        new WriteDecision(
+            ConnectivityProof.encodeValidatedChange(change),
+            ByteString.EMPTY,
+            listChangedRefHashes(current, next)),
+        next);
+  }
+
+  /** Returns the hash of HEAD if its target differs. */
+  static List<Long> listChangedRefHashes(RefState current, RefState next) {
+    return current.headTarget().equals(next.headTarget())
+        ? List.of()
+        : List.of(ImportRequest.hashRefName(Constants.HEAD));
   }
 }

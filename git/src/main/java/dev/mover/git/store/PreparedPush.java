@@ -1,5 +1,6 @@
 package dev.mover.git.store;
 
+import com.google.common.primitives.ImmutableLongArray;
 import com.google.protobuf.ByteString;
 import dev.mover.git.pack.receive.PackReceiver;
 import dev.mover.git.pack.receive.ReceivedPack;
@@ -9,6 +10,7 @@ import dev.mover.git.refs.RefNames;
 import dev.mover.git.refs.RefState;
 import dev.mover.git.refs.RefTable;
 import dev.mover.git.refs.RefUpdate;
+import dev.mover.git.wire.ImportRequest;
 import dev.mover.git.wire.PushRequest;
 import dev.mover.protocol.Payload;
 import dev.mover.runtime.RandomIds;
@@ -177,8 +179,19 @@ final class PreparedPush implements RepositoryWrite {
     if (changesHead) {
       change.setHead(RepositoryState.encodeHead(next));
     }
+    ImmutableLongArray.Builder nameHashes = ImmutableLongArray.builder();
+    for (RefUpdate update : removeSkipped(updates, skipped)) {
+      if (!update.name().startsWith(ImportRequest.CHECKPOINT_PREFIX)) {
+        nameHashes.add(ImportRequest.hashRefName(update.name()));
+      }
+    }
+    nameHashes.addAll(PreparedHeadUpdate.listChangedRefHashes(current, next));
     return new Result(
-        new WriteDecision(ConnectivityProof.encodeValidatedChange(change.build()), outcome), next);
+        new WriteDecision(
+            ConnectivityProof.encodeValidatedChange(change.build()),
+            outcome,
+            nameHashes.build().asList()),
+        next);
   }
 
   private List<RefUpdate> readUpdates() throws IOException {

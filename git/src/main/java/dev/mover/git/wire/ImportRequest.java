@@ -3,12 +3,16 @@ package dev.mover.git.wire;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mover.git.proto.ImportHeader;
 import dev.mover.protocol.ImportCondition;
+import dev.mover.protocol.RefSet;
 import dev.mover.storage.spi.InvalidRequestException;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.util.Base64;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -25,10 +29,20 @@ public record ImportRequest(String resourceId, ImportCondition condition, Import
 
   public static final String HEADER_NAME = "Mover-Import";
 
+  /** Has {@code ImportCondition.resolved_refs}. A gateway of version 0.2.0 ignores it. */
+  public static final String RESOLVED_REFS_HEADER_NAME = "Mover-Import-Resolved-Refs";
+
+  /** The stages of a large import are ordinary pushes to refs with this prefix. */
+  public static final String CHECKPOINT_PREFIX = "refs/import-checkpoints/";
+
+  /** It keeps the header from being empty. */
+  private static final String RESOLVED_REFS_PREFIX = "base64:";
+
   private static final int FIELD_COUNT = 5;
   private static final Pattern WRITE_ID = Pattern.compile("[0-9a-z-]{1,64}");
 
-  public static ImportRequest parse(@Nullable String text) throws InvalidRequestException {
+  public static ImportRequest parse(@Nullable String text, @Nullable String resolvedRefs)
+      throws InvalidRequestException {
     List<String> fields;
     try {
       fields =
@@ -43,13 +57,36 @@ public record ImportRequest(String resourceId, ImportCondition condition, Import
       throw new InvalidRequestException(
           HEADER_NAME + " must be RESOURCE_ID,EXPECTED_WRITE_ID,WRITE_ID,EXPECTED_HEAD,HEAD");
     }
+    ImportCondition.Builder condition =
+        ImportCondition.newBuilder().setExpectedWriteId(fields.get(1)).setWriteId(fields.get(2));
+    if (resolvedRefs != null) {
+      condition.setResolvedRefs(parseResolvedRefs(resolvedRefs));
+    }
     return new ImportRequest(
-        fields.get(0),
-        ImportCondition.newBuilder()
-            .setExpectedWriteId(fields.get(1))
-            .setWriteId(fields.get(2))
-            .build(),
-        createHeader(fields.get(3), fields.get(4)));
+        fields.get(0), condition.build(), createHeader(fields.get(3), fields.get(4)));
+  }
+
+  private static RefSet parseResolvedRefs(String text) throws InvalidRequestException {
+    String problem = RESOLVED_REFS_HEADER_NAME + " must be 'base64:' and an encoded RefSet";
+    if (!text.startsWith(RESOLVED_REFS_PREFIX)) {
+      throw new InvalidRequestException(problem);
+    }
+    try {
+      return RefSet.parseFrom(
+          Base64.getDecoder().decode(text.substring(RESOLVED_REFS_PREFIX.length())));
+    } catch (IllegalArgumentException | InvalidProtocolBufferException e) {
+      throw new InvalidRequestException(problem, e);
+    }
+  }
+
+  public String formatResolvedRefs() {
+    return RESOLVED_REFS_PREFIX
+        + Base64.getEncoder().encodeToString(condition.getResolvedRefs().toByteArray());
+  }
+
+  /** Returns the element of a {@link RefSet} for {@code name}, a binary string. */
+  public static long hashRefName(String name) {
+    return Hashing.farmHashFingerprint64().hashBytes(name.getBytes(ISO_8859_1)).asLong();
   }
 
   /** The targets are binary strings. */

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * Decides which refs an import updates, by a three-way comparison of the source, the destination
@@ -91,9 +92,17 @@ public final class ImportPlanner {
 
   private ImportPlanner() {}
 
-  /** Treats a pending write of {@code baseline} as cancelled. */
+  /**
+   * Treats a pending write of {@code baseline} as cancelled.
+   *
+   * @param isChangedByClient selects refs that have changed in the destination, whatever their
+   *     value
+   */
   public static Decision compareRefs(
-      Map<String, String> source, Map<String, String> destination, Baseline baseline) {
+      Map<String, String> source,
+      Map<String, String> destination,
+      Baseline baseline,
+      Predicate<String> isChangedByClient) {
     Set<String> names = new TreeSet<>(source.keySet());
     names.addAll(destination.keySet());
     names.addAll(baseline.common().keySet());
@@ -111,7 +120,7 @@ public final class ImportPlanner {
       if (isEqual) {
         continue;
       }
-      if (destinationValue.equals(commonValue)) {
+      if (destinationValue.equals(commonValue) && !isChangedByClient.test(name)) {
         updates.add(new Update(name, destinationValue, sourceValue));
       } else if (sourceValue.equals(commonValue)) {
         keptNames.add(name);

@@ -82,7 +82,8 @@ final class ImportPlannerTest {
   }
 
   private static Decision compareValues(String source, String destination, Baseline baseline) {
-    return ImportPlanner.compareRefs(createRefs(source), createRefs(destination), baseline);
+    return ImportPlanner.compareRefs(
+        createRefs(source), createRefs(destination), baseline, _ -> false);
   }
 
   private static Map<String, String> createRefs(String value) {

@@ -7,9 +7,11 @@ import dev.mover.protocol.Change;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.namespace.Admission;
+import dev.mover.protocol.namespace.ClientChangedRefs;
 import dev.mover.protocol.namespace.ReceiptLog;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.Replica;
@@ -37,6 +39,7 @@ final class WriteBatch {
   private final List<Submission> submissions;
   private final List<AcceptedWrite> acceptedWrites = new ArrayList<>();
   private final IdentityHashMap<Submission, Admission.Verdict> verdicts = new IdentityHashMap<>();
+  private final IdentityHashMap<Submission, List<Long>> changedRefHashes = new IdentityHashMap<>();
 
   WriteBatch(Replica replica, List<Submission> submissions) {
     this.replica = replica;
@@ -53,6 +56,10 @@ final class WriteBatch {
     if (baseRecord.getState() != CopyState.ACTIVE || !decideContent() || hasExpiredWrite()) {
       completeWithRetry();
       return;
+    }
+    if (baseRecord.getAttributes().hasLastImport()
+        && group.getStatus().featureLevel() >= FeatureLevel.RELEASE_0_3) {
+      updateClientChangedRefs();
     }
     NamespaceCommand.Write.Builder write =
         NamespaceCommand.Write.newBuilder().setBaseVersion(baseRecord.getVersion());
@@ -117,6 +124,7 @@ final class WriteBatch {
   private boolean decideContent() throws IOException {
     List<PreparedWrite> contents = new ArrayList<>();
     List<Change.Builder> changes = new ArrayList<>();
+    List<Submission> contentSubmissions = new ArrayList<>();
     for (AcceptedWrite accepted : acceptedWrites) {
       accepted
           .submission()
@@ -126,6 +134,7 @@ final class WriteBatch {
               content -> {
                 contents.add(content);
                 changes.add(accepted.change());
+                contentSubmissions.add(accepted.submission());
               });
     }
     List<WriteDecision> decisions;
@@ -145,6 +154,7 @@ final class WriteBatch {
           .setBody(decision.body())
           .getReceiptBuilder()
           .setOutcome(decision.outcome());
+      changedRefHashes.put(contentSubmissions.get(index), decision.changedRefHashes());
       changes.get(index).addAllPayloads(contents.get(index).getPayloads());
       if (changes.get(index).hasAttributes()) {
         changes
@@ -155,6 +165,32 @@ final class WriteBatch {
       }
     }
     return decisions.size() == contents.size();
+  }
+
+  /** An import is the last accepted write, so no other decision depends on one that is refused. */
+  private void updateClientChangedRefs() {
+    Attributes current = baseRecord.getAttributes();
+    for (AcceptedWrite accepted : List.copyOf(acceptedWrites)) {
+      Change.Builder change = accepted.change();
+      WriteRequest request = accepted.submission().write().getRequest();
+      List<Long> nameHashes = changedRefHashes.getOrDefault(accepted.submission(), List.of());
+      Attributes next = change.hasAttributes() ? change.getAttributes() : current;
+      if (current.hasClientChangedRefs()) {
+        next = next.toBuilder().setClientChangedRefs(current.getClientChangedRefs()).build();
+      }
+      next =
+          request.hasImportCondition()
+              ? ClientChangedRefs.admitImport(next, request.getImportCondition(), nameHashes)
+                  .orElse(null)
+              : ClientChangedRefs.recordClientWrite(next, nameHashes);
+      if (next == null) {
+        acceptedWrites.removeLast();
+        verdicts.put(accepted.submission(), new Admission.Refused(AccessResponse.Status.FENCED));
+      } else if (change.hasAttributes() || !next.equals(current)) {
+        change.setAttributes(next);
+        current = next;
+      }
+    }
   }
 
   /** The decisions depend on each other, so the other writes are decided again without it. */

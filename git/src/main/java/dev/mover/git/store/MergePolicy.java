@@ -17,6 +17,7 @@ final class MergePolicy {
   private static final int MAX_UNMERGED_PACK_COUNT = 8;
   private static final long MAX_INPUT_BYTES = 256 << 20;
   private static final long MAX_PINNED_INPUT_BYTES = 16 << 20;
+  private static final int MAX_PINNED_PACK_COUNT = 256;
   private static final int MAX_INPUT_OBJECT_COUNT = 200_000;
   private static final int MAX_OUTPUT_TO_INPUT_RATIO = 2;
 
@@ -44,7 +45,7 @@ final class MergePolicy {
 
   /** Returns the inputs of the next background merge in their original order, or none. */
   static List<StoredPack> selectForMaintenance(List<StoredPack> packs, boolean pinned) {
-    long maxBytes = pinned ? MAX_PINNED_INPUT_BYTES : MAX_INPUT_BYTES;
+    long maxBytes = pinned ? getMaxPinnedInputBytes(packs) : MAX_INPUT_BYTES;
     List<StoredPack> candidates =
         sortBySize(packs).stream()
             .filter(pack -> pack.getSizeBytes() < maxBytes)
@@ -68,6 +69,13 @@ final class MergePolicy {
       selectedCount = breaksProgression ? index + 1 : selectedCount;
     }
     return packs.stream().filter(candidates.subList(0, selectedCount)::contains).toList();
+  }
+
+  /** A move copies a merged pack again although it has the inputs, so it could never catch up. */
+  private static long getMaxPinnedInputBytes(List<StoredPack> packs) {
+    long mergeableCount =
+        packs.stream().filter(pack -> pack.getSizeBytes() < MAX_PINNED_INPUT_BYTES).count();
+    return mergeableCount > MAX_PINNED_PACK_COUNT ? MAX_PINNED_INPUT_BYTES : MAX_FLUSH_MERGE_BYTES;
   }
 
   /**

@@ -18,7 +18,18 @@ public final class BulkCopyProcedure {
 
   /** {@code senders} are in order of preference. */
   public BulkCopyProcedure(List<String> senders) {
+    this(senders, "");
+  }
+
+  /**
+   * Starts with the {@code previousPrimary} of this move, if it is among {@code senders}. Each
+   * member merges its own packs, so those of another would be copied in full.
+   */
+  public BulkCopyProcedure(List<String> senders, String previousPrimary) {
     this.senders = new ArrayList<>(senders);
+    if (this.senders.remove(previousPrimary)) {
+      this.senders.addFirst(previousPrimary);
+    }
     if (senders.isEmpty()) {
       failCopy(Kind.TRANSIENT, "the source's members are unknown");
     }

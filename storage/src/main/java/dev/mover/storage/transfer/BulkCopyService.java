@@ -40,8 +40,10 @@ final class BulkCopyService implements TransferRound.BulkCopier {
     group.checkLeader();
     GetChangesResponse source = move.fetchSourceState();
     move.getConvergence().beginBulkCopy(source.getSizeBytes(), System.nanoTime());
-    BulkCopyProcedure procedure = new BulkCopyProcedure(rankSenders(replica.getRecord()));
+    BulkCopyProcedure procedure =
+        new BulkCopyProcedure(rankSenders(replica.getRecord()), move.getPrimary());
     while (procedure.findOutcome().isEmpty()) {
+      move.setPrimary(procedure.getSenders().getFirst());
       try (SnapshotSessions sessions =
           openSnapshot(procedure.getSenders(), replica, move, source)) {
         procedure.acceptAttempt(new BulkCopy(group, move).run(replica.getId(), source, sessions));

@@ -25,6 +25,7 @@ final class InboundMove {
   private final Convergence convergence = new Convergence();
   private volatile TransferRoundRequest request;
   private volatile long totalBytes;
+  private volatile String primary = "";
 
   InboundMove(
       CopyRecord record,
@@ -66,6 +67,15 @@ final class InboundMove {
       totalBytes = response.getSizeBytes();
     }
     return response;
+  }
+
+  /** Returns the address of the primary of the latest bulk copy, or "". */
+  String getPrimary() {
+    return primary;
+  }
+
+  void setPrimary(String address) {
+    primary = address;
   }
 
   Convergence getConvergence() {

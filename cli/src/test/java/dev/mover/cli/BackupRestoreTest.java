@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -233,6 +234,32 @@ final class BackupRestoreTest extends ImportTestBase {
     runner.assertFailure(command + "restored", 1, "the export is older");
 
     assertReplicaMatches(prefix + "live", source);
+    assertReplicaMatches(prefix + "restored", source);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bare", "bundle"})
+  void olderExportWithEveryObjectDeletesNoRef(String format) throws Exception {
+    Path source = importRepository("live");
+    String options = prefix + "live --format " + format;
+    exportAll(options);
+    runScript(directory, "cp -a backup older");
+    runScript(source, "git tag v1; git push " + formatAuthorizedUrl(prefix + "live") + " v1");
+    exportAll(options);
+    String command =
+        "repo import %s/%slive.git --name %srestored".formatted(backup, prefix, prefix);
+    Callable<CommandRunner.Result> restore =
+        () -> {
+          if (format.equals("bundle")) {
+            runner.runJson("repo unbundle %s --to %s".formatted(backup, backup));
+          }
+          return runner.runCommand(command);
+        };
+    assertThat(restore.call().exitStatus()).isZero();
+    runScript(directory, "rm -rf backup; mv older backup");
+
+    assertThat(restore.call().standardError()).contains("the export is older");
+
     assertReplicaMatches(prefix + "restored", source);
   }
 

@@ -37,6 +37,7 @@ final class ImportProxy implements AutoCloseable {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final Map<String, UnaryOperator<String>> responseEditors = new ConcurrentHashMap<>();
   private final Map<String, Callable<?>> responseActions = new ConcurrentHashMap<>();
+  private final Set<String> refusedPaths = ConcurrentHashMap.newKeySet();
   private final HttpServer server;
   private final String gatewayUrl;
   private final Queue<Interceptor> interceptors;
@@ -56,6 +57,11 @@ final class ImportProxy implements AutoCloseable {
 
   void runBeforeResponses(String path, Callable<?> action) {
     responseActions.put(path, action);
+  }
+
+  /** Answers each later request for {@code path} with 503. */
+  void refuseRequests(String path) {
+    refusedPaths.add(path);
   }
 
   String getUrl() {
@@ -80,6 +86,10 @@ final class ImportProxy implements AutoCloseable {
     Callable<HttpResponse<byte[]>> delivery =
         () -> client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
     try (exchange) {
+      if (refusedPaths.contains(exchange.getRequestURI().getPath())) {
+        exchange.sendResponseHeaders(HttpURLConnection.HTTP_UNAVAILABLE, -1);
+        return;
+      }
       HttpResponse<byte[]> response;
       try {
         Interceptor interceptor = isWrite(exchange) ? interceptors.poll() : null;

@@ -131,20 +131,62 @@ final class ImportRaceTest extends ImportTestBase {
   }
 
   @Test
-  void treatsEveryRefAsChangedAfterTooManyUntilBothSidesAreEqual() throws Exception {
+  void tellsChangedRefsFromOthersAfterManyPushes() throws Exception {
     runScript(
         work,
-        "for i in $(seq %d); do git tag t$i; done".formatted(ClientChangedRefs.MAX_NAME_COUNT + 1));
+        "for i in $(seq %d); do git tag t$i; done".formatted(3 * ClientChangedRefs.MAX_NAME_COUNT));
     runGit(work, "push --tags " + url);
+    runScript(
+        work,
+        "git push %s :left; git push %s left; git tag -d $(git tag -l 't*')".formatted(url, url));
     commitRandomFile(work, "second", 10);
-    runner.assertFailure(command, 1, "refs/heads/trunk changed in both");
-
-    runGit(work, "push " + url + " trunk");
     runner.runJson(command);
-    commitRandomFile(work, "third", 10);
+    assertTrunkEquals("trunk");
+    runGit(work, "branch -f left trunk");
+    runner.assertFailure(command, 1, "refs/heads/left changed in both");
+
+    runScript(work, "git push %s left; git fetch --tags %s".formatted(url, url));
+    runner.runJson(command);
+    runGit(work, "branch -f left first");
     runner.runJson(command);
 
     assertReplicaMatches(name, work);
+  }
+
+  @Test
+  void delayedStageCannotApplyAfterARepeat() throws Exception {
+    commitRandomFile(work, "second", 10_000);
+    commitRandomFile(work, "third", 10_000);
+    command += "-staged --stage-size 1KiB";
+    AtomicReference<Callable<HttpResponse<byte[]>>> delayedStage = new AtomicReference<>();
+    // The first write starts the stages.
+    try (ImportProxy proxy =
+        new ImportProxy(
+            getGatewayUrl(),
+            Callable::call,
+            delivery -> {
+              delayedStage.set(delivery);
+              throw new IOException("the request is delayed");
+            })) {
+      assertThat(runner.runCommand(command + " --url " + proxy.getUrl()).exitStatus()).isOne();
+    }
+    runner.runJson(command);
+
+    delayedStage.get().call();
+
+    assertReplicaMatches(name + "-staged", work);
+  }
+
+  @Test
+  void leavesAGatewayThatCannotReachTheRepository() throws Exception {
+    commitRandomFile(work, "second", 10);
+    try (ImportProxy proxy = new ImportProxy(getGatewayUrl())) {
+      proxy.refuseRequests("/" + name + ".git/mover-import");
+
+      runner.runJson(command + " --url " + proxy.getUrl() + "," + getGatewayUrl());
+    }
+
+    assertTrunkEquals("trunk");
   }
 
   @Test

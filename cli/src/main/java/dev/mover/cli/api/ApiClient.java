@@ -155,6 +155,12 @@ public final class ApiClient {
         timeout);
   }
 
+  /** Makes the next request prefer the gateway after {@code gatewayUrl}. */
+  public void avoidGateway(URI gatewayUrl) {
+    preferredIndex = gatewayUrls.indexOf(gatewayUrl) + 1;
+    selectedUrl = null;
+  }
+
   public JsonNode get(String path) throws IOException {
     return get(path, Map.of());
   }
@@ -234,8 +240,7 @@ public final class ApiClient {
       } catch (ApiException e) {
         if (e.getStatus() == HttpURLConnection.HTTP_UNAVAILABLE) {
           // A gateway that is cut off from the directory stays ready.
-          preferredIndex = gatewayUrls.indexOf(gatewayUrl) + 1;
-          selectedUrl = null;
+          avoidGateway(gatewayUrl);
         }
         throw e;
       } catch (SSLHandshakeException e) {
@@ -312,7 +317,8 @@ public final class ApiClient {
     if (connection.getResponseCode() == HttpURLConnection.HTTP_OK) {
       return new BufferedInputStream(connection.getInputStream());
     }
-    throw new IOException(
+    throw new ApiException(
+        connection.getResponseCode(),
         "the gateway answered HTTP "
             + connection.getResponseCode()
             + ": "

@@ -106,6 +106,7 @@ record BundleChain(Path directory, TemporaryFiles temporaryFiles) implements Exp
         }
       }
     }
+    ExportMarker.writeBundleCount(target.directory(), bundleCount, target.temporaryFiles());
     target.writeRefs(RefSnapshot.ABSENT, snapshot);
     return snapshot;
   }

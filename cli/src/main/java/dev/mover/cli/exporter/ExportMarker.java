@@ -27,6 +27,9 @@ public record ExportMarker(
   /** Beside the marker of a bare export, it tells a newer backup from an older one. */
   private static final String UPDATE_TIME_FILE_NAME = "mover-export.time";
 
+  /** Does the same for an unbundled export. */
+  private static final String BUNDLE_COUNT_FILE_NAME = "mover-export.bundle-count";
+
   private static final int FORMAT_VERSION = 1;
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
@@ -55,17 +58,34 @@ public record ExportMarker(
 
   /** Returns 0 if the time is not recorded, as by version 0.2.0. */
   public static long readUpdateTimeMillis(Path directory) throws IOException {
-    Path file = directory.resolve(UPDATE_TIME_FILE_NAME);
+    return readNumber(directory.resolve(UPDATE_TIME_FILE_NAME));
+  }
+
+  /** Returns 0 unless this version has unbundled the export. */
+  public static long readBundleCount(Path directory) throws IOException {
+    return readNumber(directory.resolve(BUNDLE_COUNT_FILE_NAME));
+  }
+
+  /** The time increases even if the clock is set back. */
+  static void writeUpdateTime(Path directory, TemporaryFiles temporaryFiles) throws IOException {
+    long timeMillis = Math.max(System.currentTimeMillis(), readUpdateTimeMillis(directory) + 1);
+    temporaryFiles.replaceFile(
+        directory.resolve(UPDATE_TIME_FILE_NAME),
+        Long.toString(timeMillis).getBytes(StandardCharsets.US_ASCII));
+  }
+
+  static void writeBundleCount(Path directory, long bundleCount, TemporaryFiles temporaryFiles)
+      throws IOException {
+    temporaryFiles.replaceFile(
+        directory.resolve(BUNDLE_COUNT_FILE_NAME),
+        Long.toString(bundleCount).getBytes(StandardCharsets.US_ASCII));
+  }
+
+  private static long readNumber(Path file) throws IOException {
     return DurableFiles.exists(file)
         ? Objects.requireNonNullElse(
             Longs.tryParse(Files.readString(file, StandardCharsets.ISO_8859_1)), 0L)
         : 0;
-  }
-
-  static void writeUpdateTime(Path directory, TemporaryFiles temporaryFiles) throws IOException {
-    temporaryFiles.replaceFile(
-        directory.resolve(UPDATE_TIME_FILE_NAME),
-        Long.toString(System.currentTimeMillis()).getBytes(StandardCharsets.US_ASCII));
   }
 
   static boolean isPresent(Path directory) throws IOException {

@@ -27,10 +27,10 @@ import org.jspecify.annotations.Nullable;
  * write takes its position in the sequence, so that it can never apply.
  */
 final class ImportWriter implements Closeable {
-  /** Sends one push to {@code target}. */
+  /** Sends any stages to {@code stageTarget}, and then one push to {@code finalTarget}. */
   @FunctionalInterface
   interface Transfer {
-    void sendTo(PushTarget target) throws IOException;
+    void sendTo(PushTarget stageTarget, PushTarget finalTarget) throws IOException;
   }
 
   private final RemoteRepository remote;
@@ -127,7 +127,7 @@ final class ImportWriter implements Closeable {
 
   /**
    * Permits later imports of the refs that a client has changed, if the source has followed with
-   * the same value, or {@code adopt} accepts an equal one. An overflowed set needs equal maps.
+   * the same value, or {@code adopt} accepts an equal one. Names in the overflow need equal maps.
    *
    * @return whether that has replaced the baseline
    */
@@ -138,6 +138,8 @@ final class ImportWriter implements Closeable {
       return false;
     }
     Baseline base = baseline != null ? baseline : createBaseline(destination);
+    boolean resolvesAll =
+        ClientChangedRefs.hasOverflowed(clientChangedRefs) && source.equals(destination);
     RefSet.Builder resolved = RefSet.newBuilder();
     List<Update> baselineUpdates = new ArrayList<>();
     for (String name : Sets.union(source.keySet(), base.common().keySet())) {
@@ -145,20 +147,20 @@ final class ImportWriter implements Closeable {
       String commonValue = base.common().getOrDefault(name, ImportPlanner.ABSENT);
       if (value.equals(destination.getOrDefault(name, ImportPlanner.ABSENT))
           && (adopt || !value.equals(commonValue))
-          && isChangedByClient(name)) {
+          && (resolvesAll
+              ? isChangedByClient(name)
+              : clientChangedRefs.getNameHashesList().contains(ImportRequest.hashRefName(name)))) {
         resolved.addNameHashes(ImportRequest.hashRefName(name));
         baselineUpdates.add(new Update(name, commonValue, value));
       }
     }
-    if (baselineUpdates.isEmpty()
-        || (clientChangedRefs.getHasAllNames() && !source.equals(destination))) {
+    if (baselineUpdates.isEmpty()) {
       return false;
     }
     Baseline pending = base.beginWrite(RandomIds.generateId(), baselineUpdates);
     saveBaseline(pending);
     sendEmptyWrite(
-        pending.pendingWriteId(),
-        clientChangedRefs.getHasAllNames() ? ClientChangedRefs.ALL_NAMES : resolved.build());
+        pending.pendingWriteId(), resolvesAll ? ClientChangedRefs.ALL_NAMES : resolved.build());
     saveBaseline(pending.confirmWrite());
     clientChangedRefs = remote.readImportRecord().getClientChangedRefs();
     return true;
@@ -178,7 +180,18 @@ final class ImportWriter implements Closeable {
       throws IOException {
     Baseline pending = base.beginWrite(RandomIds.generateId(), updates);
     saveBaseline(pending);
-    transfer.sendTo(createTarget(pending.pendingWriteId(), header, RefSet.getDefaultInstance()));
+    RefSet noRefs = RefSet.getDefaultInstance();
+    String stageId = pending.deriveStageId();
+    transfer.sendTo(
+        request -> {
+          // Whether or not a stage is refused, the destination then has stageId.
+          if (!lastWriteId.equals(stageId)) {
+            sendEmptyWrite(stageId, noRefs);
+            lastWriteId = stageId;
+          }
+          return createTarget(stageId, ImportHeader.getDefaultInstance(), noRefs).sendPush(request);
+        },
+        request -> createTarget(pending.pendingWriteId(), header, noRefs).sendPush(request));
     saveBaseline(pending.confirmWrite());
   }
 

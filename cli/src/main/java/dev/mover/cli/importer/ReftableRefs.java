@@ -6,7 +6,6 @@ import com.google.common.base.Preconditions;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.zip.CRC32;
@@ -35,10 +34,13 @@ final class ReftableRefs {
     this.contents = contents;
   }
 
-  /** Applies the records of {@code file} to {@code contents}, as loose files would hold them. */
-  static void applyTable(Path file, Map<String, String> contents) throws IOException {
+  /**
+   * Applies the records in the {@code bytes} of {@code file} to {@code contents}, as loose files
+   * would hold them.
+   */
+  static void applyTable(Path file, byte[] bytes, Map<String, String> contents) throws IOException {
     try {
-      new ReftableRefs(ByteBuffer.wrap(Files.readAllBytes(file)), contents).readBlocks();
+      new ReftableRefs(ByteBuffer.wrap(bytes), contents).readBlocks();
     } catch (BufferUnderflowException | IndexOutOfBoundsException | IllegalArgumentException e) {
       throw new IOException(file + " is not a valid reftable", e);
     }

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * A repository behind a gateway, accessed over git's smart HTTP protocol. Unlike JGit's transport,
  * it streams a pack without buffering it.
  */
-final class RemoteRepository implements PushTarget {
+final class RemoteRepository {
   private static final String TARGET_ATTRIBUTE = "symref-target:";
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(90);
 
@@ -185,11 +185,6 @@ final class RemoteRepository implements PushTarget {
     } catch (SocketTimeoutException e) {
       throw client.reportTimeout(connection, e);
     }
-  }
-
-  @Override
-  public InputStream sendPush(RequestBody request) throws IOException {
-    return postPush(openConnection("/git-receive-pack"), request);
   }
 
   /** Returns a target whose push applies only under the conditions of {@code conditions}. */

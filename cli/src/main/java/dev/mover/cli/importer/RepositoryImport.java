@@ -241,7 +241,8 @@ final class RepositoryImport {
           decision.baseline(),
           updates,
           header,
-          target -> transfer.sendUpdates(updates, existing, remote, target, progress));
+          (stageTarget, finalTarget) ->
+              transfer.sendUpdates(updates, existing, stageTarget, finalTarget, progress));
       return true;
     }
   }

@@ -1,11 +1,15 @@
 package dev.mover.cli.importer;
 
+import com.google.common.base.Throwables;
 import dev.mover.cli.api.ApiClient;
+import dev.mover.cli.api.ApiException;
 import dev.mover.cli.importer.ImportResult.Status;
 import dev.mover.cli.output.ErrorMessages;
 import dev.mover.protocol.directory.ResourceNames;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -168,15 +172,16 @@ final class RepositoryImporter {
     Set<String> warnings = new LinkedHashSet<>(inspection.warnings());
     try {
       RepositoryImport.Outcome outcome =
-          new RepositoryImport(
+          runWithFailover(
+              new RepositoryImport(
                   inspection.toSource(),
                   client,
                   names,
                   versionCheck,
                   options,
                   progress.andThen(sentBytes::add),
-                  warnings::add)
-              .runImport();
+                  warnings::add),
+              client);
       return inspection
           .withStatus(outcome.status(), sentBytes.sum())
           .withResourceId(outcome.resourceId())
@@ -184,6 +189,30 @@ final class RepositoryImporter {
     } catch (IOException | RuntimeException e) {
       return inspection.withError(ErrorMessages.describe(e));
     }
+  }
+
+  /** A gateway that is cut off from storage stays ready, so each is tried once. */
+  private static RepositoryImport.Outcome runWithFailover(
+      RepositoryImport repositoryImport, ApiClient client) throws IOException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      URI gatewayUrl = client.getGatewayUrl();
+      try {
+        return repositoryImport.runImport();
+      } catch (IOException e) {
+        if (Throwables.getCausalChain(e).stream().noneMatch(RepositoryImporter::isGatewayFailure)) {
+          throw e;
+        }
+        client.avoidGateway(gatewayUrl);
+        if (attemptCount == client.getGatewayUrls().size()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static boolean isGatewayFailure(Throwable failure) {
+    return failure instanceof SocketTimeoutException
+        || (failure instanceof ApiException response && ApiException.isTransient(response));
   }
 
   private static ImportResult createFailure(ImportSource source, String reason) {

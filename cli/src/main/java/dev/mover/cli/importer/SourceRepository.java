@@ -158,11 +158,16 @@ record SourceRepository(
   }
 
   /**
-   * Throws if this is an export that is not newer than {@code imported}, and lacks a value that
-   * {@code updates} replace. An export keeps the objects of earlier versions until a git gc.
+   * Throws if this is an export that is older than {@code imported}, or is not newer and lacks a
+   * value that {@code updates} replace. An export keeps the objects of earlier versions until a git
+   * gc.
    */
   void requireNotOlderExport(SourceIdentity imported, List<ImportPlanner.Update> updates)
       throws IOException {
+    if (identity.isOlderExportThan(imported) && !updates.isEmpty()) {
+      throw new IOException(
+          "the export is older than the one that was imported, so nothing was changed; restore it under another name with --name");
+    }
     if (identity.exportTimeMillis() > imported.exportTimeMillis()
         || !DurableFiles.exists(
             repository.getDirectory().toPath().resolve(ExportMarker.FILE_NAME))) {

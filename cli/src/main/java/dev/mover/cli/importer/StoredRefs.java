@@ -2,11 +2,16 @@ package dev.mover.cli.importer;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableList;
+import com.google.common.io.Closer;
 import dev.mover.git.refs.ForeignRefFiles;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -129,12 +134,34 @@ final class StoredRefs {
   }
 
   private static SortedMap<String, String> readReftables(Path directory) throws IOException {
-    SortedMap<String, String> contents = new TreeMap<>();
-    Path tableDirectory = directory.resolve(Constants.REFTABLE);
-    // The list starts with the oldest table.
-    for (String fileName : Files.readAllLines(tableDirectory.resolve(Constants.TABLES_LIST))) {
-      ReftableRefs.applyTable(tableDirectory.resolve(fileName), contents);
+    Path listFile = directory.resolve(Constants.REFTABLE, Constants.TABLES_LIST);
+    List<String> fileNames = Files.readAllLines(listFile);
+    while (true) {
+      try {
+        return readTables(fileNames.stream().map(listFile::resolveSibling).toList());
+      } catch (NoSuchFileException e) {
+        // A compaction replaces the list before it unlinks tables.
+        List<String> currentNames = Files.readAllLines(listFile);
+        if (currentNames.equals(fileNames)) {
+          throw e;
+        }
+        fileNames = currentNames;
+      }
     }
-    return contents;
+  }
+
+  /** Opens all {@code files}, oldest first, before it reads any, because git unlinks them soon. */
+  private static SortedMap<String, String> readTables(List<Path> files) throws IOException {
+    try (Closer closer = Closer.create()) {
+      List<InputStream> inputs = new ArrayList<>();
+      for (Path file : files) {
+        inputs.add(closer.register(Files.newInputStream(file)));
+      }
+      SortedMap<String, String> contents = new TreeMap<>();
+      for (int index = 0; index < files.size(); index++) {
+        ReftableRefs.applyTable(files.get(index), inputs.get(index).readAllBytes(), contents);
+      }
+      return contents;
+    }
   }
 }

@@ -3,6 +3,7 @@ package dev.mover.cli.importer;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mover.cli.api.ApiClient;
+import dev.mover.git.wire.ImportRequest;
 import dev.mover.git.wire.PacketLines;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -19,15 +20,16 @@ final class RemoteRepositoryTest {
       URI url = URI.create("http://localhost:" + silent.getLocalPort());
       RemoteRepository remote =
           new RemoteRepository(new ApiClient(List.of(url), "token"), "web", Duration.ofMillis(10));
+      PushTarget target = remote.createImportTarget(ImportRequest.parse("id,,write,,", null));
       String message = "no response from gateway";
 
       assertThatThrownBy(remote::listRefs).hasMessageContaining(message);
       assertThatThrownBy(remote::readImportRecord).hasMessageContaining(message);
-      assertThatThrownBy(() -> remote.sendPush(PacketLines::writeFlush))
+      assertThatThrownBy(() -> target.sendPush(PacketLines::writeFlush))
           .hasMessageContaining(message);
       assertThatThrownBy(
               () ->
-                  remote.sendPush(
+                  target.sendPush(
                       output -> {
                         while (true) {
                           output.write(new byte[1 << 20]);

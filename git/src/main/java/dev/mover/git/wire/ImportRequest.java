@@ -32,7 +32,7 @@ public record ImportRequest(String resourceId, ImportCondition condition, Import
   /** Has {@code ImportCondition.resolved_refs}. A gateway of version 0.2.0 ignores it. */
   public static final String RESOLVED_REFS_HEADER_NAME = "Mover-Import-Resolved-Refs";
 
-  /** The stages of a large import are ordinary pushes to refs with this prefix. */
+  /** The stages of a large import write refs with this prefix. */
   public static final String CHECKPOINT_PREFIX = "refs/import-checkpoints/";
 
   /** It keeps the header from being empty. */

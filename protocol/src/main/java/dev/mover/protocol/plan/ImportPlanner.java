@@ -49,6 +49,11 @@ public final class ImportPlanner {
       return pendingWriteId + "-cancelled";
     }
 
+    /** Returns the id that the stages of the pending write share. They change no imported ref. */
+    public String deriveStageId() {
+      return pendingWriteId + "-staged";
+    }
+
     /** The result must be durable before the write is sent. */
     public Baseline beginWrite(String writeId, List<Update> updates) {
       return new Baseline(common, lastWriteId, writeId, updates);
@@ -66,7 +71,7 @@ public final class ImportPlanner {
      */
     public Optional<Baseline> resolveWrite(ImportRecord destination) {
       String writeId = destination.getWriteId();
-      if (writeId.equals(lastWriteId)) {
+      if (writeId.equals(lastWriteId) || (hasPendingWrite() && writeId.equals(deriveStageId()))) {
         return Optional.of(this);
       }
       if (!hasPendingWrite() || !Set.of(pendingWriteId, deriveCancellationId()).contains(writeId)) {

@@ -1,0 +1,13 @@
+# older-export-rewinds-refs
+
+**Found by** an independent test by a model.
+
+**Symptom.** After a newer backup was restored, an older one at the same path rewound a branch and deleted a tag, if it held their objects.
+
+**Cause.** The importer refused an older export only if it lacked the object of a replaced value.
+
+**Fix.** An export with an earlier time changes nothing. The time now increases even if the clock is set back. `repo unbundle` records the number of bundles, which orders those exports. Without either, as after 0.2.0, only the test of the objects remains.
+
+**Test.** `BackupRestoreTest.olderExportWithEveryObjectDeletesNoRef`.
+
+**Cost.** Bundles of a chain that was started anew cannot update a repository that was restored from a longer one.

@@ -18,6 +18,8 @@ import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.protocol.RebuildReport;
 import dev.mover.protocol.RebuildRequest;
 import dev.mover.protocol.RouteChanges;
+import dev.mover.protocol.WitnessRequest;
+import dev.mover.protocol.WitnessResponse;
 import dev.mover.rpc.RpcMethod;
 
 /** The directory's remote procedures. All are idempotent, and the leader serves the public ones. */
@@ -52,6 +54,11 @@ public final class DirectoryMethods {
   /** Served by every member, so that a new leader already knows which nodes are alive. */
   public static final RpcMethod<NodeHeartbeat, HeartbeatResponse> HEARTBEAT =
       new RpcMethod<>("directory.heartbeat", NodeHeartbeat.parser(), HeartbeatResponse.parser());
+
+  /** Served by every member, with or without a leader. Version 0.3.0 adds it. */
+  static final RpcMethod<WitnessRequest, WitnessResponse> EXCHANGE_POSITIONS =
+      new RpcMethod<>(
+          "directory.exchangePositions", WitnessRequest.parser(), WitnessResponse.parser());
 
   public static final RpcMethod<Empty, ClusterView> GET_CLUSTER_VIEW =
       new RpcMethod<>("directory.getClusterView", Empty.parser(), ClusterView.parser());

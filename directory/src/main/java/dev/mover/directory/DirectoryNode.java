@@ -30,6 +30,7 @@ public final class DirectoryNode implements Closeable {
   private final DirectoryStore store;
   private final ReplicatedLog<DirectoryResults> log;
   private final DirectoryService service;
+  private final WitnessService witness;
   private final PeriodicTask heartbeatTask;
   private final PeriodicTask spaceTask;
 
@@ -38,10 +39,12 @@ public final class DirectoryNode implements Closeable {
       DirectoryStore store,
       ReplicatedLog<DirectoryResults> log,
       DirectoryService service,
+      WitnessService witness,
       RpcClient client) {
     this.store = store;
     this.log = log;
     this.service = service;
+    this.witness = witness;
     this.heartbeatTask =
         PeriodicTask.start(
             "directory-heartbeat",
@@ -65,21 +68,21 @@ public final class DirectoryNode implements Closeable {
   public static DirectoryNode start(NodeConfig config, RpcServer server, RpcClient client)
       throws IOException {
     DirectoryStore store = openStore(config, client);
+    HeartbeatRegistry heartbeats = new HeartbeatRegistry(Ticker.systemTicker());
+    WitnessService witness = new WitnessService(config.dataDirectory(), heartbeats);
     try {
       ReplicatedLog<DirectoryResults> log =
-          RaftLog.start(RaftOptions.fromConfig(config), store, server, client);
+          RaftLog.start(RaftOptions.fromConfig(config), store, witness, server, client);
       DirectoryService service =
-          new DirectoryService(
-              config.id(),
-              store,
-              log,
-              new HeartbeatRegistry(Ticker.systemTicker()),
-              client,
-              InstantSource.system());
+          new DirectoryService(config.id(), store, log, heartbeats, client, InstantSource.system());
       service.registerMethods(server);
+      server.register(
+          DirectoryMethods.EXCHANGE_POSITIONS,
+          request -> witness.exchangePositions(request, log, store));
       NodeMetrics.registerMethod(server, _ -> {});
-      return new DirectoryNode(config.id(), store, log, service, client);
+      return new DirectoryNode(config.id(), store, log, service, witness, client);
     } catch (IOException | RuntimeException e) {
+      witness.close();
       store.close();
       throw e;
     }
@@ -99,6 +102,7 @@ public final class DirectoryNode implements Closeable {
   @Override
   public void close() throws IOException {
     try (store;
+        witness;
         log;
         service) {
       heartbeatTask.close();

@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The latest heartbeat of each live node. It is not replicated, and no guard uses it. */
@@ -26,6 +27,7 @@ final class HeartbeatRegistry {
   private static final int MAX_NODE_COUNT = 100_000;
 
   private final Cache<List<String>, NodeHeartbeat> heartbeats;
+  private final Cache<String, String> directoryUserIds;
 
   HeartbeatRegistry(Ticker ticker) {
     heartbeats =
@@ -34,6 +36,21 @@ final class HeartbeatRegistry {
             .expireAfterWrite(HEARTBEAT_TTL)
             .maximumSize(MAX_NODE_COUNT)
             .build();
+    directoryUserIds =
+        CacheBuilder.newBuilder()
+            .ticker(ticker)
+            .expireAfterWrite(HEARTBEAT_TTL)
+            .maximumSize(MAX_NODE_COUNT)
+            .build();
+  }
+
+  /** Records a node outside any group whose disk remembers a directory that had namespaces. */
+  void recordDirectoryUser(String nodeId) {
+    directoryUserIds.put(nodeId, nodeId);
+  }
+
+  Optional<String> findDirectoryUser() {
+    return directoryUserIds.asMap().keySet().stream().findFirst();
   }
 
   void recordHeartbeat(NodeHeartbeat heartbeat) {

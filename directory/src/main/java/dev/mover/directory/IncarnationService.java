@@ -68,7 +68,10 @@ final class IncarnationService {
           "the directory is empty, and waits for a namespace to report. If its disks were erased,"
               + " start the storage nodes and run `mover directory rebuild`"
               + findPreviousDirectoryWitness()
-                  .map(id -> " (node %s has used another directory)".formatted(id))
+                  .map(
+                      id ->
+                          " (node %s has used another directory; a new cluster needs it to restart with an empty data directory)"
+                              .formatted(id))
                   .orElse(""));
     }
   }
@@ -182,7 +185,8 @@ final class IncarnationService {
             heartbeat ->
                 isEstablished(heartbeat.getStorage()) || !heartbeat.getDirectoryId().isEmpty())
         .map(heartbeat -> heartbeat.getNode().getNodeId())
-        .findFirst();
+        .findFirst()
+        .or(heartbeats::findDirectoryUser);
   }
 
   private boolean isServing() throws IOException {

@@ -22,6 +22,11 @@ public record HistoryPosition(long historyId, long index) {
     return Hashing.sha256().hashString(groupId + "/" + (term >> ELECTION_BITS), UTF_8).asLong();
   }
 
+  /** Returns whether a forced recovery lies between {@code earlierTerm} and {@code term}. */
+  public static boolean isInLaterHistory(int term, int earlierTerm) {
+    return term >> ELECTION_BITS > earlierTerm >> ELECTION_BITS;
+  }
+
   /** Returns the first term of a history after that of {@code term}. */
   public static int chooseTermOfNewHistory(int term) {
     long increment = ThreadLocalRandom.current().nextInt(1, MAX_HISTORY_INCREMENT + 1);

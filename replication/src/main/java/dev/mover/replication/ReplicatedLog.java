@@ -1,6 +1,7 @@
 package dev.mover.replication;
 
 import com.google.protobuf.ByteString;
+import dev.mover.protocol.GroupPosition;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -61,6 +62,9 @@ public interface ReplicatedLog<R> extends Closeable {
 
   /** Hands leadership to the voter {@code nodeId}. */
   void transferLeadership(String nodeId) throws IOException;
+
+  /** Returns the last entry that this member knows to be committed, without blocking. */
+  GroupPosition getCommittedPosition();
 
   /** Returns local knowledge, which may be stale, without blocking. */
   LogStatus getStatus();

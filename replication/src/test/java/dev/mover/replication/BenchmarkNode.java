@@ -54,6 +54,7 @@ final class BenchmarkNode implements ReplicatedStateMachine<Long> {
             RaftLog.start(
                 RaftOptions.fromConfig(config),
                 new BenchmarkNode(config.dataDirectory().resolveSibling(config.id() + ".index")),
+                GroupWitness.NONE,
                 server,
                 client)) {
       server.register(

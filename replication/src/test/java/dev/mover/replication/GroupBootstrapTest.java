@@ -190,7 +190,7 @@ final class GroupBootstrapTest {
   }
 
   private static boolean tryPassBarrier(MemberContext context) {
-    return new RecoveryBarrier(context, new Prober(context)).tryPass();
+    return new RecoveryBarrier(context, new Prober(context), GroupWitness.NONE).tryPass();
   }
 
   /** Runs one start-up step on the log of the stopped {@code node}, with new connections. */

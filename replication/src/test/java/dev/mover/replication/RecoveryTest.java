@@ -237,7 +237,8 @@ class RecoveryTest {
         MemberContext context =
             new MemberContext(options, store, new Lifecycle(options.haltHandler()), group.client);
         group.waitUntil(
-            "the barrier is passed", new RecoveryBarrier(context, new Prober(context))::tryPass);
+            "the barrier is passed",
+            new RecoveryBarrier(context, new Prober(context), GroupWitness.NONE)::tryPass);
         assertThat(store.getState().getTerm()).isEqualTo(term);
         assertThat(store.getState().getVotedDiskId()).isEqualTo(context.getDiskId());
       }

@@ -45,6 +45,9 @@ final class TestGroup implements Closeable {
   /** Applies to the nodes that start after an assignment. */
   MemberRegistry registry = MemberRegistry.NONE;
 
+  /** Applies to the nodes that start after an assignment. */
+  GroupWitness witness = GroupWitness.NONE;
+
   private final List<TestNode> nodes = new ArrayList<>();
   private final Map<List<TestNode>, TestLink> links = new HashMap<>();
 

@@ -55,7 +55,9 @@ final class TestNode {
     RpcClient client = new RpcClient(group.secret, group.getAddressOverrides(this));
     RaftOptions options = createOptions();
     try {
-      instance = new Instance(server, client, state, RaftLog.start(options, state, server, client));
+      instance =
+          new Instance(
+              server, client, state, RaftLog.start(options, state, group.witness, server, client));
     } catch (IOException e) {
       server.close();
       client.close();

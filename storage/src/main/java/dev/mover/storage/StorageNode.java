@@ -6,6 +6,7 @@ import com.google.protobuf.Empty;
 import dev.mover.protocol.IncarnationVerdict;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.StorageReport;
+import dev.mover.replication.GroupWitness;
 import dev.mover.replication.RaftOptions;
 import dev.mover.replication.group.RaftLog;
 import dev.mover.rpc.ClusterSecret;
@@ -170,6 +171,7 @@ public final class StorageNode implements Closeable {
       RpcServer server,
       RpcClient client,
       NamespaceLocator namespaces,
+      GroupWitness witness,
       ReportSink reportSink)
       throws IOException {
     LogEraser eraser = new LogEraser(config.dataDirectory());
@@ -182,7 +184,7 @@ public final class StorageNode implements Closeable {
     StorageNode node = new StorageNode(config, stores, client, namespaces);
     RaftOptions options =
         RaftOptions.fromConfig(config, () -> namespaces.fetchRecord(config.namespace()));
-    node.group.attachLog(RaftLog.start(options, node.state, server, client));
+    node.group.attachLog(RaftLog.start(options, node.state, witness, server, client));
     server.setCallGuard(
         method -> {
           node.diskWatchdog.checkCall();

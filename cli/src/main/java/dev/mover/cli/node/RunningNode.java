@@ -5,6 +5,7 @@ import dev.mover.coordinator.CoordinatorNode;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.DirectoryNode;
 import dev.mover.directory.Topology;
+import dev.mover.directory.WitnessClient;
 import dev.mover.gateway.GatewayNode;
 import dev.mover.git.store.GitResourceStore;
 import dev.mover.rpc.ClusterSecret;
@@ -65,7 +66,16 @@ public final class RunningNode implements Closeable {
 
   private Closeable startRole() throws IOException {
     return switch (config.role()) {
-      case GATEWAY -> GatewayNode.start(config);
+      case GATEWAY -> {
+        var _ =
+            startWitness(
+                components.register(
+                    new RpcClient(
+                        ClusterSecret.load(config.clusterSecretFile()),
+                        config.loadTlsContext(),
+                        config.addressOverrides())));
+        yield GatewayNode.start(config);
+      }
       case STORAGE -> startStorage(startTransport());
       case DIRECTORY -> {
         Transport transport = startTransport();
@@ -73,6 +83,7 @@ public final class RunningNode implements Closeable {
       }
       case COORDINATOR -> {
         Transport transport = startTransport();
+        var _ = startWitness(transport.client());
         yield CoordinatorNode.start(config, transport.server(), transport.client());
       }
     };
@@ -90,6 +101,10 @@ public final class RunningNode implements Closeable {
     return new Transport(secret, client, server);
   }
 
+  private WitnessClient startWitness(RpcClient client) {
+    return components.register(new WitnessClient(config, client));
+  }
+
   private Closeable startStorage(Transport transport) throws IOException {
     DirectoryClient directory =
         new DirectoryClient(transport.client(), config.directoryAddresses());
@@ -101,6 +116,7 @@ public final class RunningNode implements Closeable {
         transport.server(),
         transport.client(),
         topology,
+        startWitness(transport.client()),
         directory::reportStorage);
   }
 }

@@ -5,8 +5,10 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.GroupPosition;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.MissingData;
+import dev.mover.replication.GroupWitness;
 import dev.mover.replication.HistoryPosition;
 import dev.mover.replication.LogStatus;
 import dev.mover.replication.RaftOptions;
@@ -78,14 +80,15 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
   private final CountDownLatch startupFinished = new CountDownLatch(1);
   private volatile @Nullable Running running;
 
-  private RaftLog(MemberContext context, ReplicatedStateMachine<R> stateMachine) {
+  private RaftLog(
+      MemberContext context, ReplicatedStateMachine<R> stateMachine, GroupWitness witness) {
     this.context = context;
     applier = new Applier<>(context, stateMachine, proposals);
     transport = new PeerTransport(context);
     reads = new ReadQueue(context, transport);
     prober = new Prober(context);
     bootstrap = new GroupBootstrap(context, prober);
-    recoveryBarrier = new RecoveryBarrier(context, prober);
+    recoveryBarrier = new RecoveryBarrier(context, prober, witness);
     status = new StatusTracker(context, applier);
     handover = new DataHandover(context);
   }
@@ -94,6 +97,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
   public static <R> ReplicatedLog<R> start(
       RaftOptions options,
       ReplicatedStateMachine<R> stateMachine,
+      GroupWitness witness,
       RpcServer server,
       RpcClient client)
       throws IOException {
@@ -111,7 +115,8 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
     }
     Lifecycle lifecycle = new Lifecycle(options.haltHandler());
     RaftLog<R> log =
-        new RaftLog<>(new MemberContext(options, store, lifecycle, client), stateMachine);
+        new RaftLog<>(new MemberContext(options, store, lifecycle, client), stateMachine, witness);
+    witness.observePosition(store::getCommittedPosition);
     log.registerPeerMethods(server);
     log.registerAdminMethods(server, stateMachine);
     lifecycle.startThread("raft-startup", log::runStartup);
@@ -211,6 +216,11 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
   @Override
   public void transferLeadership(String nodeId) throws IOException {
     getRunning().membership().transferLeadership(nodeId);
+  }
+
+  @Override
+  public GroupPosition getCommittedPosition() {
+    return context.store().getCommittedPosition();
   }
 
   @Override
@@ -397,9 +407,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
   private void forceRecovery() throws IOException {
     if (context.store().getState().getSuperseded()) {
       throw new RpcException(
-          RpcException.Status.INVALID,
-          "%s was rebuilt without the disk of node %s, which never rejoins; stop the node and move its data directory away"
-              .formatted(context.options().groupName(), context.getNodeId()));
+          RpcException.Status.INVALID, recoveryBarrier.findRefusal().orElseThrow());
     }
     LOG.warn(
         "An operator forced {} to recover without {}; acknowledged writes are lost if its disk was rolled back",
@@ -431,11 +439,16 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
     if (current == null) {
       throw new RpcException(
           RpcException.Status.UNAVAILABLE,
-          "node %s is starting and waits for its peers %s"
-              .formatted(
-                  context.getNodeId(),
-                  Iterables.concat(
-                      bootstrap.getAwaitedNodes(), recoveryBarrier.getAwaitedNodeIds())));
+          recoveryBarrier
+              .findRefusal()
+              .orElseGet(
+                  () ->
+                      "node %s is starting and waits for its peers %s"
+                          .formatted(
+                              context.getNodeId(),
+                              Iterables.concat(
+                                  bootstrap.getAwaitedNodes(),
+                                  recoveryBarrier.getAwaitedNodeIds()))));
     }
     return current;
   }

@@ -129,13 +129,18 @@ public final class Prober {
     }
   }
 
-  /** Durable, because the node that knows of the rebuild may lose its disk. */
   private void recordSupersession(ProbeResponse reply) {
-    MemberState state = context.store().getState();
-    if (!state.getSuperseded() && reply.getFormerGroupIdsList().contains(state.getGroupId())) {
+    if (reply.getFormerGroupIdsList().contains(context.getGroupId())) {
+      markSuperseded("Node " + reply.getMember().getNodeId());
+    }
+  }
+
+  /** Durable, because the {@code reporter} that knows of the rebuild may lose its disk. */
+  void markSuperseded(String reporter) {
+    if (!context.store().getState().getSuperseded()) {
       LOG.error(
-          "Node {} reports that {} was rebuilt without this disk, which never rejoins. Stop {} and move its data directory away",
-          reply.getMember().getNodeId(),
+          "{} reports that {} was rebuilt without this disk, which never rejoins. Stop {} and move its data directory away",
+          reporter,
           context.options().groupName(),
           context.getNodeId());
       context.store().updateState(builder -> builder.setSuperseded(true));

@@ -1,6 +1,7 @@
 package dev.mover.replication.recovery;
 
 import dev.mover.protocol.NodeAddress;
+import dev.mover.replication.GroupWitness;
 import dev.mover.replication.HistoryPosition;
 import dev.mover.replication.context.MemberContext;
 import dev.mover.replication.context.Memberships;
@@ -26,31 +27,39 @@ import org.slf4j.LoggerFactory;
  * <p>A vote or acknowledgement that the disk forgot went to another voter, whose term and log still
  * reflect it. So the member takes no part in Raft until every other voter has answered a probe. It
  * then adopts the highest reported term with its vote spent, and supports only candidates, itself
- * included, whose log is at least as up to date as every reported log.
+ * included, whose log is at least as up to date as every reported log. A voter also passes the
+ * {@link RollbackCheck}, which detects that several disks have forgotten an entry.
  *
  * <p>{@link #tryPass} is called by one thread; the other methods are thread-safe.
  */
 public final class RecoveryBarrier {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryBarrier.class);
-  private static final Comparator<LogPosition> LOG_ORDER =
+  static final Comparator<LogPosition> LOG_ORDER =
       Comparator.comparingInt(LogPosition::getTerm).thenComparingLong(LogPosition::getIndex);
 
   private final MemberContext context;
   private final Prober prober;
+  private final RollbackCheck rollbackCheck;
   private final Map<String, ProbeResponse> repliesByNodeId = new ConcurrentHashMap<>();
   private volatile List<String> awaitedNodeIds = List.of();
   private volatile ProbeResponse mostUpToDateReply = ProbeResponse.getDefaultInstance();
+  private volatile String refusal = "";
   private volatile boolean forced;
   private volatile boolean passed;
+  private long lossCount;
 
-  public RecoveryBarrier(MemberContext context, Prober prober) {
+  public RecoveryBarrier(MemberContext context, Prober prober, GroupWitness witness) {
     this.context = context;
     this.prober = prober;
+    rollbackCheck = new RollbackCheck(context, witness);
   }
 
   /** Probes the nodes that have not answered, and returns whether the member may start. */
   public boolean tryPass() {
-    Stream<NodeAddress> targets = findMissingVoters().map(Memberships::toNodeAddress);
+    // A reply may precede the witnessed entry, so every voter is asked again after a refusal.
+    Stream<NodeAddress> targets =
+        (refusal.isEmpty() ? findMissingVoters() : streamOtherVoters())
+            .map(Memberships::toNodeAddress);
     if (!isListed()) {
       targets = Stream.concat(targets, prober.streamKnownNodes());
     }
@@ -58,6 +67,9 @@ public final class RecoveryBarrier {
     prober.probeNodes(targets).stream()
         .filter(reply -> reply.getGroupId().equals(context.getGroupId()))
         .forEach(reply -> repliesByNodeId.put(reply.getMember().getNodeId(), reply));
+    if (rollbackCheck.isSuperseded()) {
+      prober.markSuperseded("A witness");
+    }
     if (context.store().getState().getSuperseded()) {
       var _ = hasRequiredReplies(); // Updates the awaited nodes for the status.
       return false;
@@ -65,14 +77,14 @@ public final class RecoveryBarrier {
     if (!isListed() && !repliesByNodeId.isEmpty()) {
       // A new identity has never voted or acknowledged, so it has nothing to forget.
       context.store().updateState(state -> state.setDiskId(UUID.randomUUID().toString()));
-    } else if (hasRequiredReplies()) {
+    } else if (hasRequiredReplies() && passesRollbackCheck()) {
       adoptReplies();
     } else if (forced) {
       adoptReplies();
+      int term = Math.max(context.store().getState().getTerm(), rollbackCheck.getWitnessedTerm());
       context
           .store()
-          .updateState(
-              state -> state.setTerm(HistoryPosition.chooseTermOfNewHistory(state.getTerm())));
+          .updateState(state -> state.setTerm(HistoryPosition.chooseTermOfNewHistory(term)));
     } else {
       return false;
     }
@@ -80,6 +92,16 @@ public final class RecoveryBarrier {
     awaitedNodeIds = List.of();
     passed = true;
     return true;
+  }
+
+  /** Returns why the member waits, if not for a voter's answer. */
+  public Optional<String> findRefusal() {
+    if (context.store().getState().getSuperseded()) {
+      return Optional.of(
+          "%s was rebuilt without the disk of node %s, which never rejoins; stop the node and move its data directory away"
+              .formatted(context.options().groupName(), context.getNodeId()));
+    }
+    return Optional.of(refusal).filter(reason -> !reason.isEmpty());
   }
 
   public boolean isPassed() {
@@ -130,6 +152,30 @@ public final class RecoveryBarrier {
     return missingNodeIds.isEmpty() && isListed();
   }
 
+  /** A learner elects no leader, and does not ask the member that it replaces. */
+  private boolean passesRollbackCheck() {
+    if (!isVoter()) {
+      return true;
+    }
+    Collection<ProbeResponse> replies = repliesByNodeId.values();
+    String previousRefusal = refusal;
+    if (!rollbackCheck.tryReadWitness(replies)) {
+      refusal =
+          "node %s is starting and waits for the witnesses of %s's log"
+              .formatted(context.getNodeId(), context.options().groupName());
+      if (previousRefusal.isEmpty()) {
+        LOG.info("{}", refusal);
+      }
+      return false;
+    }
+    refusal = rollbackCheck.findLoss(replies).orElse("");
+    // The first refusal may come from outdated replies.
+    if (!refusal.isEmpty() && ++lossCount == 2) {
+      LOG.error("{} does not start: {}", context.getNodeId(), refusal);
+    }
+    return refusal.isEmpty() && !rollbackCheck.isSuperseded();
+  }
+
   /** Returns the committed membership and every later one that may be in effect. */
   private Stream<Membership> streamPossibleMemberships() {
     Membership committed = getCommittedMembership();
@@ -157,17 +203,23 @@ public final class RecoveryBarrier {
    * does not wait for the member that it replaces.
    */
   private Stream<Member> findMissingVoters() {
-    boolean voter =
-        streamPossibleMemberships()
-            .anyMatch(membership -> Memberships.isVoter(membership, context.getDiskId()));
-    String exemptDiskId = voter ? "" : findLocalMember().map(Member::getReplacedDiskId).orElse("");
+    return streamOtherVoters().filter(member -> !repliesByNodeId.containsKey(member.getNodeId()));
+  }
+
+  private boolean isVoter() {
+    return streamPossibleMemberships()
+        .anyMatch(membership -> Memberships.isVoter(membership, context.getDiskId()));
+  }
+
+  private Stream<Member> streamOtherVoters() {
+    String exemptDiskId =
+        isVoter() ? "" : findLocalMember().map(Member::getReplacedDiskId).orElse("");
     return streamPossibleMemberships()
         .flatMap(membership -> membership.getVotersList().stream())
         .filter(
             member ->
                 !member.getNodeId().equals(context.getNodeId())
-                    && !member.getDiskId().equals(exemptDiskId)
-                    && !repliesByNodeId.containsKey(member.getNodeId()));
+                    && !member.getDiskId().equals(exemptDiskId));
   }
 
   private void adoptReplies() {

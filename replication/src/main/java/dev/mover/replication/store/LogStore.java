@@ -1,6 +1,7 @@
 package dev.mover.replication.store;
 
 import com.google.common.base.Preconditions;
+import dev.mover.protocol.GroupPosition;
 import dev.mover.replication.proto.LogPosition;
 import dev.mover.replication.proto.MemberState;
 import dev.mover.replication.proto.Membership;
@@ -134,6 +135,17 @@ public final class LogStore implements Closeable {
   /** Returns a lower bound of the commit index. It is stored with each later entry. */
   public long getCommitIndex() {
     return commitIndex;
+  }
+
+  /** Returns the last entry that is known to be committed. */
+  public synchronized GroupPosition getCommittedPosition() {
+    LogPosition position = getPosition(Math.min(commitIndex, getLastIndex()));
+    return GroupPosition.newBuilder()
+        .setGroupId(state.getGroupId())
+        .setTerm(position.getTerm())
+        .setIndex(position.getIndex())
+        .addAllFormerGroupIds(state.getFormerGroupIdsList())
+        .build();
   }
 
   public synchronized void advanceCommitIndex(long index) {

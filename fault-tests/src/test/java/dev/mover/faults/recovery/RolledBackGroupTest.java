@@ -1,0 +1,63 @@
+package dev.mover.faults.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mover.faults.fixture.TestCluster;
+import dev.mover.faults.injection.FaultCluster;
+import dev.mover.protocol.GroupStatus;
+import dev.mover.protocol.WitnessedPositions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every member of a group is restored from a disk image, and its witnesses restart too. */
+final class RolledBackGroupTest extends RecoveryTestBase {
+  @ParameterizedTest
+  @ValueSource(strings = {"ns-1", FaultCluster.DIRECTORY_GROUP})
+  void groupRefusesUntilTheLossIsAccepted(String groupName) throws IOException {
+    TestGroup group = new TestGroup(cluster, groupName);
+    TestGroup witnesses =
+        groupName.equals("ns-1") ? new TestGroup(cluster, FaultCluster.DIRECTORY_GROUP) : source;
+    TestResource resource = createResource(TestResource.Kind.REPOSITORY, source, 4096);
+    group.forEachMember(cluster::killNode);
+    group.forEachMember(id -> cluster.getDisk(id).saveSnapshot());
+    group.startMembers();
+    var _ = createResource(TestResource.Kind.REPOSITORY, source, 4096);
+    GroupStatus status = cluster.getGroupStatus(group.awaitLeader());
+    witnesses.forEachMember(
+        id -> waitUntil(id + " has stored the position", () -> hasWitnessed(id, status)));
+
+    group.forEachMember(cluster::killNode);
+    witnesses.forEachMember(cluster::killNode);
+    group.forEachMember(id -> cluster.getDisk(id).restoreSnapshot());
+    witnesses.forEachMember(cluster::startNode);
+    group.forEachMember(cluster::startNode);
+
+    for (String nodeId : group.getMemberIds()) {
+      awaitLogMessage(nodeId, "their disks were rolled back");
+      assertThat(cluster.getGroupStatus(nodeId).getPhase()).isEqualTo(GroupStatus.Phase.RECOVERING);
+    }
+    TestCluster.attach(cluster.getCluster().getDirectory())
+        .tryMover("node", "force-recover", group.getMemberIds().getFirst(), "--accept-data-loss")
+        .assertSuccess();
+    group.startMembers();
+    witnesses.startMembers();
+    resource.assertContent();
+    resource.completeWrite();
+  }
+
+  private boolean hasWitnessed(String nodeId, GroupStatus status) throws IOException {
+    Path file = cluster.getCluster().getNode(nodeId).getConfig().dataDirectory().resolve("witness");
+    byte[] content = Files.readAllBytes(file);
+    return WitnessedPositions.parseFrom(Arrays.copyOf(content, content.length - Integer.BYTES))
+        .getPositionsList()
+        .stream()
+        .anyMatch(
+            position ->
+                position.getGroupId().equals(status.getGroupId())
+                    && position.getIndex() >= status.getCommitIndex());
+  }
+}

@@ -1,0 +1,210 @@
+package dev.mover.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.Empty;
+import dev.mover.protocol.GroupPosition;
+import dev.mover.protocol.GroupStatus;
+import dev.mover.replication.GroupWitness.Observation;
+import dev.mover.replication.recovery.GroupRebuilder;
+import dev.mover.rpc.RpcException;
+import dev.mover.rpc.service.GroupMethods;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class RollbackCheckTest {
+  private static final String LOSS_MESSAGE = "their disks were rolled back";
+
+  @TempDir Path directory;
+
+  @Test
+  void groupRestoredFromImagesRefusesUntilOneMemberIsForced() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      List<String> expected = group.proposeNames("a", 5);
+      Map<TestNode, Path> images = createImages(group);
+      var _ = group.proposeNames("lost", 5);
+      witnessLeader(group);
+      restoreImages(group, images);
+      for (TestNode member : group.members) {
+        waitForRefusal(group, member, LOSS_MESSAGE);
+      }
+
+      group.client.call(
+          group.getAddress(group.members.getFirst()).getAddress(),
+          GroupMethods.FORCE_RECOVERY,
+          Empty.getDefaultInstance(),
+          TestGroup.TIMEOUT);
+      group.waitForNames(expected);
+
+      // The witness still reports the lost entry, which the new history has given up.
+      restartMembers(group);
+      expected.addAll(group.proposeNames("b", 1));
+      group.waitForNames(expected);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("rolled-back-disks-serve-older-data: no witness has seen the last entries")
+  void rollbackOfUnwitnessedEntriesIsRefused() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      var _ = group.proposeNames("a", 5);
+      witnessLeader(group);
+      Map<TestNode, Path> images = createImages(group);
+      var _ = group.proposeNames("lost", 1);
+      restoreImages(group, images);
+      TestNode member = group.members.getFirst();
+      group.waitUntil(
+          "the member has decided",
+          () -> member.getLog().getStatus().ready() || isRefusing(member, LOSS_MESSAGE));
+      assertThat(member.getLog().getStatus().ready()).isFalse();
+    }
+  }
+
+  @Test
+  void rolledBackMemberFormsNoMajorityWithALaggingOneBesideAnErasedOne() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      group.waitForNames(group.proposeNames("a", 5));
+      TestNode erased = group.waitForLeader();
+      TestNode rolledBack = group.getOtherMembers(erased).getFirst();
+      TestNode lagging = group.getOtherMembers(erased).getLast();
+      rolledBack.crash();
+      Path image = rolledBack.backUpDisk();
+      rolledBack.start();
+      group.waitUntil("the member is ready", () -> rolledBack.getLog().getStatus().ready());
+      lagging.getState().payloadsPresent = false;
+      var _ = group.proposeNames("payload", 1);
+      witnessLeader(group);
+      erased.crash();
+      rolledBack.crash();
+      erased.wipeDisk();
+      rolledBack.restoreDisk(image);
+      erased.start();
+      rolledBack.start();
+
+      waitForRefusal(group, rolledBack, LOSS_MESSAGE);
+    }
+  }
+
+  @Test
+  void oneRolledBackDiskIsNoLoss() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      List<String> expected = group.proposeNames("a", 5);
+      Map<TestNode, Path> images = createImages(group);
+      expected.addAll(group.proposeNames("b", 5));
+      group.waitForNames(expected);
+      witnessLeader(group);
+      images.keySet().retainAll(List.of(group.members.getFirst()));
+
+      restoreImages(group, images);
+
+      group.waitForNames(expected);
+    }
+  }
+
+  @Test
+  void onlyARestartOfEveryMemberWaitsForTheWitness() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      List<String> expected = group.proposeNames("a", 5);
+      group.waitForNames(expected);
+      group.witness = _ -> new Observation(List.of(), false);
+      for (TestNode member : group.members) {
+        member.crash();
+        member.start();
+        group.waitUntil("the member is ready", () -> member.getLog().getStatus().ready());
+      }
+
+      restartMembers(group);
+
+      for (TestNode member : group.members) {
+        waitForRefusal(group, member, "waits for the witnesses");
+      }
+    }
+  }
+
+  @Test
+  void groupThatARebuildGaveUpDoesNotRevive() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      group.waitForNames(group.proposeNames("a", 5));
+      Map<TestNode, Path> images = createImages(group);
+      crashMembers(group);
+      TestNode survivor = group.members.getFirst();
+      var _ = GroupRebuilder.rebuildGroup(survivor.createOptions(), 0, group.client);
+      survivor.start();
+      var _ = group.proposeNames("b", 1);
+      witnessLeader(group);
+
+      restoreImages(group, images);
+
+      for (TestNode member : group.members) {
+        waitForRefusal(group, member, "was rebuilt without");
+        assertThat(group.getStatus(member).getPhase()).isEqualTo(GroupStatus.Phase.RECOVERING);
+      }
+      assertThatThrownBy(
+              () ->
+                  group.client.call(
+                      group.getAddress(survivor).getAddress(),
+                      GroupMethods.FORCE_RECOVERY,
+                      Empty.getDefaultInstance(),
+                      TestGroup.TIMEOUT))
+          .hasMessageContaining("never rejoins");
+    }
+  }
+
+  private static void witnessLeader(TestGroup group) throws IOException {
+    GroupPosition position = group.waitForLeader().getLog().getCommittedPosition();
+    group.witness = _ -> new Observation(List.of(position), true);
+  }
+
+  private static Map<TestNode, Path> createImages(TestGroup group) throws IOException {
+    crashMembers(group);
+    Map<TestNode, Path> images = new HashMap<>();
+    for (TestNode member : group.members) {
+      images.put(member, member.backUpDisk());
+    }
+    restartMembers(group);
+    return images;
+  }
+
+  private static void restoreImages(TestGroup group, Map<TestNode, Path> images)
+      throws IOException {
+    crashMembers(group);
+    for (Map.Entry<TestNode, Path> image : images.entrySet()) {
+      image.getKey().restoreDisk(image.getValue());
+    }
+    restartMembers(group);
+  }
+
+  private static void crashMembers(TestGroup group) throws IOException {
+    for (TestNode member : group.getRunningNodes()) {
+      member.crash();
+    }
+  }
+
+  private static void restartMembers(TestGroup group) throws IOException {
+    crashMembers(group);
+    for (TestNode member : group.members) {
+      member.start();
+    }
+  }
+
+  private static void waitForRefusal(TestGroup group, TestNode member, String message)
+      throws IOException {
+    group.waitUntil(member.id + " reports '" + message + "'", () -> isRefusing(member, message));
+  }
+
+  private static boolean isRefusing(TestNode member, String message) throws IOException {
+    try {
+      var _ = member.getLog().awaitReadIndex();
+      return false;
+    } catch (RpcException e) {
+      return String.valueOf(e.getMessage()).contains(message);
+    }
+  }
+}

@@ -43,7 +43,10 @@ final class RollbackCheck {
   boolean tryReadWitness(Collection<ProbeResponse> replies) {
     if (positions == null) {
       GroupWitness.Observation observation = witness.getObservation(context.getGroupId());
-      Duration timeout = replies.stream().anyMatch(RollbackCheck::isRunningVoter) ? WITNESS_TIMEOUT : COLD_START_TIMEOUT;
+      Duration timeout =
+          replies.stream().anyMatch(RollbackCheck::isRunningVoter)
+              ? WITNESS_TIMEOUT
+              : COLD_START_TIMEOUT;
       if (observation.isComplete()
           || findLastPosition(replies).getIndex() == 0
           || sinceStart.elapsed().compareTo(timeout) >= 0) {

@@ -2,9 +2,11 @@ package dev.mover.replication.store;
 
 import com.google.common.base.Preconditions;
 import dev.mover.protocol.GroupPosition;
+import dev.mover.replication.RaftOptions;
 import dev.mover.replication.proto.LogPosition;
 import dev.mover.replication.proto.MemberState;
 import dev.mover.replication.proto.Membership;
+import dev.mover.replication.proto.MembershipChange;
 import dev.mover.replication.proto.SnapshotMarker;
 import dev.mover.replication.proto.WireEntry;
 import dev.mover.runtime.memory.MeasuredUsage;
@@ -337,8 +339,16 @@ public final class LogStore implements Closeable {
     if (hasGap() || state.getDiskId().isEmpty()) {
       resetToDiscardedState();
     }
-    checkSoleVoterLog();
-    String diskId = state.getDiskId().isEmpty() ? UUID.randomUUID().toString() : state.getDiskId();
+    // The readable log of a former sole voter would let it elect itself, so it rejoins as a
+    // learner.
+    boolean isFormerSoleVoter = hasLostGrowthOfGroup();
+    if (!isFormerSoleVoter) {
+      checkSoleVoterLog();
+    }
+    String diskId =
+        isFormerSoleVoter || state.getDiskId().isEmpty()
+            ? UUID.randomUUID().toString()
+            : state.getDiskId();
     // Writing a record also syncs what the previous process left in the page cache.
     updateState(builder -> builder.setDiskId(diskId));
   }
@@ -359,6 +369,20 @@ public final class LogStore implements Closeable {
     } else if (hasGap()) {
       throw new CorruptLogException("entry " + (getBaseIndex() + 1) + " is missing");
     }
+  }
+
+  /** Returns whether damage hides that the group has grown from this voter to a full one. */
+  private boolean hasLostGrowthOfGroup() throws IOException {
+    if (!isSoleVoter(getCommittedMembership())) {
+      return false;
+    }
+    Membership latest = Membership.getDefaultInstance();
+    for (LogRecord record : segments.listDiscardedRecords()) {
+      if (record.type() == LogRecord.Type.MEMBERSHIP) {
+        latest = MembershipChange.parseFrom(record.body()).getMembership();
+      }
+    }
+    return latest.getVotersCount() >= RaftOptions.MAX_VOTER_COUNT;
   }
 
   /** A sole voter commits only what it has flushed, and has no peer that could restore it. */

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.mover.replication.proto.LogPosition;
 import dev.mover.replication.proto.Member;
 import dev.mover.replication.proto.MemberState;
+import dev.mover.replication.proto.MembershipChange;
 import dev.mover.replication.proto.SnapshotMarker;
 import dev.mover.replication.proto.WireEntry;
 import dev.mover.runtime.file.DirectIo;
@@ -216,6 +217,39 @@ class LogStoreTest {
     Files.write(file, content);
     assertThatThrownBy(() -> LogStore.open(directory))
         .hasMessageContaining("committed entry 1 is unreadable");
+  }
+
+  @Example
+  void formerSoleVoterWithADamagedLogTakesANewDiskId() throws IOException {
+    Random random = new Random(11);
+    long offset;
+    String diskId;
+    try (LogStore store = LogStore.open(directory)) {
+      makeSoleVoter(store);
+      diskId = store.getState().getDiskId();
+      appendRandomEntry(store, 1, random);
+      offset = flushAndGetSize(store) - 1;
+      store.advanceCommitIndex(1);
+      MembershipChange.Builder growth = MembershipChange.newBuilder();
+      for (String voterId : List.of(diskId, "second", "third")) {
+        growth.getMembershipBuilder().setIndex(2).addVotersBuilder().setDiskId(voterId);
+      }
+      store.appendEntry(
+          2,
+          WireEntry.newBuilder()
+              .setMembershipChange(true)
+              .setBody(growth.build().toByteString())
+              .build());
+      store.flush();
+    }
+    flipBit(listFiles().getFirst(), offset);
+
+    for (int start = 0; start < 2; start++) {
+      try (LogStore store = LogStore.open(directory)) {
+        assertThat(store.getLastIndex()).isZero();
+        assertThat(store.getState().getDiskId()).isNotEmpty().isNotEqualTo(diskId);
+      }
+    }
   }
 
   @Property(tries = 40, seed = "7", shrinking = ShrinkingMode.OFF)

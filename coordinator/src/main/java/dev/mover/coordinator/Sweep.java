@@ -90,7 +90,8 @@ final class Sweep {
       }
       awaitTasks(tasks);
       // The members unlink in the background meanwhile.
-      forEachNamespace(namespaces, candidates::reportUnlistedCopies);
+      NameReconciler names = new NameReconciler(cluster, report, dryRun);
+      forEachNamespace(namespaces, namespace -> candidates.reportUnlistedCopies(namespace, names));
       forEachNamespace(namespaces, this::reconcileNamespace);
     } finally {
       isFinished = true;

@@ -49,13 +49,13 @@ final class SweepCandidates {
   }
 
   /** Compares every record of {@code namespace} with the directory. */
-  void reportUnlistedCopies(String namespace) throws IOException {
+  void reportUnlistedCopies(String namespace, NameReconciler names) throws IOException {
     cluster
         .storage()
         .listCopies(
             namespace,
             ListCopiesRequest.newBuilder(),
-            page -> reportUnlisted(namespace, page.getRecordsList()));
+            page -> reportUnlisted(namespace, page.getRecordsList(), names));
   }
 
   Collection<ResourceRecord> getResources() {
@@ -83,8 +83,12 @@ final class SweepCandidates {
     }
   }
 
-  private void reportUnlisted(String namespace, List<CopyRecord> records) throws IOException {
+  private void reportUnlisted(String namespace, List<CopyRecord> records, NameReconciler names)
+      throws IOException {
     Map<String, ResourceRecord> resources = readResources(records);
+    for (CopyRecord record : records) {
+      names.reconcileName(namespace, record, findResource(resources, record));
+    }
     List<CopyId> ids =
         records.stream()
             .filter(

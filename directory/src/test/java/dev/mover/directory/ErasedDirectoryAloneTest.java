@@ -51,7 +51,9 @@ class ErasedDirectoryAloneTest {
             () ->
                 cluster.client.reportStorage(
                     report,
-                    verdict -> isConfirmed.compareAndSet(false, verdict == IncarnationVerdict.CONFIRMED)))) {
+                    verdict ->
+                        isConfirmed.compareAndSet(
+                            false, verdict == IncarnationVerdict.CONFIRMED)))) {
       waitUntil(isConfirmed::get);
     }
   }

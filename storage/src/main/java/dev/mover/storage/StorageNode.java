@@ -3,6 +3,8 @@ package dev.mover.storage;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.Empty;
+import dev.mover.protocol.DirectoryPage;
+import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.IncarnationVerdict;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.StorageReport;
@@ -81,6 +83,12 @@ public final class StorageNode implements Closeable {
   @FunctionalInterface
   public interface ReportSink {
     void send(StorageReport report, Consumer<IncarnationVerdict> listener) throws IOException;
+  }
+
+  /** Reads the directory's records. */
+  @FunctionalInterface
+  public interface DirectoryReader {
+    DirectoryPage query(DirectoryQuery query) throws IOException;
   }
 
   private final Settings settings;
@@ -171,6 +179,7 @@ public final class StorageNode implements Closeable {
       RpcServer server,
       RpcClient client,
       NamespaceLocator namespaces,
+      DirectoryReader directory,
       GroupWitness witness,
       ReportSink reportSink)
       throws IOException {
@@ -185,13 +194,16 @@ public final class StorageNode implements Closeable {
     RaftOptions options =
         RaftOptions.fromConfig(config, () -> namespaces.fetchRecord(config.namespace()));
     node.group.attachLog(RaftLog.start(options, node.state, witness, server, client));
+    LostSealRecovery seals = new LostSealRecovery(node.group, node.state, namespaces, directory);
     server.setCallGuard(
         method -> {
           node.diskWatchdog.checkCall();
           node.incarnationCheck.checkCall(method);
+          seals.checkCall(method);
         });
     node.registerMethods(server, secret);
     node.startTasks(server, reportSink);
+    node.startTask("lost-seals", HOUSEKEEPING_INTERVAL, seals::recoverSeals);
     server.register(StorageMethods.ERASE_LOG, id -> node.eraseLog(id.getValue(), eraser));
     return node;
   }

@@ -116,6 +116,7 @@ public final class RunningNode implements Closeable {
         transport.server(),
         transport.client(),
         topology,
+        directory::query,
         startWitness(transport.client()),
         directory::reportStorage);
   }

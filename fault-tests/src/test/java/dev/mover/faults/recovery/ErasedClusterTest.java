@@ -1,8 +1,8 @@
 package dev.mover.faults.recovery;
 
-import dev.mover.cli.cluster.LocalNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mover.cli.cluster.LocalNode;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.faults.injection.FaultCluster;
 import dev.mover.rpc.RpcException;
@@ -43,8 +43,10 @@ final class ErasedClusterTest extends RecoveryTestBase {
       }
     }
     new TestGroup(cluster, FaultCluster.DIRECTORY_GROUP).startMembers();
-    List<String> addresses = cluster.getCluster().getNode(GATEWAY_ID).getConfig().directoryAddresses();
-    return new DirectoryClient(cluster.getRpcClient(), addresses).withTimeout(Duration.ofSeconds(1));
+    List<String> addresses =
+        cluster.getCluster().getNode(GATEWAY_ID).getConfig().directoryAddresses();
+    return new DirectoryClient(cluster.getRpcClient(), addresses)
+        .withTimeout(Duration.ofSeconds(1));
   }
 
   private static String describeRefusal(DirectoryClient client) {

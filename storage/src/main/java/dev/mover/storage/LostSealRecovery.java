@@ -1,0 +1,170 @@
+package dev.mover.storage;
+
+import com.google.common.collect.Iterables;
+import dev.mover.protocol.CopyIds;
+import dev.mover.protocol.CopyLocation;
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.DirectoryQuery;
+import dev.mover.protocol.GroupPosition;
+import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.ResourceRecord;
+import dev.mover.protocol.Route;
+import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.plan.LostSealPlanner;
+import dev.mover.replication.HistoryPosition;
+import dev.mover.replication.LogStatus;
+import dev.mover.rpc.RpcException;
+import dev.mover.rpc.RpcMethod;
+import dev.mover.rpc.service.NamespaceLocator;
+import dev.mover.rpc.service.StorageMethods;
+import dev.mover.storage.peer.NamespaceGroup;
+import dev.mover.storage.state.NamespaceState;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Seals the copies whose Seal was lost in a rebuild of the group or a forced recovery, so that no
+ * resource keeps two current copies. Each leader of such a group compares its records with the
+ * directory once.
+ *
+ * <p>The survivor of a rebuild serves no client until then; its start needs the directory anyway. A
+ * forced group does not wait, because it must serve during an outage of the directory.
+ */
+final class LostSealRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(LostSealRecovery.class);
+  private static final int PAGE_SIZE = 1_000;
+
+  private final NamespaceGroup group;
+  private final NamespaceState state;
+  private final NamespaceLocator namespaces;
+  private final StorageNode.DirectoryReader directory;
+  private volatile boolean holdsClients;
+  private long checkedHistoryId;
+
+  /** The log has started. */
+  LostSealRecovery(
+      NamespaceGroup group,
+      NamespaceState state,
+      NamespaceLocator namespaces,
+      StorageNode.DirectoryReader directory) {
+    this.group = group;
+    this.state = state;
+    this.namespaces = namespaces;
+    this.directory = directory;
+    holdsClients = isRebuilt() && group.getStatus().voterIds().equals(Set.of(group.getNodeId()));
+  }
+
+  void checkCall(RpcMethod<?, ?> method) throws RpcException {
+    if (holdsClients
+        && (method.equals(StorageMethods.READ) || method.equals(StorageMethods.WRITE))) {
+      throw new RpcException(
+          RpcException.Status.UNAVAILABLE,
+          "the rebuilt group of node %s has yet to compare its copies with the directory"
+              .formatted(group.getNodeId()));
+    }
+  }
+
+  /** One thread calls this periodically. */
+  void recoverSeals() throws IOException {
+    LogStatus status = group.getStatus();
+    GroupPosition position = group.getLog().getCommittedPosition();
+    long historyId = HistoryPosition.computeHistoryId(position.getGroupId(), position.getTerm());
+    if (!status.leader()
+        || historyId == checkedHistoryId
+        || !(isRebuilt() || HistoryPosition.isInLaterHistory(position.getTerm(), 0))) {
+      return;
+    }
+    Set<String> silentNamespaces = new HashSet<>();
+    boolean isSettled = true;
+    for (List<CopyRecord> page :
+        Iterables.partition(
+            Iterables.filter(state.getRecords().getRecords(), LostSealPlanner::isCandidate),
+            PAGE_SIZE)) {
+      DirectoryQuery.Builder query = DirectoryQuery.newBuilder().setLimit(PAGE_SIZE);
+      page.forEach(copy -> query.getResourceIdsBuilder().addIds(copy.getId().getResourceId()));
+      Map<String, ResourceRecord> resourcesById = new HashMap<>();
+      directory
+          .query(query.build())
+          .getResourcesList()
+          .forEach(resource -> resourcesById.put(resource.getId(), resource));
+      for (CopyRecord copy : page) {
+        ResourceRecord resource = resourcesById.get(copy.getId().getResourceId());
+        if (resource != null) {
+          isSettled &= recoverSeal(copy, resource, silentNamespaces);
+        }
+      }
+    }
+    // A destination that does not answer takes no write either.
+    holdsClients = false;
+    if (isSettled && silentNamespaces.isEmpty()) {
+      checkedHistoryId = historyId;
+    }
+  }
+
+  /** Returns false if a concurrent command has interfered. */
+  private boolean recoverSeal(
+      CopyRecord listed, ResourceRecord resource, Set<String> silentNamespaces) throws IOException {
+    Optional<Route> successor =
+        LostSealPlanner.findCommittedSuccessor(listed, resource)
+            .or(() -> findActivatedDestination(listed, resource, silentNamespaces));
+    if (successor.isEmpty()) {
+      return true;
+    }
+    // In an ordinary move, the Seal has been applied by now.
+    group.getLog().awaitReadIndex();
+    CopyRecord copy = state.getRecords().getRecord(listed.getId());
+    if (Copies.isCurrent(copy)) {
+      LOG.warn(
+          "Copy {} of {} has lost the Seal of its move to {}; it is sealed again and kept as DIVERGED",
+          Copies.formatId(copy.getId()),
+          resource.getName(),
+          successor.get().getNamespace());
+    }
+    for (NamespaceCommand command : LostSealPlanner.planCommands(copy, resource, successor.get())) {
+      if (!group.propose(command.toBuilder()).getRejection().isEmpty()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The coordinator may have stopped between Activate and CommitMove. */
+  private Optional<Route> findActivatedDestination(
+      CopyRecord source, ResourceRecord resource, Set<String> silentNamespaces) {
+    for (CopyLocation location : resource.getCopiesList()) {
+      Route route = location.getRoute();
+      if (location.getRole() != CopyLocation.Role.STAGING
+          || silentNamespaces.contains(route.getNamespace())) {
+        continue;
+      }
+      CopyIds ids =
+          CopyIds.newBuilder().addIds(Copies.createId(resource.getId(), route.getEpoch())).build();
+      try {
+        CopyRecord destination =
+            namespaces
+                .getClient(route.getNamespace())
+                .call(StorageMethods.GET_COPIES, ids, NamespaceGroup.CALL_TIMEOUT)
+                .getRecords(0);
+        if (Copies.wasActivated(destination)
+            && Copies.getPredecessorId(destination).equals(source.getId())) {
+          return Optional.of(route);
+        }
+      } catch (RpcException e) {
+        LOG.debug("Namespace {} did not answer", route.getNamespace(), e);
+        silentNamespaces.add(route.getNamespace());
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean isRebuilt() {
+    return group.getLog().getCommittedPosition().getFormerGroupIdsCount() > 0;
+  }
+}

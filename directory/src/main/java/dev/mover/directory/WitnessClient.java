@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +38,7 @@ public final class WitnessClient implements GroupWitness, Closeable {
   private final Set<String> busyAddresses = ConcurrentHashMap.newKeySet();
   private final Set<String> answeredGroupIds = ConcurrentHashMap.newKeySet();
   private final Map<String, WitnessResponse> responsesByAddress = new ConcurrentHashMap<>();
+  private final AtomicBoolean isClosed = new AtomicBoolean();
   private final PeriodicTask exchangeTask;
   private volatile Set<String> memberAddresses = Set.of();
   private volatile Supplier<GroupPosition> localPosition = GroupPosition::getDefaultInstance;
@@ -65,9 +67,16 @@ public final class WitnessClient implements GroupWitness, Closeable {
   }
 
   @Override
+  public void stopObserving() {
+    if (!isClosed.getAndSet(true)) {
+      exchangeTask.close();
+      store.close();
+    }
+  }
+
+  @Override
   public void close() {
-    exchangeTask.close();
-    store.close();
+    stopObserving();
   }
 
   private void startExchanges() {

@@ -23,4 +23,7 @@ public interface GroupWitness {
 
   /** Called once, with the source of the local member's last committed entry. */
   default void observePosition(Supplier<GroupPosition> position) {}
+
+  /** Ends the exchange with other nodes, and all writes to the data directory. */
+  default void stopObserving() {}
 }

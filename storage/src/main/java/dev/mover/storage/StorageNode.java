@@ -185,6 +185,7 @@ public final class StorageNode implements Closeable {
       throws IOException {
     LogEraser eraser = new LogEraser(config.dataDirectory());
     if (eraser.hasBegun()) {
+      witness.stopObserving();
       eraser.eraseFiles();
       server.register(StorageMethods.ERASE_LOG, _ -> Empty.getDefaultInstance());
       return () -> {};
@@ -204,7 +205,7 @@ public final class StorageNode implements Closeable {
     node.registerMethods(server, secret);
     node.startTasks(server, reportSink);
     node.startTask("lost-seals", HOUSEKEEPING_INTERVAL, seals::recoverSeals);
-    server.register(StorageMethods.ERASE_LOG, id -> node.eraseLog(id.getValue(), eraser));
+    server.register(StorageMethods.ERASE_LOG, id -> node.eraseLog(id.getValue(), eraser, witness));
     return node;
   }
 
@@ -223,11 +224,13 @@ public final class StorageNode implements Closeable {
     tasks.forEach(PeriodicTask::close);
   }
 
-  private synchronized Empty eraseLog(String incarnationId, LogEraser eraser) throws IOException {
+  private synchronized Empty eraseLog(String incarnationId, LogEraser eraser, GroupWitness witness)
+      throws IOException {
     if (group.getStatus().incarnationId().equals(incarnationId)) {
       eraser.begin(layout.listEntries());
       incarnationCheck.acceptVerdict(IncarnationVerdict.FENCED);
       close();
+      witness.stopObserving();
       eraser.eraseFiles();
     }
     return Empty.getDefaultInstance();

@@ -129,7 +129,7 @@ public final class ClusterMetrics {
           "storage.member.ready",
           "The member responds and has caught up",
           memberTags,
-          report.getReady());
+          Redundancy.isReadyMember(report));
       addGauge(
           "storage.repair.backlog",
           "Replicas that await repair",

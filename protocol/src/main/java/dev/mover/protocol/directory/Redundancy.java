@@ -24,12 +24,17 @@ public record Redundancy(int replicaCount, int configuredReplicaCount) {
         Collections.max(reports, Comparator.comparingLong(StorageReport::getMembershipIndex));
     // A replacement has one voter fewer just before its learner is promoted.
     long readyLearnerCount =
-        reports.stream().filter(report -> report.getLearner() && report.getReady()).count();
+        reports.stream().filter(report -> report.getLearner() && isReadyMember(report)).count();
     int configuredCount =
         reports.stream().mapToInt(StorageReport::getConfiguredReplicaCount).max().orElseThrow();
     return new Redundancy(
         (int) Math.min(latest.getVoterCount() + readyLearnerCount, latest.getMembersCount()),
         configuredCount);
+  }
+
+  /** A learner's log catches up long before it has fetched the copies that the log lacks. */
+  public static boolean isReadyMember(StorageReport report) {
+    return report.getReady() && !(report.getLearner() && report.getRepairBacklog() > 0);
   }
 
   public static Redundancy ofDirectory(ClusterView cluster) {

@@ -7,6 +7,7 @@ import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.NodeBuild;
 import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.protocol.StorageReport;
+import dev.mover.protocol.directory.Redundancy;
 import dev.mover.runtime.config.NodeRole;
 import dev.mover.runtime.text.Addresses;
 import java.net.URI;
@@ -95,7 +96,7 @@ public record NodeView(
         namespace.getRecord().getName(),
         member.getAddress(),
         report.getLeader(),
-        report.getReady(),
+        Redundancy.isReadyMember(report),
         report.getRepairBacklog());
   }
 

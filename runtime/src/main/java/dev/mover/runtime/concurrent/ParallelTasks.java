@@ -27,9 +27,25 @@ public final class ParallelTasks {
    */
   public static <T> void runAll(Collection<T> items, int concurrency, Action<T> action)
       throws IOException {
+    runAll(items, concurrency, action, WorkerThreads::startTask);
+  }
+
+  /**
+   * Like {@link #runAll(Collection, int, Action)}, but on virtual threads, for actions that only
+   * wait for other nodes. Clients can then multiply the calls without exhausting the host's
+   * threads.
+   */
+  public static <T> void runAllCalls(Collection<T> items, int concurrency, Action<T> action)
+      throws IOException {
+    runAll(items, concurrency, action, Thread::startVirtualThread);
+  }
+
+  private static <T> void runAll(
+      Collection<T> items, int concurrency, Action<T> action, Executor executor)
+      throws IOException {
     Workers<T> workers = new Workers<>(List.copyOf(items).iterator(), action);
     Optional<T> firstItem = workers.takeItem();
-    workers.startThreads(concurrency - 1, WorkerThreads::startTask);
+    workers.startThreads(concurrency - 1, executor);
     firstItem.ifPresent(workers::runWorker);
     workers.awaitThreads();
   }

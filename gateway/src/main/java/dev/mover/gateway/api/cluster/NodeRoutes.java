@@ -97,7 +97,7 @@ public final class NodeRoutes {
   private Page<NodeView> listNodes() throws IOException {
     List<NodeView> reported = NodeView.listNodes(directory.getCompleteClusterView());
     Map<NodeView, NodeView> probed = new ConcurrentHashMap<>();
-    ParallelTasks.runAll(
+    ParallelTasks.runAllCalls(
         reported.stream().filter(NodeView::ready).toList(),
         PROBE_CONCURRENCY,
         node -> probed.put(node, probeNode(node)));
@@ -231,9 +231,12 @@ public final class NodeRoutes {
   }
 
   /** Polls the new node, since an old member may never learn of the change. */
-  private void awaitPromotion(GroupClient group, NodeAddress newNode, CompletionCheck check)
+  private void awaitPromotion(GroupClient group, NodeAddress requested, CompletionCheck check)
       throws IOException {
-    GroupClient newMember = new GroupClient(client, () -> List.of(newNode.getAddress()));
+    GroupClient newMember = new GroupClient(client, () -> List.of(requested.getAddress()));
+    // The group records the address that the node advertises, which may be spelled differently.
+    NodeAddress newNode =
+        newMember.call(GroupMethods.GET_STATUS, Empty.getDefaultInstance(), CALL_TIMEOUT).getNode();
     LongPoll.Query<Boolean> isComplete =
         () -> {
           checkNotAbandoned(group, newNode);

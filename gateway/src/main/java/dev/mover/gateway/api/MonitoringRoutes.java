@@ -11,6 +11,8 @@ import dev.mover.gateway.auth.Scope;
 import dev.mover.gateway.metrics.ClusterMetrics;
 import dev.mover.gateway.metrics.GatewayMetrics;
 import dev.mover.gateway.metrics.RelayedMetrics;
+import dev.mover.gateway.metrics.Scraper;
+import dev.mover.gateway.metrics.SharedScraper;
 import dev.mover.rpc.client.RpcClient;
 import java.io.IOException;
 import java.util.List;
@@ -18,15 +20,13 @@ import java.util.List;
 /** The Prometheus metrics and the OpenAPI description. */
 record MonitoringRoutes(
     RpcClient client, DirectoryClient directory, Topology topology, GatewayMetrics metrics) {
-  private interface Scraper {
-    String scrapeMetrics() throws IOException;
-  }
 
   List<ApiRoute> getRoutes() {
     return List.of(
         createMetricsRoute("/metrics", this::scrapeGateway),
         createMetricsRoute(
-            "/metrics/nodes", () -> RelayedMetrics.scrapeNodes(client, topology.getClusterView())),
+            "/metrics/nodes",
+            new SharedScraper(() -> RelayedMetrics.scrapeNodes(client, topology.getClusterView()))),
         ApiRoute.forGet("/openapi.yaml", _ -> readDescription()));
   }
 

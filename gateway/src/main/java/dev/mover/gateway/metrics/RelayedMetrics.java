@@ -52,7 +52,7 @@ public final class RelayedMetrics {
    */
   public static String scrapeNodes(RpcClient client, ClusterView cluster) throws IOException {
     RelayedMetrics metrics = new RelayedMetrics();
-    ParallelTasks.runAll(
+    ParallelTasks.runAllCalls(
         listTargets(cluster), CALL_CONCURRENCY, target -> metrics.addNode(client, target));
     return metrics.registry.scrape();
   }

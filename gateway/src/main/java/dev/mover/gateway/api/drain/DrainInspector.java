@@ -52,7 +52,7 @@ public final class DrainInspector {
   List<DrainView> describeDrains(List<DrainRecord> drains) throws IOException {
     ClusterView cluster = probeCluster(drains);
     Map<DrainRecord, DrainView> views = new ConcurrentHashMap<>();
-    ParallelTasks.runAll(
+    ParallelTasks.runAllCalls(
         drains, CONCURRENCY, drain -> views.put(drain, inspectDrain(drain, cluster)));
     return drains.stream().map(views::get).toList();
   }

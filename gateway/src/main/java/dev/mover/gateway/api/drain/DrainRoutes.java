@@ -147,7 +147,7 @@ public final class DrainRoutes {
     }
     // The cache may hold a former owner of a name, and no storage node would refuse that.
     Set<String> resourceIds = new ConcurrentSkipListSet<>();
-    ParallelTasks.runAll(
+    ParallelTasks.runAllCalls(
         names,
         LOOKUP_CONCURRENCY,
         name ->

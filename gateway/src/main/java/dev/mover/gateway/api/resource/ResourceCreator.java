@@ -92,7 +92,7 @@ public final class ResourceCreator {
         creations, creation -> request.createCommand().setReserveName(creation.reservation));
     Failpoints.reach("gateway.after-reserve");
     Map<String, HttpError> failuresByNamespace = new ConcurrentHashMap<>();
-    ParallelTasks.runAll(
+    ParallelTasks.runAllCalls(
         creations,
         CONCURRENCY,
         creation -> {

@@ -15,6 +15,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.io.ConnectionStatistics;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.Server;
@@ -83,6 +84,22 @@ final class ConnectionMemoryTest {
     closer.close();
     Conditions.waitUntil(() -> budget.getUsedBytes(MemoryPool.HTTP_CONNECTIONS) == 0, TIMEOUT);
     assertThat(budget.getUsedBytes(MemoryPool.HTTP_CONNECTIONS)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", HEALTH_HEAD})
+  void firstIdleTimeoutClosesAConnectionWithoutACompleteHead(String text) throws Exception {
+    var _ = sendText(text);
+    Conditions.waitUntil(() -> statistics.getConnectionsTotal() == 1, TIMEOUT);
+    ChargedEndPoint endPoint =
+        (ChargedEndPoint) connector.getConnectedEndPoints().iterator().next();
+    Conditions.waitUntil(
+        () -> endPoint.getConnection().getBytesIn() == text.length() && endPoint.isFillInterested(),
+        TIMEOUT);
+
+    endPoint.onIdleExpired(new TimeoutException());
+
+    awaitConnectionCount(0);
   }
 
   private void awaitConnectionCount(int maxCount) {

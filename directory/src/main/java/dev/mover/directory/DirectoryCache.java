@@ -1,5 +1,6 @@
 package dev.mover.directory;
 
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.protocol.ChangePosition;
@@ -15,6 +16,7 @@ import dev.mover.runtime.time.Deadline;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -213,11 +215,11 @@ public final class DirectoryCache implements Closeable {
     if (!loaded) {
       prerequisite.run();
     }
-    directory.forEachPage(
-        DirectoryQuery.newBuilder().setTable(DirectoryQuery.Table.REVOCATIONS).build(),
-        page ->
-            page.getRevocationsList()
-                .forEach(revocation -> addRevocation(revocation.getTokenId())));
+    Set<String> recordedIds = readRevokedTokenIds();
+    revokedTokenIds.addAll(recordedIds);
+    if (!recordedIds.containsAll(revokedTokenIds)) {
+      Thread.startVirtualThread(this::restoreRevocations);
+    }
     routes.ensureCapacity(
         Ints.saturatedCast(
             directory.getClusterView().getNamespacesList().stream()
@@ -238,6 +240,30 @@ public final class DirectoryCache implements Closeable {
     }
     loadCursor = "";
     loaded = true;
+  }
+
+  private Set<String> readRevokedTokenIds() throws IOException {
+    Set<String> tokenIds = new HashSet<>();
+    directory.forEachPage(
+        DirectoryQuery.newBuilder().setTable(DirectoryQuery.Table.REVOCATIONS).build(),
+        page ->
+            page.getRevocationsList().forEach(revocation -> tokenIds.add(revocation.getTokenId())));
+    return tokenIds;
+  }
+
+  /** The directory may have lost a revocation together with each namespace that had stored it. */
+  private void restoreRevocations() {
+    while (!closed) {
+      try {
+        Set<String> missingIds =
+            Sets.difference(Set.copyOf(revokedTokenIds), readRevokedTokenIds());
+        directory.executeAll(missingIds.stream().map(BackupReplicator::createRevocation).toList());
+        return;
+      } catch (IOException e) {
+        LOG.warn("Cannot restore the revocations that the directory lacks: {}", e.getMessage());
+        Uninterruptibles.sleepUninterruptibly(CALL_TIMEOUT);
+      }
+    }
   }
 
   private void loadPage(String cursor) throws IOException {

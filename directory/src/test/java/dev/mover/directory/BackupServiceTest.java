@@ -30,6 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The backup and the rebuild, with a real directory and more records than fit one page. */
 final class BackupServiceTest {
@@ -147,6 +148,50 @@ final class BackupServiceTest {
                     .withTimeout(Duration.ofSeconds(8))
                     .execute(BackupReplicator.createRevocation("a")))
         .isInstanceOf(RpcException.class);
+  }
+
+  @Test
+  void gatewayRestoresARevocationThatWasLostWithItsBackup() throws IOException {
+    try (DirectoryCache cache = DirectoryCache.start(client)) {
+      revokeInLastNamespaceOnly("a");
+      waitUntil(() -> cache.isRevoked("a"));
+
+      rebuildWithoutLastNamespace();
+
+      try (DirectoryCache newCache = DirectoryCache.start(client)) {
+        waitUntil(() -> newCache.isRevoked("a"));
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "revocation-lost-with-its-copies", withExceptions = AssertionError.class)
+  void revocationSurvivesTheLossOfEveryNodeThatKnewIt() throws IOException {
+    revokeInLastNamespaceOnly("a");
+
+    rebuildWithoutLastNamespace();
+
+    assertThat(
+            client
+                .query(
+                    DirectoryQuery.newBuilder().setTable(DirectoryQuery.Table.REVOCATIONS).build())
+                .getRevocationsList())
+        .isNotEmpty();
+  }
+
+  private void revokeInLastNamespaceOnly(String tokenId) throws IOException {
+    namespaces.forEach(namespace -> namespace.refusesBackups = true);
+    namespaces.getLast().refusesBackups = false;
+    client.execute(BackupReplicator.createRevocation(tokenId));
+  }
+
+  private void rebuildWithoutLastNamespace() throws IOException {
+    namespaces.removeLast().close();
+    eraseDirectory();
+    namespaces.forEach(namespace -> namespace.refusesBackups = false);
+    RebuildRequest.Builder request =
+        RebuildRequest.newBuilder().addLostNamespaces("ns-" + namespaces.size());
+    assertThat(client.rebuildDirectory(request.build()).getFailure()).isEmpty();
   }
 
   private Map<String, String> createUnnamedResources() throws IOException {

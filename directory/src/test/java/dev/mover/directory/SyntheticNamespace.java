@@ -31,6 +31,7 @@ final class SyntheticNamespace implements Closeable {
   private final RpcServer server;
   private final PeriodicTask reporter;
   volatile int featureLevel = FeatureLevel.CURRENT;
+  volatile boolean refusesBackups;
 
   SyntheticNamespace(String name, DirectoryCluster cluster) throws IOException {
     this.name = name;
@@ -75,7 +76,9 @@ final class SyntheticNamespace implements Closeable {
 
   @CanIgnoreReturnValue
   synchronized CommandResult executeCommand(NamespaceCommand command) {
-    return state.apply(command);
+    return refusesBackups && command.hasStoreBackup()
+        ? CommandResult.newBuilder().setRejection("scripted refusal").build()
+        : state.apply(command);
   }
 
   boolean isNamed() {

@@ -6,11 +6,17 @@
 again. The fix of [recovery-deletes-restored-repository](bug-recovery-deletes-restored-repository.md) caused this; 0.2.0 does not
 have it.
 
-**Cause.** `MoveTransitions.switchRoute` clears the version of the hint at the first recovery, so the stale flag of the old copy
-wins at the second.
+**Cause.** A recovery lowers the resource's version, so its commit clears the version of the `closed` hint. The second recovery
+compared that 0 with the old copy's version, and the stale flag won. A rebuild between the two losses had the same effect.
 
-**Fix.** None yet. The earlier fix stays, because its bug lost data.
+**Fix.** The commit of a recovery sets the hint to the flag of the recovered copy, and records that copy's epoch. The hint then counts
+as newer than every copy with a lower epoch. A rebuild records the epoch too. A destination that was activated by its `Seal` keeps
+the hint's version. After a recovery by 0.2.0, a set hint without a version wins; a resource that was restored before that recovery
+comes back as deleted, which is reported, and is not purged.
 
-**Test.** Its script in `fault-tests/src/test/known-issues` is expected to fail.
+Keeping the higher version instead was rejected: the hint would then ignore later commands.
 
-**Cost.** None.
+**Tests.** `LostNamespaceMoveTest.secondRecoveryFromOneOldCopyKeepsTheClosedFlagOfTheFirst` and
+`closedHintWhoseVersionAnOlderReleaseHasClearedStillCounts`. The original case passes.
+
+**Cost.** New fields at feature level 3.

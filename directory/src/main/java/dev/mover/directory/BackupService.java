@@ -37,7 +37,8 @@ final class BackupService implements Closeable {
 
   /**
    * Call before a committed batch is acknowledged. Returns when its revocations have a backup, and
-   * the available namespaces list the gateways that it registers.
+   * the available namespaces list the gateways that it registers and the moves that it releases or
+   * cancels.
    */
   void recordBatch(DirectoryBatch batch, DirectoryResults results) throws IOException {
     List<String> revokedTokenIds = new ArrayList<>();
@@ -52,7 +53,12 @@ final class BackupService implements Closeable {
     if (!revokedTokenIds.isEmpty()) {
       replicator.storeRevocations(revokedTokenIds);
     }
-    if (batch.getCommandsList().stream().anyMatch(DirectoryCommand::hasRegisterGateway)) {
+    if (batch.getCommandsList().stream()
+        .anyMatch(
+            command ->
+                command.hasRegisterGateway()
+                    || command.hasReleaseMove()
+                    || command.hasCancelMove())) {
       replicator.updateBackups();
     }
   }

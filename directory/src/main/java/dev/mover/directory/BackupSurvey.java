@@ -67,6 +67,8 @@ final class BackupSurvey {
     return DirectoryConfiguration.newBuilder()
         .addAllNamespaces(namespaces.values())
         .addAllGatewayIds(latest.getGatewayIdsList())
+        .addAllReleasedMoveIds(latest.getReleasedMoveIdsList())
+        .addAllCancelledMoveIds(latest.getCancelledMoveIdsList())
         .addAllDrains(
             latest.getDrainsList().stream()
                 .filter(

@@ -98,7 +98,7 @@ final class DirectoryRebuild {
         directory.executeAll(ids.stream().map(BackupReplicator::createRevocation).toList());
       }
     }
-    restoreResources(configuration.getNamespacesList());
+    restoreResources(configuration);
     if (!request.getDryRun()) {
       FinishRebuild.Builder finish =
           FinishRebuild.newBuilder().addAllDrains(configuration.getDrainsList());
@@ -148,7 +148,7 @@ final class DirectoryRebuild {
   }
 
   /** A resource that cannot serve goes last, since a later one may have taken its name. */
-  private void restoreResources(List<NamespaceRecord> records) throws IOException {
+  private void restoreResources(DirectoryConfiguration configuration) throws IOException {
     List<RestoreResource> deferred = new ArrayList<>();
     CopyScanner scanner = new CopyScanner(namespaces.values());
     for (Optional<RebuildPlanner> next = scanner.readResource();
@@ -156,10 +156,14 @@ final class DirectoryRebuild {
         next = scanner.readResource()) {
       RebuildPlanner planner = next.get();
       completeRecords(planner);
-      if (planner.resolveErasedRoute(records)) {
+      if (planner.resolveErasedRoute(configuration.getNamespacesList())) {
         completeRecords(planner);
       }
-      RestoreResource restore = planner.createCommand().orElse(null);
+      RestoreResource restore =
+          planner
+              .createCommand()
+              .map(command -> RebuildPlanner.applyOperatorRequests(command, configuration))
+              .orElse(null);
       if (restore == null) {
         continue;
       }
@@ -207,15 +211,13 @@ final class DirectoryRebuild {
   private void flushBatch() throws IOException {
     List<ResourceRecord> resources = batch.stream().map(RestoreResource::getResource).toList();
     if (!request.getDryRun()) {
-      boolean writesSubstitutes =
-          directory.log().getStatus().featureLevel() >= FeatureLevel.RELEASE_0_3;
+      int featureLevel = directory.log().getStatus().featureLevel();
       List<DirectoryCommand> commands =
           batch.stream()
               .map(
                   restore ->
                       createCommand()
-                          .setRestoreResource(
-                              restore.toBuilder().setWritesSubstitute(writesSubstitutes))
+                          .setRestoreResource(adaptToLevel(restore, featureLevel))
                           .build())
               .toList();
       resources =
@@ -225,6 +227,20 @@ final class DirectoryRebuild {
     batch.forEach(restore -> countMoves(restore.getMovesList()));
     batch.clear();
     batchBytes = 0;
+  }
+
+  /** A member below feature level 3 would store the later fields without their index entries. */
+  private static RestoreResource adaptToLevel(RestoreResource restore, int featureLevel) {
+    RestoreResource.Builder adapted = restore.toBuilder();
+    if (featureLevel >= FeatureLevel.RELEASE_0_3) {
+      return adapted.setWritesSubstitute(true).build();
+    }
+    adapted
+        .getResourceBuilder()
+        .getCopiesBuilderList()
+        .forEach(CopyLocation.Builder::clearReservedNames);
+    adapted.getMovesBuilderList().forEach(MoveRecord.Builder::clearHasOperatorRequest);
+    return adapted.build();
   }
 
   private void countResource(ResourceRecord resource) {

@@ -120,9 +120,11 @@ final class DirectoryService implements Closeable {
     DirectoryBatch.Builder entry = batch.toBuilder();
     long timeMillis = clock.millis();
     int featureLevel = log.getStatus().featureLevel();
-    entry
-        .getCommandsBuilderList()
-        .forEach(command -> command.setTimeMillis(timeMillis).setFeatureLevel(featureLevel));
+    int ruleRevision =
+        featureLevel >= FeatureLevel.RELEASE_0_3 ? DirectoryCommands.RULE_REVISION : 0;
+    for (DirectoryCommand.Builder command : entry.getCommandsBuilderList()) {
+      command.setTimeMillis(timeMillis).setFeatureLevel(featureLevel).setRuleRevision(ruleRevision);
+    }
     assignNamespaces(entry);
     entry.getCommandsBuilderList().stream()
         .filter(DirectoryCommand.Builder::hasStartDrain)

@@ -8,12 +8,15 @@ import dev.mover.protocol.BackupReport;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.MoveRecord;
+import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.RebuildReport;
 import dev.mover.protocol.RebuildRequest;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.TokenRevocation;
+import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.RandomIds;
 import dev.mover.runtime.config.Settings;
@@ -177,6 +180,61 @@ final class BackupServiceTest {
                     DirectoryQuery.newBuilder().setTable(DirectoryQuery.Table.REVOCATIONS).build())
                 .getRevocationsList())
         .isNotEmpty();
+  }
+
+  @Test
+  void releaseAndCancellationSurviveTwoErasures() throws IOException {
+    for (String moveId : List.of("released", "cancelled", "held")) {
+      beginHeldMove(moveId);
+    }
+    DirectoryCommand.Builder command = DirectoryCommand.newBuilder();
+    command.getReleaseMoveBuilder().setMoveId("released");
+    client.execute(command.build());
+    command.getCancelMoveBuilder().setMoveId("cancelled");
+    client.execute(command.build());
+
+    for (int round = 0; round < 2; round++) {
+      eraseDirectory();
+      assertThat(client.rebuildDirectory(RebuildRequest.getDefaultInstance()).getFailure())
+          .isEmpty();
+
+      assertThat(client.findMove("released").orElseThrow().getHold()).isFalse();
+      assertThat(client.findMove("cancelled").orElseThrow().getCancelRequested()).isTrue();
+      MoveRecord held = client.findMove("held").orElseThrow();
+      assertThat(held.getHold() && !held.getCancelRequested()).isTrue();
+      waitUntil(this::isBackupComplete);
+    }
+  }
+
+  /** Creates a resource in ns-0, and pins and stages its move to ns-1. */
+  private void beginHeldMove(String moveId) throws IOException {
+    String id = RandomIds.generateId();
+    ResourceRecord resource =
+        client.execute(createReservation(id, "acme/" + moveId, 0)).getResource();
+    namespaces.getFirst().createCopy(id, resource.getName());
+    DirectoryCommand.Builder command = DirectoryCommand.newBuilder();
+    command.getCommitCreateBuilder().setResourceId(id);
+    client.execute(command.build());
+    command
+        .getBeginMoveBuilder()
+        .setMoveId(moveId)
+        .setResourceId(id)
+        .setDestination("ns-1")
+        .setHold(true);
+    assertThat(client.execute(command.build()).getRejection()).isEmpty();
+
+    NamespaceCommand.Builder step =
+        NamespaceCommand.newBuilder().setFeatureLevel(FeatureLevel.CURRENT);
+    step.setCopy(Copies.createId(id, 1)).getPinBuilder().setMoveEpoch(2);
+    namespaces.getFirst().executeCommand(step.build());
+    step.setCopy(Copies.createId(id, 2))
+        .getStageBuilder()
+        .setSpec(resource.getSpec())
+        .setSource(resource.getRoute())
+        .getOriginBuilder()
+        .setMoveId(moveId)
+        .setHold(true);
+    namespaces.get(1).executeCommand(step.build());
   }
 
   private void revokeInLastNamespaceOnly(String tokenId) throws IOException {

@@ -77,7 +77,9 @@ final class ErasedNamespaceTest extends RecoveryTestBase {
     assertOutcome(report.join(), "PENDING", intact);
     assertOutcome(report.join(), "LOST", damaged);
     destination.forEachMember(id -> cluster.getFailpoints(id).clearAction("storage.serveSnapshot"));
-    assertOutcome(runMover("namespace declare-lost ns-1 --accept-data-loss"), "RECOVERED", intact);
+    JsonNode repeatedReport = runMover("namespace declare-lost ns-1 --accept-data-loss");
+    assertOutcome(repeatedReport, "RECOVERED", intact);
+    assertOutcome(repeatedReport, "LOST", damaged);
     ((TestVolume) intact).attachAgain(gateway);
     intact.assertContent();
     awaitState(source, "CLOSED");

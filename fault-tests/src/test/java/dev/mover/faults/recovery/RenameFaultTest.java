@@ -132,9 +132,13 @@ final class RenameFaultTest extends RecoveryTestBase {
     List<String> firstRefs = listRefs(first.getName());
     List<String> secondRefs = listRefs(second.getName());
     List<String> unfinishedRefs = listRefs(unfinished.getName());
-    // The old copy of `first` keeps the name that `second` takes.
-    moveResource(first);
-    renameRepository(first.getName(), "rebuild/temporary");
+    // The old copy of `first` keeps a name that its current copy no longer has.
+    renameRepository(first.getName(), "rebuild/former");
+    Map<String, String> move = Map.of("name", "rebuild/former", "to", destination.name());
+    String movePath = "/moves/" + gateway.postJson("/moves", move).get("id").asText();
+    awaitMove(movePath, "SWITCHED");
+    renameRepository("rebuild/former", "rebuild/temporary");
+    assertNameReserved("rebuild/former", second.getName());
     renameRepository(second.getName(), first.getName());
     renameRepository("rebuild/temporary", second.getName());
     cluster.killNode(gatewayIds.get(1));
@@ -150,6 +154,21 @@ final class RenameFaultTest extends RecoveryTestBase {
     assertThat(listRefs("rebuild/unfinished")).isEqualTo(unfinishedRefs);
     renameRepository(second.getName(), unfinished.getName());
     assertThat(listRefs(unfinished.getName())).isEqualTo(firstRefs);
+    assertNameReserved("rebuild/former", first.getName());
+    sweepOldCopy(movePath, "COMPLETED");
+    renameRepository(first.getName(), "rebuild/former");
+    assertThat(listRefs("rebuild/former")).isEqualTo(secondRefs);
+  }
+
+  private void assertNameReserved(String name, String otherName) {
+    for (HttpResponse<String> response :
+        List.of(
+            gateway.tryPostJson("/repositories", Map.of("name", name)),
+            gateway.tryPostJson(
+                "/repositories/rename", Map.of("name", otherName, "newName", name)))) {
+      assertThat(response.statusCode()).isEqualTo(409);
+      assertThat(response.body()).contains("old copies");
+    }
   }
 
   @Test

@@ -1,12 +1,25 @@
 package dev.mover.protocol.directory;
 
 import dev.mover.protocol.DirectoryCommand;
+import dev.mover.protocol.FeatureLevel;
 
 /** Functions on directory commands. */
 public final class DirectoryCommands {
   public static final int MAX_BATCH_SIZE = 10_000;
 
+  /**
+   * An entry without this revision is applied by the rules that were in force when it was written:
+   * it reserves no former name, marks no move for the backup, and may begin a move out of a lost
+   * namespace.
+   */
+  public static final int RULE_REVISION = 1;
+
   private DirectoryCommands() {}
+
+  static boolean hasRevisedRules(DirectoryCommand command) {
+    return command.getFeatureLevel() >= FeatureLevel.RELEASE_0_3
+        && command.getRuleRevision() >= RULE_REVISION;
+  }
 
   /**
    * Returns whether {@code command} is a request whose delayed duplicate could act after a later

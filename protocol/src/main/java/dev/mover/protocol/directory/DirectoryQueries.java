@@ -50,6 +50,9 @@ final class DirectoryQueries {
       case DRAIN_FAILURES ->
           scan(tables.drainFailures, joinKey(query.getDrainFailures(), ""), query, page)
               .forEach(page::addDrainFailures);
+      case SETTLED_RESOURCES ->
+          scan(tables.settledResources, joinKey(query.getSettledResources(), ""), query, page)
+              .forEach(page::addSettledResources);
       case TABLE -> listTable(query, page);
       case SELECTOR_NOT_SET -> throw new IllegalArgumentException("the query has no selector");
     }

@@ -161,12 +161,12 @@ public final class DirectoryStateMachine {
       case ABORT_CREATE -> resources.abortCreate(command.getAbortCreate().getResourceId());
       case SET_CLOSED -> resources.setClosed(command.getSetClosed(), command.getTimeMillis());
       case BEGIN_RENAME -> renames.beginRename(command);
-      case COMMIT_RENAME -> renames.commitRename(command.getCommitRename());
-      case BEGIN_MOVE -> moves.beginMove(command);
+      case COMMIT_RENAME -> renames.commitRename(command);
+      case BEGIN_MOVE -> moves.beginMove(command, /* isRecovery= */ false);
       case UPDATE_MOVE -> moves.updateMove(command.getUpdateMove());
       case RELEASE_MOVE -> moves.releaseMove(command);
       case CANCEL_MOVE -> moves.cancelMove(command);
-      case COMMIT_MOVE -> moves.commitMove(command.getCommitMove());
+      case COMMIT_MOVE -> moves.commitMove(command.getCommitMove(), command.getTimeMillis());
       case RECORD_RETIRED ->
           moves.recordRetired(command.getRecordRetired().getMoveId(), command.getTimeMillis());
       case ABORT_MOVE -> abortMove(command);

@@ -8,6 +8,7 @@ import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.ResourceRecord;
+import dev.mover.protocol.SettledResource;
 import dev.mover.protocol.SweepRecord;
 import dev.mover.protocol.TokenRevocation;
 import java.util.Optional;
@@ -46,6 +47,9 @@ final class DirectoryTables {
 
   /** The node id of each gateway that has sent a heartbeat and was not removed, by node id. */
   final Table<String> gateways;
+
+  /** By namespace and resource id, until a later incarnation of the namespace is fenced. */
+  final Table<SettledResource> settledResources;
 
   final Table<TokenRevocation> revocations;
   final Table<AuditEvent> events;
@@ -87,6 +91,7 @@ final class DirectoryTables {
     drainTargets = Table.ofStrings(store, "drain-target");
     drainFailures = Table.ofMessages(store, "drain-failure", DrainFailure.parser());
     gateways = Table.ofStrings(store, "gateway");
+    settledResources = Table.ofMessages(store, "settled-resource", SettledResource.parser());
     revocations = Table.ofMessages(store, "revocation", TokenRevocation.parser());
     events = Table.ofMessages(store, "event", AuditEvent.parser());
     sweeps = Table.ofMessages(store, "sweep", SweepRecord.parser());

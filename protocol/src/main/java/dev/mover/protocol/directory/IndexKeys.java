@@ -2,6 +2,7 @@ package dev.mover.protocol.directory;
 
 import static dev.mover.protocol.directory.Table.joinKey;
 
+import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.DirectoryQuery.Subset;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.ResourceRecord;
@@ -13,7 +14,14 @@ final class IndexKeys {
   static final String UNFINISHED_MOVES = joinKey("unfinished", "");
   static final String ALL_MOVES = joinKey("all", "");
 
+  static final String REQUESTED_MOVES = joinKey("operator-request", "");
+
   private IndexKeys() {}
+
+  /** Several resources can have an old copy with one name, so the resource id follows. */
+  static String getReservedNamePrefix(String name) {
+    return joinKey("reserved-name", ResourceNames.normalize(name), "");
+  }
 
   static String getNameKey(String name) {
     return joinKey("name", ResourceNames.normalize(name));
@@ -58,6 +66,10 @@ final class IndexKeys {
       }
     }
     keys.add(getNameKey(resource.getName()));
+    for (CopyLocation copy : resource.getCopiesList()) {
+      copy.getReservedNamesList()
+          .forEach(name -> keys.add(getReservedNamePrefix(name) + resource.getId()));
+    }
     if (resource.getCopiesList().stream().anyMatch(Resources::isLeftover)) {
       keys.add(getSubsetPrefix(Subset.WITH_LEFTOVER_COPIES) + resource.getId());
     }
@@ -75,6 +87,9 @@ final class IndexKeys {
     keys.add(getSourcePrefix(move.getSource().getNamespace()) + sequence);
     if (Moves.isUnfinished(move)) {
       keys.add(UNFINISHED_MOVES + sequence);
+    }
+    if (move.getHasOperatorRequest() && Moves.isOpen(move)) {
+      keys.add(REQUESTED_MOVES + sequence);
     }
     return keys;
   }

@@ -9,10 +9,12 @@ import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryCommand.AbortMove;
 import dev.mover.protocol.DirectoryCommand.BeginMove;
 import dev.mover.protocol.DirectoryCommand.CommitMove;
+import dev.mover.protocol.DirectoryCommand.SetClosed;
 import dev.mover.protocol.DirectoryCommand.UpdateMove;
 import dev.mover.protocol.MoveProgress;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.MoveRecord.State;
+import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.Route;
 import java.util.EnumSet;
@@ -43,7 +45,7 @@ final class MoveTransitions {
     this.drainProgress = drainProgress;
   }
 
-  void beginMove(DirectoryCommand command) throws GuardException {
+  void beginMove(DirectoryCommand command, boolean isRecovery) throws GuardException {
     BeginMove begin = command.getBeginMove();
     Optional<MoveRecord> existing = tables.moves.find(begin.getMoveId());
     if (existing.isPresent()) {
@@ -58,6 +60,13 @@ final class MoveTransitions {
         requireFound(
             tables.resources.find(begin.getResourceId()), "resource", begin.getResourceId());
     requireMovable(resource, begin);
+    if (DirectoryCommands.hasRevisedRules(command) && !isRecovery) {
+      NamespaceRecord source = tables.namespaces.get(resource.getRoute().getNamespace());
+      // A drain's move waits instead, because a namespace that is only LOST may return.
+      if (begin.getDrainId().isEmpty() || Namespaces.isFenced(source)) {
+        NamespaceTransitions.requireNormal(source);
+      }
+    }
 
     Route destination =
         Route.newBuilder()
@@ -145,7 +154,7 @@ final class MoveTransitions {
     if (Moves.isOpen(move) && move.getHold()) {
       require(!move.getCancelRequested(), "move %s is being cancelled", move.getId());
       tables.putMove(
-          move.toBuilder()
+          markOperatorRequest(command, move)
               .setHold(false)
               .setState(move.getState() == State.HELD ? State.COPYING : move.getState()));
       appendEvent(command, "move.release", move);
@@ -160,19 +169,38 @@ final class MoveTransitions {
         move.getId(),
         move.getDestination().getNamespace());
     if (Moves.isOpen(move) && !move.getCancelRequested()) {
-      requestCancellation(move);
+      requestCancellation(markOperatorRequest(command, move).build());
       appendEvent(command, "move.cancel", move);
     }
+  }
+
+  private static MoveRecord.Builder markOperatorRequest(DirectoryCommand command, MoveRecord move) {
+    return move.toBuilder()
+        .setHasOperatorRequest(
+            move.getHasOperatorRequest() || DirectoryCommands.hasRevisedRules(command));
   }
 
   void requestCancellation(MoveRecord move) {
     tables.putMove(move.toBuilder().setCancelRequested(true));
   }
 
-  void commitMove(CommitMove commit) throws GuardException {
+  void commitMove(CommitMove commit, long timeMillis) throws GuardException {
     MoveRecord move = requireMove(commit.getMoveId());
-    if (!move.getCommitted()) {
-      switchRoute(mergeProgress(move, commit.getProgress()).build());
+    if (move.getCommitted()) {
+      return;
+    }
+    long closedVersion = tables.resources.get(move.getResourceId()).getClosedVersion();
+    switchRoute(mergeProgress(move, commit.getProgress()).build());
+    if (commit.hasDestination()) {
+      ResourceRecord resource = tables.resources.get(move.getResourceId());
+      // Only a recovery lowers the version. No client reaches its copy before the route switches.
+      SetClosed hint =
+          SetClosed.newBuilder().setClosed(commit.getDestination().getClosed()).build();
+      tables.putResource(
+          commit.getDestination().getRecovered()
+              ? Resources.applyClosedHint(resource, hint, timeMillis)
+                  .setClosedEpoch(move.getDestination().getEpoch())
+              : resource.toBuilder().setClosedVersion(closedVersion));
     }
   }
 

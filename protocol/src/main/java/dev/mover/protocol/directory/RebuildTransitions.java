@@ -42,7 +42,7 @@ final class RebuildTransitions {
     this.drainProgress = drainProgress;
   }
 
-  /** Returns what namespaces store for a rebuild. It leaves out all that changes with each move. */
+  /** Returns what namespaces store for a rebuild. It leaves out all that a drain changes. */
   DirectoryConfiguration describeConfiguration() {
     DirectoryConfiguration.Builder configuration = DirectoryConfiguration.newBuilder();
     for (NamespaceRecord namespace : tables.namespaces.listAll("")) {
@@ -59,6 +59,13 @@ final class RebuildTransitions {
             .setConcurrency(drain.getConcurrency())
             .setMaxBytesPerSecond(drain.getMaxBytesPerSecond())
             .setStartedAtMillis(drain.getStartedAtMillis());
+      }
+    }
+    for (String moveId : tables.moveIndex.listAll(IndexKeys.REQUESTED_MOVES)) {
+      if (tables.moves.get(moveId).getCancelRequested()) {
+        configuration.addCancelledMoveIds(moveId);
+      } else {
+        configuration.addReleasedMoveIds(moveId);
       }
     }
     return configuration.addAllGatewayIds(tables.gateways.listAll("")).build();

@@ -111,7 +111,7 @@ final class RemovalTransitions {
         .setMoveId(recovery.getMoveId())
         .setResourceId(resource.getId())
         .setDestination(recovery.getDestination());
-    moves.beginMove(begin.build());
+    moves.beginMove(begin.build(), /* isRecovery= */ true);
 
     long asOfMillis = Moves.getSealTimeBoundMillis(tables.moves.get(oldCopy.getMoveId()));
     markSourceLost(
@@ -119,6 +119,9 @@ final class RemovalTransitions {
         tables.moves.get(recovery.getMoveId()).toBuilder()
             .setRecoverySource(oldCopy.getRoute())
             .setRecoveredAsOfMillis(asOfMillis));
+    boolean isTimeUnknown =
+        DirectoryCommands.hasRevisedRules(command)
+            && !Resources.isRecordedTime(resource, asOfMillis);
     tables.appendEvent(
         command,
         "resource.recover",
@@ -127,7 +130,7 @@ final class RemovalTransitions {
             .formatted(
                 recovery.getOldEpoch(),
                 oldCopy.getRoute().getNamespace(),
-                Instant.ofEpochMilli(asOfMillis)));
+                isTimeUnknown ? "an unknown time" : Instant.ofEpochMilli(asOfMillis)));
   }
 
   void dropLostCopies(DirectoryCommand command) throws GuardException {
@@ -148,6 +151,12 @@ final class RemovalTransitions {
         "%s has an old copy to recover from",
         resource.getName());
 
+    String settlementKey = Table.joinKey(namespace, resource.getId());
+    if (drop.hasSettlement()
+        && DirectoryCommands.hasRevisedRules(command)
+        && !tables.settledResources.contains(settlementKey)) {
+      tables.settledResources.put(settlementKey, drop.getSettlement());
+    }
     if (resource.getState() == ResourceRecord.State.RESERVED && !copies.isEmpty()) {
       resources.abortCreate(resource.getId());
       return;
@@ -178,6 +187,7 @@ final class RemovalTransitions {
       DirectoryCommand command, NamespaceRecord namespace, Condition condition, String action) {
     String name = namespace.getName();
     if (namespace.getCondition() != condition) {
+      tables.settledResources.deleteAll(Table.joinKey(name, ""));
       tables.namespaces.put(name, Namespaces.fenceIncarnation(namespace, condition));
       tables.appendEvent(command, action, name, "incarnation " + namespace.getIncarnationId());
     }
@@ -216,6 +226,7 @@ final class RemovalTransitions {
               : resource.toBuilder();
       if (command.getFeatureLevel() >= FeatureLevel.RELEASE_0_3) {
         move.setResourceClosedVersion(resource.getClosedVersion())
+            .setResourceClosedEpoch(resource.getClosedEpoch())
             .setResourceName(resource.getName());
       } else {
         updated.clearClosedVersion();

@@ -5,6 +5,8 @@ import static dev.mover.protocol.directory.GuardException.require;
 import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.ResourceRecord;
+import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Changes the name of a resource.
@@ -12,12 +14,13 @@ import dev.mover.protocol.ResourceRecord;
  * <pre>
  * directory   BeginRename    reserves the new name and keeps the old one
  * namespace   RENAME write   records the new name, and refuses requests for the old one
- * directory   CommitRename   routes the new name and frees the old one
+ * directory   CommitRename   routes the new name, and frees the old one unless an old copy has it
  * </pre>
  *
  * <p>A rename that has begun only rolls forward. The directory holds both names until the namespace
  * has the new one, so no two current copies record the same name and a rebuild finds no conflict.
- * The write is versioned, so a move carries it like a push.
+ * The write is versioned, so a move carries it like a push. An old copy keeps the name that it had
+ * at its Seal, and reserves it until the copy is deleted.
  */
 final class RenameTransitions {
   private final DirectoryTables tables;
@@ -51,27 +54,59 @@ final class RenameTransitions {
       return;
     }
     if (!ResourceNames.isSameName(resource.getName(), newName)) {
-      resources.requireAvailableName(newName);
+      resources.requireAvailableName(newName, resource.getId());
     }
     if (!resource.getName().equals(newName)) {
-      tables.putResource(setPendingName(resource, newName, tables.getEpochFloor()));
+      ResourceRecord.Builder updated = setPendingName(resource, newName, tables.getEpochFloor());
+      if (DirectoryCommands.hasRevisedRules(command)) {
+        reserveNames(updated, Resources::isOldCopy, List.of(resource.getName()));
+      }
+      tables.putResource(updated);
       tables.appendEvent(command, "repository.rename", resource.getName(), "to " + newName);
     }
   }
 
-  void commitRename(DirectoryCommand.CommitRename commit) throws GuardException {
+  void commitRename(DirectoryCommand command) throws GuardException {
+    DirectoryCommand.CommitRename commit = command.getCommitRename();
     ResourceRecord resource = resources.requireResource(commit.getResourceId());
     String newName = resource.getPendingName();
     if (newName.isEmpty() || commit.getNameVersion() != resource.getNameVersion()) {
       return;
     }
     require(Resources.isLive(resource), "%s was purged", resource.getName());
-    tables.putResource(resource.toBuilder().setName(newName).clearPendingName());
+    ResourceRecord.Builder updated = resource.toBuilder().setName(newName).clearPendingName();
+    if (DirectoryCommands.hasRevisedRules(command) && !newName.equals(resource.getName())) {
+      // A copy that was sealed during the rename has either name, if the write was repeated.
+      reserveNames(
+          updated,
+          copy -> isSealedBefore(copy, commit.getEpoch()),
+          List.of(resource.getName(), newName));
+    }
+    tables.putResource(updated);
     for (CopyLocation copy : resource.getCopiesList()) {
       tables
           .moves
           .find(copy.getMoveId())
           .ifPresent(move -> tables.putMove(move.toBuilder().setResourceName(newName)));
+    }
+  }
+
+  /** The directory may not have committed the move yet. {@code epoch} is 0 if it is unknown. */
+  private static boolean isSealedBefore(CopyLocation copy, long epoch) {
+    return epoch == 0
+        ? Resources.isOldCopy(copy)
+        : copy.getRoute().getEpoch() < epoch
+            && (Resources.isOldCopy(copy) || copy.getRole() == CopyLocation.Role.CURRENT);
+  }
+
+  /** A copy that already reserves a name was sealed before an earlier rename. */
+  private static void reserveNames(
+      ResourceRecord.Builder resource, Predicate<CopyLocation> copyFilter, List<String> names) {
+    for (int index = 0; index < resource.getCopiesCount(); index++) {
+      CopyLocation copy = resource.getCopies(index);
+      if (copy.getReservedNamesCount() == 0 && copyFilter.test(copy)) {
+        resource.setCopies(index, copy.toBuilder().addAllReservedNames(names));
+      }
     }
   }
 

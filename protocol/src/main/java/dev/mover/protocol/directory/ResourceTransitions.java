@@ -16,6 +16,7 @@ import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.ResourceRecord.State;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.Route;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -29,8 +30,8 @@ import java.util.regex.Pattern;
  *
  * <p>A copy is listed before any namespace can create it, because its epoch is allocated by the
  * same command. It leaves the list only after every member of its namespace has unlinked it. The
- * name is released exactly when the list becomes empty, so no name is reused while a copy exists,
- * other than after a rename ({@link RenameTransitions}).
+ * name is released exactly when the list becomes empty, so no name is reused while a copy exists.
+ * After a rename, each old copy reserves its own name ({@link RenameTransitions}).
  */
 final class ResourceTransitions {
   private static final Pattern RESOURCE_ID = Pattern.compile("[0-9a-f]{32}");
@@ -68,7 +69,7 @@ final class ResourceTransitions {
         "resource id must be 32 lowercase hexadecimal digits, but is '%s'",
         id);
     requireValidSpec(reserve.getSpec());
-    requireAvailableName(reserve.getName());
+    requireAvailableName(reserve.getName(), id);
     require(
         !reserve.getNamespace().isEmpty(),
         "no namespace is open to placement and has free space and all its replicas");
@@ -231,7 +232,7 @@ final class ResourceTransitions {
     return requireFound(tables.resources.find(id), "resource", id);
   }
 
-  void requireAvailableName(String name) throws GuardException {
+  void requireAvailableName(String name, String resourceId) throws GuardException {
     Optional<String> violation = ResourceNames.findViolation(name);
     require(violation.isEmpty(), "%s", violation.orElse(""));
     Optional<ResourceRecord> owner = tables.findResourceByName(name);
@@ -240,6 +241,16 @@ final class ResourceTransitions {
         !tables.resourceIndex.contains(IndexKeys.getPendingNameKey(name)),
         "name %s is reserved by an unfinished rename",
         name);
+    List<String> formerOwnerIds =
+        tables.resourceIndex.listAll(IndexKeys.getReservedNamePrefix(name));
+    require(
+        formerOwnerIds.isEmpty() || formerOwnerIds.contains(resourceId),
+        "name %s is reserved until the sweep has reclaimed the old copies of %s, which had that name",
+        name,
+        formerOwnerIds.stream()
+            .findFirst()
+            .map(id -> tables.resources.get(id).getName())
+            .orElse(""));
   }
 
   private static String describeConflict(ResourceRecord owner) {

@@ -26,6 +26,18 @@ public final class Resources {
     return copy.getRole() != Role.CURRENT && copy.getRole() != Role.STAGING;
   }
 
+  static boolean isOldCopy(CopyLocation copy) {
+    return copy.getRole() == Role.OLD || copy.getRole() == Role.DIVERGED;
+  }
+
+  /**
+   * Returns false if {@code timeMillis} of a move may stem from a directory rebuild, which sets the
+   * creation time of a resource and of its moves to its own time.
+   */
+  public static boolean isRecordedTime(ResourceRecord resource, long timeMillis) {
+    return timeMillis > resource.getCreatedAtMillis();
+  }
+
   static boolean isLeftByMove(CopyLocation copy) {
     return isLeftover(copy) && copy.getRole() != Role.PURGED;
   }
@@ -40,7 +52,7 @@ public final class Resources {
   public static List<CopyLocation> listOldCopies(
       ResourceRecord resource, Predicate<String> namespaceFilter) {
     return resource.getCopiesList().reversed().stream()
-        .filter(copy -> copy.getRole() == Role.OLD || copy.getRole() == Role.DIVERGED)
+        .filter(Resources::isOldCopy)
         .filter(copy -> namespaceFilter.test(copy.getRoute().getNamespace()))
         .toList();
   }
@@ -77,7 +89,9 @@ public final class Resources {
         CopyLocation.newBuilder().setRoute(route).setRole(role).setMoveId(moveId).build();
     for (int index = 0; index < resource.getCopiesCount(); index++) {
       if (resource.getCopies(index).getRoute().equals(route)) {
-        resource.setCopies(index, copy);
+        resource.setCopies(
+            index,
+            copy.toBuilder().addAllReservedNames(resource.getCopies(index).getReservedNamesList()));
         return;
       }
     }

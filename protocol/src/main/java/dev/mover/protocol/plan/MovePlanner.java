@@ -128,11 +128,21 @@ final class MovePlanner {
             .setIsFromOldCopy(move.hasRecoverySource());
     if (move.hasResourceClosedVersion()) {
       recover.setName(move.getResourceName());
-      if (move.getResourceClosedVersion() <= copy.getVersion()) {
+      if (!isHintNewer(copy)) {
         recover.setClosed(copy.getAttributes().getClosed());
       }
     }
     return recover.build();
+  }
+
+  /** Versions from before and after an earlier recovery are not comparable. */
+  private boolean isHintNewer(CopyRecord copy) {
+    if (move.getResourceClosedEpoch() == 0 && move.getResourceClosedVersion() == 0) {
+      // A close has a version, unless a recovery by 0.2.0 has cleared it.
+      return move.getResourceClosed();
+    }
+    return move.getResourceClosedVersion() > copy.getVersion()
+        || copy.getPredecessor().getEpoch() < move.getResourceClosedEpoch();
   }
 
   private Plan planPreparation() {
@@ -218,10 +228,15 @@ final class MovePlanner {
   }
 
   private Plan planCommitMove() {
-    return Plan.updateDirectory(
-        DirectoryCommand.newBuilder()
-            .setCommitMove(
-                CommitMove.newBuilder().setMoveId(move.getId()).setProgress(view.progress())));
+    CommitMove.Builder commit =
+        CommitMove.newBuilder().setMoveId(move.getId()).setProgress(view.progress());
+    if (move.hasResourceClosedVersion()) {
+      commit
+          .getDestinationBuilder()
+          .setRecovered(view.destination().getRecovered())
+          .setClosed(view.destination().getAttributes().getClosed());
+    }
+    return Plan.updateDirectory(DirectoryCommand.newBuilder().setCommitMove(commit));
   }
 
   private Plan planRetirement() {

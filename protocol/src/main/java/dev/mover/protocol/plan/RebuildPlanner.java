@@ -6,6 +6,7 @@ import dev.mover.protocol.CopyLocation.Role;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.DirectoryCommand.RestoreResource;
+import dev.mover.protocol.DirectoryConfiguration;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NamespaceRecord;
@@ -170,8 +171,13 @@ public final class RebuildPlanner {
       } else if (existingRoutes.contains(other) || copy.getState() == CopyState.STAGING) {
         Role role = destination.equals(Optional.of(other)) ? Role.STAGING : getLeftoverRole(copy);
         MoveRecord move = createMove(other, role, route);
-        resource.addCopies(
-            CopyLocation.newBuilder().setRoute(other).setRole(role).setMoveId(move.getId()));
+        CopyLocation.Builder location =
+            CopyLocation.newBuilder().setRoute(other).setRole(role).setMoveId(move.getId());
+        String name = copy.getAttributes().getName();
+        if (copy.hasSuccessor() && !name.isEmpty() && !name.equals(resource.getName())) {
+          location.addReservedNames(name);
+        }
+        resource.addCopies(location);
         if (role == Role.STAGING) {
           resource.setOpenMoveId(move.getId());
         }
@@ -182,6 +188,25 @@ public final class RebuildPlanner {
         ? Optional.empty()
         : Optional.of(
             RestoreResource.newBuilder().setResource(resource).addAllMoves(moves).build());
+  }
+
+  /**
+   * Returns {@code restore} with the release or cancellation that the backup lists for its move.
+   */
+  public static RestoreResource applyOperatorRequests(
+      RestoreResource restore, DirectoryConfiguration backup) {
+    RestoreResource.Builder updated = restore.toBuilder();
+    for (MoveRecord.Builder move : updated.getMovesBuilderList()) {
+      if (!move.getId().equals(restore.getResource().getOpenMoveId())) {
+        continue;
+      }
+      if (backup.getCancelledMoveIdsList().contains(move.getId())) {
+        move.setCancelRequested(true).setHasOperatorRequest(true);
+      } else if (backup.getReleasedMoveIdsList().contains(move.getId())) {
+        move.setHold(false).setHasOperatorRequest(true);
+      }
+    }
+    return updated.build();
   }
 
   private ResourceRecord.Builder describeResource(Route route) {
@@ -206,6 +231,7 @@ public final class RebuildPlanner {
             records.values().stream().mapToLong(Copies::getHighestEpoch).max().orElseThrow())
         .setClosed(attributes.getClosed())
         .setClosedVersion(current.getVersion())
+        .setClosedEpoch(current.hasSpec() ? route.getEpoch() : 0)
         .setClosedAtMillis(attributes.getClosedAtMillis());
   }
 
@@ -230,7 +256,7 @@ public final class RebuildPlanner {
     if (getRecord(currentRoute).hasSuccessor()) {
       return move.setState(MoveRecord.State.CUTOVER).build();
     }
-    // No namespace records a release, so a move is held unless it is known to have begun unheld.
+    // A move is held unless it is known to have begun unheld. See applyOperatorRequests.
     return move.setState(MoveRecord.State.COPYING)
         .setHold(!copy.hasOrigin() || copy.getOrigin().getHold())
         .build();

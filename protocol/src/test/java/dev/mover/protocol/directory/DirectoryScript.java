@@ -25,6 +25,7 @@ import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.DrainRecord;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.IncarnationVerdict;
 import dev.mover.protocol.MoveProgress;
 import dev.mover.protocol.MoveRecord;
@@ -116,6 +117,13 @@ final class DirectoryScript {
 
   DirectoryPage runQuery(UnaryOperator<DirectoryQuery.Builder> selector) {
     return state.query(selector.apply(DirectoryQuery.newBuilder()).build());
+  }
+
+  /** Sets the fields that a current leader sets. */
+  static DirectoryCommand.Builder reviseRules(DirectoryCommand.Builder command) {
+    return command
+        .setFeatureLevel(FeatureLevel.CURRENT)
+        .setRuleRevision(DirectoryCommands.RULE_REVISION);
   }
 
   static String formatId(int number) {

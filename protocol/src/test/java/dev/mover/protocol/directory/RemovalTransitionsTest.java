@@ -15,8 +15,11 @@ import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryCommand.DropLostCopies;
 import dev.mover.protocol.DirectoryCommand.FenceNamespace;
 import dev.mover.protocol.DirectoryCommand.FinishRemoval;
+import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.NamespaceRecord;
+import dev.mover.protocol.SettledResource;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +48,67 @@ class RemovalTransitionsTest {
     directory.createResource(ID, "acme/web", "ns-1");
     directory.assertRejected(declareLost(), "has incarnation 'second'");
     directory.assertRejected(finishRemoval(), "not fenced");
+  }
+
+  @Test
+  void noMoveBeginsOutOfANamespaceThatIsDeclaredLost() {
+    directory.createResource(ID, "acme/web", "ns-1");
+    directory.assertAccepted(declareLost());
+
+    directory.assertRejected(
+        DirectoryScript.reviseRules(DirectoryScript.beginMove("move", ID, "ns-2")),
+        "declared LOST");
+  }
+
+  @Test
+  void recoveryEventStatesNoTimeThatARebuildHasSet() {
+    // As after a rebuild, the resource and its move have the same creation time.
+    directory.assertAccepted(reserveName(ID, "acme/web", "ns-2").setTimeMillis(5_000));
+    directory.assertAccepted(DirectoryScript.commitCreate(ID));
+    directory.assertAccepted(DirectoryScript.beginMove("move", ID, "ns-1").setTimeMillis(5_000));
+    directory.switchMove("move");
+    directory.assertAccepted(declareLost());
+    DirectoryCommand.Builder recovery = DirectoryScript.reviseRules(DirectoryCommand.newBuilder());
+    recovery
+        .getRecoverResourceBuilder()
+        .setMoveId("recovery")
+        .setResourceId(ID)
+        .setOldEpoch(1)
+        .setDestination("ns-3");
+
+    directory.assertAccepted(recovery);
+
+    assertThat(
+            directory
+                .runQuery(query -> query.setTable(DirectoryQuery.Table.EVENTS))
+                .getEvents(0)
+                .getDetail())
+        .endsWith("as of an unknown time");
+  }
+
+  @Test
+  void firstSettlementIsKeptUntilAnotherIncarnationIsFenced() {
+    directory.createResource(ID, "acme/web", "ns-1");
+    directory.assertAccepted(declareLost());
+    for (String outcome : List.of("LOST", "INTACT")) {
+      DirectoryCommand.Builder drop = DirectoryScript.reviseRules(dropCopies(ID, false));
+      drop.getDropLostCopiesBuilder().getSettlementBuilder().setOutcome(outcome);
+      directory.assertAccepted(drop);
+      directory.assertAccepted(declareLost());
+    }
+    directory.assertAccepted(finishRemoval());
+    assertThat(listSettlements()).extracting(SettledResource::getOutcome).containsExactly("LOST");
+
+    directory.reportEmpty("ns-1", "second");
+    DirectoryCommand.Builder declaration = declareLost();
+    declaration.getDeclareLostBuilder().setIncarnationId("second");
+    directory.assertAccepted(declaration);
+
+    assertThat(listSettlements()).isEmpty();
+  }
+
+  private List<SettledResource> listSettlements() {
+    return directory.runQuery(query -> query.setSettledResources("ns-1")).getSettledResourcesList();
   }
 
   @Test

@@ -78,6 +78,57 @@ class RenameTransitionsTest {
     directory.assertRejected(commitRename(1), "old was purged");
   }
 
+  @Test
+  void formerNameIsReservedUntilItsOldCopyIsDeletedExceptForItsOwner() {
+    directory.assertAccepted(beginMove("move", FIRST, "ns-2"));
+    directory.switchMove("move");
+    renameFirst("old", "new", 2);
+    renameFirst("new", "newer", 2);
+    directory.assertAccepted(DirectoryScript.recordDiverged(FIRST, 1));
+
+    directory.assertRejected(reserveName(THIRD, "OLD", "ns-1"), "old copies of newer");
+    directory.assertRejected(beginRename(SECOND, "other", "old"), "old copies of newer");
+    directory.assertAccepted(reserveName(formatId(4), "new", "ns-1"));
+    renameFirst("newer", "old", 2);
+    renameFirst("old", "newer", 2);
+    directory.assertAccepted(recordPurged(FIRST, 2));
+    directory.assertRejected(reserveName(THIRD, "old", "ns-1"), "old copies of newer");
+
+    directory.assertAccepted(DirectoryScript.recordDeleted(FIRST, 1));
+    directory.assertAccepted(reserveName(THIRD, "old", "ns-1"));
+  }
+
+  @Test
+  void openMoveReservesNoName() {
+    directory.assertAccepted(beginMove("move", FIRST, "ns-2"));
+    renameFirst("old", "new", 1);
+    directory.switchMove("move");
+
+    directory.assertAccepted(reserveName(THIRD, "old", "ns-1"));
+  }
+
+  @Test
+  void sealedSourceReservesItsNameBeforeTheMoveIsCommitted() {
+    directory.assertAccepted(beginMove("move", FIRST, "ns-2"));
+    renameFirst("old", "new", 2);
+
+    directory.assertRejected(reserveName(THIRD, "old", "ns-1"), "old copies of new");
+    directory.switchMove("move");
+    directory.assertRejected(reserveName(THIRD, "old", "ns-1"), "old copies of new");
+  }
+
+  /** The copy with {@code epoch} takes the rename's write. */
+  private void renameFirst(String name, String newName, long epoch) {
+    long nameVersion =
+        directory
+            .assertAccepted(DirectoryScript.reviseRules(beginRename(FIRST, name, newName)))
+            .getResource()
+            .getNameVersion();
+    DirectoryCommand.Builder commit = DirectoryScript.reviseRules(commitRename(nameVersion));
+    commit.getCommitRenameBuilder().setEpoch(epoch);
+    directory.assertAccepted(commit);
+  }
+
   private static DirectoryCommand.Builder beginRename(String id, String name, String newName) {
     return DirectoryCommand.newBuilder()
         .setBeginRename(

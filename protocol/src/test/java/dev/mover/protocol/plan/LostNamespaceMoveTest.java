@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A move from ns-1 to ns-2 loses one end after each of its plans. */
@@ -146,6 +147,49 @@ class LostNamespaceMoveTest {
 
     assertThat(cluster.getCopy("ns-3", 3).getAttributes().getClosed()).isEqualTo(isClosed);
     assertThat(cluster.getResource().getClosedVersion()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void secondRecoveryFromOneOldCopyKeepsTheClosedFlagOfTheFirst(
+      boolean isCopyClosed, boolean isHintNewer) {
+
+    cluster.writeFirstCopy(!isCopyClosed);
+    cluster.writeFirstCopy(isCopyClosed);
+    cluster.runMove(procedure);
+    setClosedHint(!isCopyClosed, isHintNewer ? 3 : 1);
+    recoverFromOldCopy();
+    boolean expected = isCopyClosed != isHintNewer;
+    assertThat(cluster.getCopy("ns-3", 3).getAttributes().getClosed()).isEqualTo(expected);
+    declareLost("ns-3");
+
+    MoveRecord recovery =
+        cluster
+            .updateDirectory(
+                command ->
+                    command
+                        .getRecoverResourceBuilder()
+                        .setMoveId("second-recovery")
+                        .setResourceId(RESOURCE_ID)
+                        .setOldEpoch(1)
+                        .setDestination("ns-1"))
+            .getMove();
+    cluster.runMove(cluster.createProcedure(recovery));
+
+    assertThat(cluster.getCopy("ns-1", 4).getState()).isEqualTo(CopyState.ACTIVE);
+    assertThat(cluster.getCopy("ns-1", 4).getAttributes().getClosed()).isEqualTo(expected);
+    assertThat(cluster.getResource().getClosed()).isEqualTo(expected);
+  }
+
+  @Test
+  void closedHintWhoseVersionAnOlderReleaseHasClearedStillCounts() {
+    cluster.writeFirstCopy(false);
+    cluster.runMove(procedure);
+    setClosedHint(true, 0);
+
+    recoverFromOldCopy();
+
+    assertThat(cluster.getCopy("ns-3", 3).getAttributes().getClosed()).isTrue();
   }
 
   @Test

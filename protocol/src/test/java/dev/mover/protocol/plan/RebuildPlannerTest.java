@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Erases the directory at each step, and finishes the work from the rebuilt one. */
 final class RebuildPlannerTest {
@@ -91,16 +90,33 @@ final class RebuildPlannerTest {
   }
 
   @Test
-  @ExpectedToFail(value = "rebuild-forgets-release", withExceptions = AssertionError.class)
-  void releasedMoveIsNotHeldAgain() {
-    cluster = ScriptedCluster.createWithResource();
-    MoveRecord begun = cluster.beginMove("ns-2", true);
-    cluster.runMove(cluster.createProcedure(begun));
-    cluster.updateDirectory(command -> command.getReleaseMoveBuilder().setMoveId(begun.getId()));
+  void oldCopyReservesTheNameThatItRecords() {
+    cluster.runMove(cluster.createProcedure(cluster.beginMove("ns-2", false)));
+    NamespaceCommand.Builder rename =
+        NamespaceCommand.newBuilder().setCopy(cluster.getCopy("ns-2", 2).getId());
+    rename
+        .getWriteBuilder()
+        .addChangesBuilder()
+        .getAttributesBuilder()
+        .setName("acme/app")
+        .setNameVersion(1);
+    assertThat(cluster.getNamespace("ns-2").apply(rename.build()).getRejection()).isEmpty();
 
-    MoveRecord move = rebuildDirectory().getFirst();
+    rebuildDirectory();
 
-    assertThat(move.getHold()).isFalse();
+    DirectoryCommand.Builder reservation = DirectoryCommand.newBuilder();
+    reservation
+        .getReserveNameBuilder()
+        .setResourceId("b".repeat(32))
+        .setName("acme/web")
+        .setNamespace("ns-1")
+        .setSpec(cluster.getResource().getSpec());
+    Step step = new Step.UpdateDirectory(reservation.build());
+    assertThat(((Reply.DirectoryReply) cluster.executeStep(step)).result().getRejection())
+        .contains("old copies of acme/app");
+    sweepResource();
+    assertThat(((Reply.DirectoryReply) cluster.executeStep(step)).result().getRejection())
+        .isEmpty();
   }
 
   @Test

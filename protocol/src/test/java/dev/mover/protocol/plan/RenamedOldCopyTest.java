@@ -4,18 +4,18 @@ import static dev.mover.protocol.plan.ScriptedCluster.RESOURCE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.protocol.DirectoryCommand;
+import dev.mover.protocol.directory.DirectoryCommands;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RenamedOldCopyTest {
   @Test
-  @ExpectedToFail(value = "rename-frees-name-of-old-copy", withExceptions = AssertionError.class)
   void formerNameStaysReservedWhileAnOldCopyRecordsIt() {
     ScriptedCluster cluster = ScriptedCluster.createWithResource();
     cluster.runMove(cluster.createProcedure(cluster.beginMove("ns-2", false)));
     cluster.updateDirectory(
         command ->
             command
+                .setRuleRevision(DirectoryCommands.RULE_REVISION)
                 .getBeginRenameBuilder()
                 .setResourceId(RESOURCE_ID)
                 .setExpectedName("acme/web")

@@ -26,12 +26,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * One {@code namespace declare-lost}: fences the namespace, settles each resource that has a copy
- * in it, and frees its name. A repeat continues an interrupted one.
+ * in it, and frees its name. A repeat continues an interrupted one, and also reports what that one
+ * has settled.
  */
 record LossDeclaration(
     DirectoryClient directory,
@@ -86,18 +86,40 @@ record LossDeclaration(
   private LossView applyToResources(
       Map<String, ResourceRecord> resources, boolean dryRun, ResourceAction action)
       throws IOException {
-    Queue<ResourceLoss> losses = new ConcurrentLinkedQueue<>();
+    Map<String, ResourceLoss> losses = new ConcurrentHashMap<>();
     ParallelTasks.runAll(
         resources.values(),
         CONCURRENCY,
         resource -> {
           try {
-            losses.add(action.applyTo(resource));
+            losses.put(resource.getId(), action.applyTo(resource));
           } catch (HttpError | RpcException e) {
-            losses.add(ResourceLoss.of(resource, Outcome.PENDING, String.valueOf(e.getMessage())));
+            losses.put(
+                resource.getId(),
+                ResourceLoss.of(resource, Outcome.PENDING, String.valueOf(e.getMessage())));
           }
         });
-    return LossView.from(namespace.getName(), dryRun, losses);
+    // Until the declaration, the records are those of an earlier incarnation.
+    if (!dryRun || Namespaces.isFenced(namespace)) {
+      losses.putAll(readSettledResources(directory, namespace.getName()));
+    }
+    return LossView.from(namespace.getName(), dryRun, losses.values());
+  }
+
+  /** Returns the outcomes that this or an earlier declaration has made final, by resource id. */
+  static Map<String, ResourceLoss> readSettledResources(DirectoryClient directory, String namespace)
+      throws IOException {
+    Map<String, ResourceLoss> losses = new HashMap<>();
+    if (directory.getClusterView().getDirectoryFeatureLevel() >= FeatureLevel.RELEASE_0_3) {
+      directory.forEachPage(
+          DirectoryQuery.newBuilder().setSettledResources(namespace).build(),
+          page ->
+              page.getSettledResourcesList()
+                  .forEach(
+                      record ->
+                          losses.put(record.getResourceId(), ResourceLoss.fromRecord(record))));
+    }
+    return losses;
   }
 
   /** Returns the resources with a copy in the namespace, by id. */

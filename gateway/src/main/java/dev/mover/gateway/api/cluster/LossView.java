@@ -3,6 +3,8 @@ package dev.mover.gateway.api.cluster;
 import dev.mover.gateway.api.resource.ResourceView;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.Route;
+import dev.mover.protocol.SettledResource;
+import dev.mover.protocol.directory.Resources;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -44,17 +46,37 @@ record LossView(
       return of(resource, outcome, null, detail);
     }
 
-    /**
-     * A directory rebuild sets the creation time of a resource and of its moves to its own time. So
-     * a {@code copiedAtMillis} that is not later comes from a restored move, and may follow the
-     * copy.
-     */
     static ResourceLoss ofRecovered(ResourceRecord resource, Route copy, long copiedAtMillis) {
       String detail =
           "from the copy with epoch %d in %s".formatted(copy.getEpoch(), copy.getNamespace());
-      return copiedAtMillis > resource.getCreatedAtMillis()
+      return Resources.isRecordedTime(resource, copiedAtMillis)
           ? of(resource, Outcome.RECOVERED, copiedAtMillis, detail)
           : of(resource, Outcome.RECOVERED, detail + ", whose age is unknown");
+    }
+
+    static ResourceLoss fromRecord(SettledResource record) {
+      Long copiedAtMillis = record.hasCopiedAtMillis() ? record.getCopiedAtMillis() : null;
+      return new ResourceLoss(
+          record.getName(),
+          record.getKind(),
+          Outcome.valueOf(record.getOutcome()),
+          copiedAtMillis,
+          copiedAtMillis == null ? null : computeAgeMillis(copiedAtMillis),
+          record.getDetail());
+    }
+
+    SettledResource toRecord(String resourceId) {
+      SettledResource.Builder record =
+          SettledResource.newBuilder()
+              .setResourceId(resourceId)
+              .setName(name)
+              .setKind(kind)
+              .setOutcome(outcome.name())
+              .setDetail(detail);
+      if (copiedAtMillis != null) {
+        record.setCopiedAtMillis(copiedAtMillis);
+      }
+      return record.build();
     }
 
     ResourceLoss markClosed() {

@@ -118,7 +118,8 @@ final class LostResourceSettler {
                 DirectoryCommand.DropLostCopies.newBuilder()
                     .setNamespace(namespace)
                     .setResourceId(resourceId)
-                    .setAbandonOldCopies(skipUnreadableCopies)));
+                    .setAbandonOldCopies(skipUnreadableCopies)
+                    .setSettlement(loss.toRecord(resourceId))));
     return loss;
   }
 

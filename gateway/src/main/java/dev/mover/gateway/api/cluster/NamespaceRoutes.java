@@ -110,6 +110,15 @@ public final class NamespaceRoutes {
       throw HttpError.invalidArgument(
           "field 'acceptDataLoss' must be true: the namespace's data is given up even if its disks return; 'dryRun' lists what is lost");
     }
+    String name = request.pathVariable();
+    if (listStatuses().noneMatch(namespace -> namespace.getRecord().getName().equals(name))) {
+      // The response of the declaration that has removed the namespace may have been lost.
+      Map<String, LossView.ResourceLoss> settled =
+          LossDeclaration.readSettledResources(directory, name);
+      if (!settled.isEmpty()) {
+        return LossView.from(name, dryRun, settled.values());
+      }
+    }
     LossDeclaration declaration =
         new LossDeclaration(
             directory,

@@ -95,7 +95,7 @@ public record FeedReader(DirectoryClient directory, Topology topology) {
       Map<String, ListChangedCopiesResponse> responses,
       Map<String, UnavailableNamespace> unavailable)
       throws IOException {
-    ParallelTasks.runAll(
+    ParallelTasks.runAllCalls(
         namespaces,
         namespaces.size(),
         name -> {

@@ -76,7 +76,7 @@ public final class Coordinators {
     AtomicInteger downCount = new AtomicInteger();
     Map<CopyId, LiveMove> moves = new ConcurrentHashMap<>();
     List<NodeAddress> coordinators = topology.getCoordinators();
-    ParallelTasks.runAll(
+    ParallelTasks.runAllCalls(
         coordinators,
         coordinators.size(),
         coordinator -> {

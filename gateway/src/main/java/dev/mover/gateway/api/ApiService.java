@@ -95,11 +95,15 @@ public final class ApiService implements HttpService {
           HttpError.Code.PERMISSION_DENIED, "the operation needs a token for all resources ('*')");
     }
     exchange.setTokenCheck(() -> authenticator.checkValid(claims));
+    // A revocation needs no share or permit, since it may be the only way to free one.
+    boolean isRevocation = route.path().equals(TokenRoutes.REVOCATION_PATH);
+    if (!isRevocation) {
+      exchange.admitConnection(claims.tokenId());
+    }
     MemoryAccount account = new MemoryAccount(budget, MemoryPool.HTTP_BODIES, getOwnerPath(claims));
     try (SharedLimit.Usage permit = permits.createUsage(account.ownerPath());
         JsonBody body = new JsonBody(account)) {
-      // A revocation needs no permit, since it may be the only way to free one.
-      if (!route.path().equals(TokenRoutes.REVOCATION_PATH) && !permit.tryAdd(1)) {
+      if (!isRevocation && !permit.tryAdd(1)) {
         throw HttpError.unavailable(
             "too many API requests are in progress (the limit is %d, of which each token has a share), please retry"
                 .formatted(MAX_CONCURRENT_REQUESTS));

@@ -2,6 +2,7 @@ package dev.mover.gateway.http;
 
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
+import java.time.Duration;
 import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.http.HttpField;
 import org.eclipse.jetty.io.Connection;
@@ -37,11 +38,17 @@ final class ChargedEndPoint extends SocketChannelEndPoint {
   /** More than 8 KiB of head need in up to 50 fields. */
   private static final int MAX_PROTECTED_HEAD_BYTES = 32 << 10;
 
+  /** Longer than a client needs for its TLS handshake and request head. */
+  private static final long FIRST_REQUEST_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private record Admission(String tokenId, long sizeBytes) {}
+
   private final ConnectionMemory memory;
   private volatile long requestStartNanos = System.nanoTime();
   private volatile @Nullable Exchange exchange;
   private volatile long largestHeadBytes;
   private volatile long chargedBytes;
+  private @Nullable Admission admission;
 
   ChargedEndPoint(
       SocketChannel channel,
@@ -55,17 +62,50 @@ final class ChargedEndPoint extends SocketChannelEndPoint {
 
   /** Charges the complete head of {@code request}, which is in progress until its completion. */
   static void beginRequest(Request request, Exchange exchange) {
-    EndPoint endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
-    if (endPoint instanceof EndPoint.Wrapper tls) {
-      endPoint = tls.unwrap();
-    }
-    if (endPoint instanceof ChargedEndPoint charged) {
+    if (getSocketEndPoint(request) instanceof ChargedEndPoint charged) {
       charged.exchange = exchange;
       charged.requestStartNanos = System.nanoTime();
-      Request.addCompletionListener(request, _ -> charged.exchange = null);
+      Request.addCompletionListener(request, _ -> charged.endRequest());
       charged.largestHeadBytes = Math.max(charged.largestHeadBytes, estimateHeadBytes(request));
       charged.updateCharge();
     }
+  }
+
+  /** Returns false if the token's requests fill its share. A repeat for one request is ignored. */
+  static boolean tryAdmitRequest(Request request, String tokenId) {
+    return !(getSocketEndPoint(request) instanceof ChargedEndPoint charged)
+        || charged.tryAdmitRequest(tokenId);
+  }
+
+  private synchronized boolean tryAdmitRequest(String tokenId) {
+    if (admission != null || chargedBytes == 0 || !isProtected()) {
+      return true;
+    }
+    if (!memory.tryAdmitRequest(tokenId, chargedBytes)) {
+      return false;
+    }
+    admission = new Admission(tokenId, chargedBytes);
+    return true;
+  }
+
+  private synchronized void endRequest() {
+    exchange = null;
+    if (admission != null) {
+      memory.releaseRequest(admission.tokenId(), admission.sizeBytes());
+      admission = null;
+    }
+  }
+
+  private static EndPoint getSocketEndPoint(Request request) {
+    EndPoint endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
+    return endPoint instanceof EndPoint.Wrapper tls ? tls.unwrap() : endPoint;
+  }
+
+  /** Returns whether the connection is new, and its first request has yet to arrive. */
+  boolean expectsFirstRequest() {
+    return largestHeadBytes == 0
+        && !isOutputShutdown()
+        && System.nanoTime() - requestStartNanos < FIRST_REQUEST_TIMEOUT_NANOS;
   }
 
   /** Returns when the latest request, or else the connection, began. */

@@ -3,6 +3,7 @@ package dev.mover.gateway.http;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
@@ -13,6 +14,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The memory of a connector's connections. Anybody can open one, so past the pool's limit those
  * without an authenticated request are closed, starting with the one whose request began first.
+ * They always keep a floor, so that new clients can connect. Authenticated requests are never
+ * closed, so each is admitted only within its token's share.
  */
 final class ConnectionMemory {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionMemory.class);
@@ -25,6 +28,9 @@ final class ConnectionMemory {
   private final Connector connector;
   private final ReentrantLock evictionLock = new ReentrantLock();
   private final RateLimiter logRate = RateLimiter.create(0.1);
+
+  private final Map<String, Long> admittedBytesByToken = new HashMap<>();
+  private volatile long admittedBytes;
 
   ConnectionMemory(MemoryBudget budget, Connector connector) {
     this.budget = budget;
@@ -42,20 +48,52 @@ final class ConnectionMemory {
     }
   }
 
+  /**
+   * Returns whether a request may keep its connection of {@code sizeBytes} until {@link
+   * #releaseRequest}. A token gets 7/8 of what the others leave of the limit, and at least 1/8 of
+   * the floor.
+   */
+  synchronized boolean tryAdmitRequest(String tokenId, long sizeBytes) {
+    long tokenBytes = admittedBytesByToken.getOrDefault(tokenId, 0L);
+    long limitBytes = getLimitBytes();
+    long shareBytes =
+        Math.max(getFloorBytes() / 8, (limitBytes - admittedBytes + tokenBytes) / 8 * 7);
+    if (tokenBytes >= shareBytes || admittedBytes >= limitBytes + getFloorBytes()) {
+      return false;
+    }
+    admittedBytesByToken.put(tokenId, tokenBytes + sizeBytes);
+    admittedBytes = admittedBytes + sizeBytes;
+    return true;
+  }
+
+  synchronized void releaseRequest(String tokenId, long sizeBytes) {
+    admittedBytesByToken.computeIfPresent(
+        tokenId, (_, tokenBytes) -> tokenBytes == sizeBytes ? null : tokenBytes - sizeBytes);
+    admittedBytes = admittedBytes - sizeBytes;
+  }
+
   private boolean isOverLimit() {
-    return budget.getUsedBytes(POOL) > getLimitBytes();
+    return budget.getUsedBytes(POOL) > admittedBytes + getEvictableLimitBytes();
+  }
+
+  private long getEvictableLimitBytes() {
+    return Math.max(getLimitBytes() - admittedBytes, getFloorBytes());
+  }
+
+  private long getFloorBytes() {
+    return budget.getHeapBytes() / 50;
   }
 
   /** The floor admits requests, such as a revocation, while other pools hold the whole budget. */
   private long getLimitBytes() {
-    return Math.max(budget.getLimitBytes(POOL), budget.getHeapBytes() / 50);
+    return Math.max(budget.getLimitBytes(POOL), getFloorBytes());
   }
 
   private void evictConnections() {
     if (logRate.tryAcquire()) {
       LOGGER.warn("HTTP connections fill their memory; closing idle and unauthenticated ones");
     }
-    long targetBytes = getLimitBytes() / 100 * TARGET_PERCENT;
+    long targetBytes = admittedBytes + getEvictableLimitBytes() / 100 * TARGET_PERCENT;
     // The sort needs keys that do not change.
     List<ChargedEndPoint> endPoints =
         connector.getConnectedEndPoints().stream()

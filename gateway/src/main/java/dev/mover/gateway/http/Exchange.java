@@ -65,6 +65,14 @@ public final class Exchange {
     return holdDeadline;
   }
 
+  /** Call after {@link #setTokenCheck}. Throws if the token has too many requests in progress. */
+  public void admitConnection(String tokenId) throws HttpError {
+    if (!ChargedEndPoint.tryAdmitRequest(request, tokenId)) {
+      throw HttpError.unavailable(
+          "the token's requests in progress fill its share of the gateway's memory for connections, please retry");
+    }
+  }
+
   boolean isAuthenticated() {
     return tokenCheck != null;
   }

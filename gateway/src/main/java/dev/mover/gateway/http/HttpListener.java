@@ -127,7 +127,8 @@ public final class HttpListener implements Closeable {
   /**
    * Keeps serving for {@code delay}, but closes each connection after its response. Then stops
    * accepting connections, closes the idle ones so that their clients reconnect elsewhere, and
-   * waits up to {@code timeout} for the requests in progress.
+   * waits up to {@code timeout} for the requests in progress, and for the first of each new
+   * connection.
    */
   public void finishRequests(Duration delay, Duration timeout) {
     connector
@@ -141,12 +142,18 @@ public final class HttpListener implements Closeable {
     GracefulHandler requests = server.getDescendant(GracefulHandler.class);
     Deadline deadline = Deadline.after(timeout);
     while (true) {
+      // The first pause lets the selectors register the last accepted connections.
+      Uninterruptibles.sleepUninterruptibly(SHUTDOWN_POLL_INTERVAL);
+      boolean expectsRequest = false;
       for (EndPoint endPoint : connector.getConnectedEndPoints()) {
-        if (endPoint instanceof ChargedEndPoint charged && charged.isBetweenRequests()) {
-          charged.close();
+        if (endPoint instanceof ChargedEndPoint charged) {
+          if (charged.isBetweenRequests()) {
+            charged.close();
+          }
+          expectsRequest |= charged.expectsFirstRequest();
         }
       }
-      if (requests.getCurrentRequestCount() == 0) {
+      if (!expectsRequest && requests.getCurrentRequestCount() == 0) {
         return;
       }
       if (deadline.isExpired()) {
@@ -156,7 +163,6 @@ public final class HttpListener implements Closeable {
         server.setStopTimeout(0);
         return;
       }
-      Uninterruptibles.sleepUninterruptibly(SHUTDOWN_POLL_INTERVAL);
     }
   }
 

@@ -154,6 +154,7 @@ public final class GitService implements HttpService {
     String service = parseService(exchange, path.endpoint());
     Authorizer.checkScope(claims, service.equals(RECEIVE_PACK) ? Scope.WRITE : Scope.READ);
     exchange.setTokenCheck(() -> authenticator.checkValid(claims));
+    exchange.admitConnection(claims.tokenId());
     return new GitRequest(path, service, claims);
   }
 

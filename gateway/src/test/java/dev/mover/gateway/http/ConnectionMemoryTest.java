@@ -13,15 +13,18 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.eclipse.jetty.io.ConnectionStatistics;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,6 +42,7 @@ final class ConnectionMemoryTest {
   private final Closer closer = Closer.create();
   private final MemoryBudget budget = new MemoryBudget(8 << 20);
   private final CountDownLatch uploadStarted = new CountDownLatch(1);
+  private final AtomicInteger decidedUploadCount = new AtomicInteger();
   private final ConnectionStatistics statistics = new ConnectionStatistics();
   private final Server server = new Server();
   private final ServerConnector connector =
@@ -102,6 +106,33 @@ final class ConnectionMemoryTest {
     awaitConnectionCount(0);
   }
 
+  @Test
+  void uploadsOfOneTokenLeaveSpaceForOtherClients() throws Exception {
+    // Each retains about 28 KiB, so together they would exceed the pool.
+    String fields = "a:b\r\n".repeat(140);
+    int uploadCount = 200;
+    List<Socket> uploads = new ArrayList<>();
+    for (int index = 1; index <= uploadCount; index++) {
+      uploads.add(sendText(UPLOAD_HEAD + "Authorization: first\r\n" + fields + "\r\n"));
+      int expectedCount = index;
+      Conditions.waitUntil(() -> decidedUploadCount.get() == expectedCount, TIMEOUT);
+      assertThat(decidedUploadCount).hasValue(expectedCount);
+    }
+
+    assertThat(readStatusLine(uploads.getLast())).startsWith("HTTP/1.1 503");
+    assertThat(readStatusLine(sendText(HEALTH_HEAD + "\r\n"))).isEqualTo("HTTP/1.1 200 OK");
+    assertThat(readStatusLine(sendText(UPLOAD_HEAD + "Authorization: second\r\n\r\nx")))
+        .isEqualTo("HTTP/1.1 200 OK");
+    uploads.getFirst().getOutputStream().write('x');
+    assertThat(readStatusLine(uploads.getFirst())).isEqualTo("HTTP/1.1 200 OK");
+    for (Socket upload : uploads.subList(1, 50)) {
+      upload.getOutputStream().write('x');
+      assertThat(readStatusLine(upload)).isEqualTo("HTTP/1.1 200 OK");
+    }
+    assertThat(readStatusLine(sendText(UPLOAD_HEAD + "Authorization: first\r\n\r\nx")))
+        .isEqualTo("HTTP/1.1 200 OK");
+  }
+
   private void awaitConnectionCount(int maxCount) {
     Conditions.waitUntil(() -> connector.getConnectedEndPoints().size() <= maxCount, TIMEOUT);
     assertThat(connector.getConnectedEndPoints()).hasSizeLessThanOrEqualTo(maxCount);
@@ -127,6 +158,11 @@ final class ConnectionMemoryTest {
     @Override
     public void serveRequest(Exchange exchange) throws IOException {
       exchange.setTokenCheck(() -> {});
+      try {
+        exchange.admitConnection(String.valueOf(exchange.getHeader("Authorization")));
+      } finally {
+        decidedUploadCount.incrementAndGet();
+      }
       uploadStarted.countDown();
       try (InputStream body = exchange.openRequestBody()) {
         exchange.finishResponse(body.readAllBytes());

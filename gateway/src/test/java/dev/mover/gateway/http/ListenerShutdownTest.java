@@ -46,6 +46,36 @@ final class ListenerShutdownTest {
     }
   }
 
+  @Test
+  void servesTheFirstRequestOfAConnectionThatItHasAccepted() throws Exception {
+    List<HttpService> services = List.of(new HealthService(() -> true));
+    HttpListener listener =
+        HttpListener.start(
+            HostAndPort.fromParts("127.0.0.1", 0), null, services, MemoryBudget.PROCESS);
+    // Loads the classes, so that the rest takes a fraction of the time that a new connection has.
+    try (Socket warmup = new Socket(InetAddress.getLoopbackAddress(), listener.getPort())) {
+      assertThat(sendRequest(warmup, "/healthz").readLine()).isEqualTo("HTTP/1.1 200 OK");
+    }
+    try (listener;
+        Socket late = new Socket(InetAddress.getLoopbackAddress(), listener.getPort());
+        Socket idle = new Socket(InetAddress.getLoopbackAddress(), listener.getPort())) {
+      BufferedReader idleResponse = sendRequest(idle, "/healthz");
+      assertThat(idleResponse.readLine()).isEqualTo("HTTP/1.1 200 OK");
+      Thread shutdown =
+          Thread.startVirtualThread(
+              () -> {
+                listener.finishRequests(Duration.ZERO, Duration.ofMinutes(10));
+                listener.close();
+              });
+      assertThat(idleResponse.lines().toList()).as("the rest, up to the close").isNotEmpty();
+      // A listener that does not wait for the connection has stopped by then.
+      var _ = shutdown.join(Duration.ofMillis(200));
+
+      assertThat(sendRequest(late, "/healthz").readLine()).isEqualTo("HTTP/1.1 200 OK");
+      shutdown.join();
+    }
+  }
+
   private static BufferedReader sendRequest(Socket socket, String path) throws IOException {
     socket.setSoTimeout(60_000);
     socket

@@ -51,6 +51,7 @@ final class RocksDatabase implements Closeable {
   private static final double MEMTABLE_FILTER_SIZE_RATIO = 0.02;
 
   private static final long MIN_FREE_BYTES = 8L << 20;
+  private static final long MIN_FREE_INODE_COUNT = 32;
 
   @FunctionalInterface
   private interface DatabaseWrite {
@@ -154,8 +155,18 @@ final class RocksDatabase implements Closeable {
     } catch (RocksDBException e) {
       throw wrapException(e);
     }
-    if (FileSystemUsage.measurePath(path).usableBytes() < requiredBytes) {
+    checkUsage(FileSystemUsage.measurePath(path), requiredBytes);
+  }
+
+  static void checkUsage(FileSystemUsage usage, long requiredBytes) throws IOException {
+    if (usage.usableBytes() < requiredBytes) {
       throw new IOException("No space left on device for a flush of " + requiredBytes + " bytes");
+    }
+    // A file system that allocates inodes on demand reports a total of 0.
+    if (usage.totalInodeCount() > 0 && usage.usableInodeCount() < MIN_FREE_INODE_COUNT) {
+      throw new IOException(
+          "No space left on device for a flush: %d inodes are free, and it needs %d"
+              .formatted(usage.usableInodeCount(), MIN_FREE_INODE_COUNT));
     }
   }
 

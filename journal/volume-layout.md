@@ -22,8 +22,7 @@ before using it, and the sums are checked against the digest once for each open.
 nothing, and followers hash nothing. The same file is the top level of the comparison in a restore:
 64 KiB for each GiB.
 
-The remaining gap: if a page of hashes and its sum both revert consistently while the leader has the
-replica open, the leader logs a wrong digest. Verification then fails on every replica.
+A page of hashes and its sum can also [both revert](bug-reverted-volume-hashes.md) while the replica is open.
 
 Chunks are 4 KiB because file systems write that unit. With 64 KiB chunks the hashes would take 0.05%
 instead of 0.8%, but each small write would read, hash and log 16 times its size.

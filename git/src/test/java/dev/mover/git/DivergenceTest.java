@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DivergenceTest extends RepositoryFixture {
   private GitClient replica;
@@ -70,6 +71,8 @@ class DivergenceTest extends RepositoryFixture {
     "echo data | git hash-object -w --stdin, dangling/",
     "echo data | git hash-object -w --stdin | git pack-objects -q objects/pack/pack; git prune-packed, dangling/",
     "echo data > objects/pack/other.pack, other.pack has no index",
+    "mkdir mover-rescue; echo data > mover-rescue/notes, mover-rescue/notes is not a file",
+    "echo data > Cargo.lock, Cargo.lock is not a file",
     "mkdir lfs; echo data > lfs/object, lfs/object is not a file of a repository"
   })
   void dataOutsideTheRefsIsADifferenceOfAnOldCopy(String script, String expectedEntry)
@@ -86,6 +89,50 @@ class DivergenceTest extends RepositoryFixture {
         .openDiverged(repository.directory, TestRepository.SPEC)
         .listEntries(entry -> entries.add(entry.getRefName().toStringUtf8() + entry.getProblem()));
     assertThat(entries).anyMatch(entry -> entry.contains(expectedEntry));
+  }
+
+  /** The store compares these refs one by one, whatever their digest is. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"git update-ref refs/heads/main main~1", "git update-ref -d refs/heads/main"})
+  void changedRefFailsTheComparisonOrChangesTheHashAfterARestart(String script) throws IOException {
+    pushChange();
+    repository.store.flush();
+    var hash = repository.store.hashRefs();
+    repository.restartStore();
+    assertThat(repository.store.hashRefs()).isEqualTo(hash);
+
+    replica.runScript(script);
+
+    assertThatThrownBy(repository.store::hashRefs).isInstanceOf(CorruptCopyException.class);
+    repository.restartStore();
+    assertThat(repository.store.hashRefs()).isNotEqualTo(hash);
+  }
+
+  @Test
+  void editedConfigIsADifferenceOfAnOldCopyButThatOfAnEarlierReleaseIsNot() throws IOException {
+    replica.runScript("git config --unset core.fsync");
+    repository.store.verifyOverwrittenData();
+
+    replica.runScript("git config remote.backup.url https://example.com/backup.git");
+
+    assertThatThrownBy(repository.store::verifyOverwrittenData).hasMessageContaining("config");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void savedReplicaTakesTheForeignObjectsWithIt(int unpackLimit) throws IOException {
+    client.runScript("git commit -q --allow-empty -m direct");
+    client.runScript(
+        "git push -q --receive-pack='git -c receive.unpackLimit=%d receive-pack' %s main:direct"
+            .formatted(unpackLimit, repository.directory));
+    assertThatThrownBy(repository.store::verifyOverwrittenData)
+        .isInstanceOf(CorruptCopyException.class);
+
+    TestRepository.RESOURCE_STORE.saveForeignData(repository.directory, TestRepository.SPEC);
+
+    repository.store.verifyOverwrittenData();
+    replica.runScript("git -C ../replica.saved-* cat-file -e direct");
   }
 
   @Test

@@ -13,9 +13,13 @@ import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
+import dev.mover.protocol.Route;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.namespace.RecoveryRules;
+import dev.mover.protocol.plan.CurrentCopyCheck;
 import dev.mover.rpc.RpcException;
+import dev.mover.rpc.service.NamespaceLocator;
+import dev.mover.rpc.service.StorageMethods;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.reclaim.ReportCollector;
 import dev.mover.storage.replica.Replica;
@@ -25,14 +29,25 @@ import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.spi.VersionedDigest;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 
 /** Proposes the commands of coordinators and gateways, adding what only the leader can know. */
 final class CommandService {
   private final NamespaceGroup group;
   private final ReplicaSet replicas;
   private final ReportCollector inspections;
+  private final NamespaceLocator namespaces;
+  private final ClockSteps clockSteps =
+      new ClockSteps(
+          System::currentTimeMillis, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
 
-  CommandService(NamespaceGroup group, ReplicaSet replicas, ReportCollector inspections) {
+  CommandService(
+      NamespaceGroup group,
+      ReplicaSet replicas,
+      ReportCollector inspections,
+      NamespaceLocator namespaces) {
+    this.namespaces = namespaces;
     this.group = group;
     this.replicas = replicas;
     this.inspections = inspections;
@@ -67,11 +82,34 @@ final class CommandService {
         return recoverCopy(command);
       }
       case SET_NAME, STORE_BACKUP -> checkFeatureLevel(command, FeatureLevel.BASELINE + 1);
-      case PIN, PAUSE, RESUME, RETIRE, ABORT, DISCARD, QUARANTINE, PURGE -> {}
+      case PIN, PAUSE, RESUME, RETIRE, ABORT, DISCARD -> {}
+      case QUARANTINE ->
+          checkRetention(
+              id, CopyRecord::getRetiredAtMillis, request.getQuarantine().getNotBeforeMillis());
+      case PURGE ->
+          checkRetention(
+              id,
+              copy -> copy.getAttributes().getClosedAtMillis(),
+              request.getPurge().getNotBeforeMillis());
       case WRITE, RESTAGE, VERIFY, APPEND, FAST_FORWARD, OPERATION_NOT_SET ->
           checkValid(false, "only the leader proposes " + request.getOperationCase());
     }
     return group.propose(command);
+  }
+
+  /** Called periodically, so that the time of a step is known. */
+  void sampleClocks() {
+    clockSteps.sampleClocks();
+  }
+
+  private void checkRetention(CopyId id, ToLongFunction<CopyRecord> startMillis, long endMillis)
+      throws RpcException {
+    Optional<CopyRecord> copy = replicas.findReplica(id).map(Replica::getRecord);
+    checkValid(
+        copy.isEmpty() || !clockSteps.isShortened(startMillis.applyAsLong(copy.get()), endMillis),
+        "the retention has passed only because the clock of node "
+            + group.getNodeId()
+            + " was set forward");
   }
 
   /** Lets the writes that wait for the copy share the commit of Activate, or use the next one. */
@@ -124,6 +162,16 @@ final class CommandService {
           .setRejection("Reclaim needs reports that were collected in quarantine")
           .build();
     }
+    // The sweep's own check precedes any delay of this request, and the reading of the old copy.
+    Optional<String> rejection =
+        CurrentCopyCheck.findRejection(
+            command.getReclaim(), route -> inspectCurrentCopy(command.getCopy(), route));
+    if (rejection.isPresent()) {
+      return CommandResult.newBuilder()
+          .setRecord(inspection.getRecord())
+          .setRejection(rejection.get())
+          .build();
+    }
     command
         .getReclaimBuilder()
         .clear()
@@ -135,6 +183,18 @@ final class CommandService {
       inspections.inspectCopy(InspectRequest.newBuilder().setCopy(command.getCopy()).build());
     }
     return result;
+  }
+
+  private InspectResponse inspectCurrentCopy(CopyId oldCopy, Route route) throws RpcException {
+    InspectRequest request =
+        InspectRequest.newBuilder()
+            .setCopy(Copies.createId(oldCopy.getResourceId(), route.getEpoch()))
+            .setDepth(InspectRequest.Depth.CONTENT)
+            .setSkipsStructure(true)
+            .build();
+    return namespaces
+        .getClient(route.getNamespace())
+        .callBulkMethod(StorageMethods.INSPECT, request);
   }
 
   private InspectResponse inspectCopy(CopyId id) throws IOException {

@@ -280,8 +280,9 @@ public final class StorageNode implements Closeable {
                 request,
                 writes.createQueuedHandler()));
     server.registerMultiplexed(StorageMethods.READ, readBatcher::enqueueRead);
-    server.register(
-        StorageMethods.EXECUTE, new CommandService(group, replicas, reports)::handleCommand);
+    CommandService commands = new CommandService(group, replicas, reports, namespaces);
+    server.register(StorageMethods.EXECUTE, commands::handleCommand);
+    tasks.add(PeriodicTask.start("clock-steps", HOUSEKEEPING_INTERVAL, commands::sampleClocks));
     server.register(StorageMethods.GET_COPIES, queries::getCopies);
     server.register(StorageMethods.LIST_COPIES, queries::listCopies);
     server.register(StorageMethods.LIST_CHANGED_COPIES, queries::listChangedCopies);
@@ -348,7 +349,12 @@ public final class StorageNode implements Closeable {
             "scrub",
             Comparators.min(scrubInterval, MAX_FIRST_SCRUB_DELAY),
             scrubInterval,
-            scrubber::scrubReplicas));
+            () -> {
+              if (group.isReady()) {
+                state.scrubTombstones();
+              }
+              scrubber.scrubReplicas();
+            }));
     startTask(
         "receipt-eviction",
         HOUSEKEEPING_INTERVAL,

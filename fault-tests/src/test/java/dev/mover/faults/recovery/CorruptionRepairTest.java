@@ -268,6 +268,30 @@ final class CorruptionRepairTest extends RecoveryTestBase {
   }
 
   @Test
+  void replicaThatAStateTransferSkippedIsFetchedAfterARestart() throws IOException {
+    String nodeId = source.awaitFollower();
+    cluster.killNode(nodeId);
+    TestResource volume = createResource(Kind.VOLUME, source, 4096);
+    source.awaitTruncation(nodeId);
+    List<Path> replicas = new ArrayList<>();
+    for (String peerId : source.getPeerIds(nodeId)) {
+      replicas.add(corruptReplica(volume, peerId));
+    }
+    cluster.getFailpoints(nodeId).setAction("storage.scheduledCheck", Action.BLOCK);
+    source.startMembers();
+    awaitFailpoint(nodeId, "storage.scheduledCheck");
+
+    cluster.killNode(nodeId);
+    source.clearFailpoint("storage.scheduledCheck");
+    // Inverts the byte again.
+    volume.corruptReplica(replicas.getFirst());
+    source.startMembers();
+
+    awaitLogMessage(nodeId, replicas.getFirst().getFileName() + " from node");
+    awaitCompleteReplicas(volume, source);
+  }
+
+  @Test
   void detectedDamageIsRepairedAfterRestart() throws IOException {
     TestResource repository = createResource(Kind.REPOSITORY, source, RESOURCE_BYTES);
     String movePath = moveResource(repository);

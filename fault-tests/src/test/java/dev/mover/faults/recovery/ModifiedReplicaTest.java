@@ -115,6 +115,27 @@ final class ModifiedReplicaTest extends RecoveryTestBase {
   }
 
   @Test
+  void oldVolumeThatItsMemberNeverFlushedDiverges() throws IOException {
+    String nodeId = source.awaitFollower();
+    cluster.getFailpoints(nodeId).setAction("storage.flush", Action.BLOCK);
+    TestResource volume = createResource(Kind.VOLUME, source, 4096);
+    String movePath = moveResource(volume);
+    String resourceId = gateway.getJson(movePath).get("resourceId").asText();
+    Path replica = getDataDirectory(nodeId).resolve("copies").resolve(resourceId + "-1");
+    waitUntil("the write is applied", () -> volume.isReplicaComplete(replica));
+    cluster.killNode(nodeId);
+    source.clearFailpoint("storage.flush");
+    assertThat(getStateFile(Kind.VOLUME, replica)).doesNotExist();
+
+    volume.addForeignWrite(replica);
+    source.startMembers();
+
+    sweepOldCopy(movePath, "DIVERGED");
+    assertThat(volume.hasForeignWrite(replica)).isTrue();
+    discardOldCopy(movePath);
+  }
+
+  @Test
   void oldCopyOfAnEmptyRepositoryWithoutAStateFileDiverges() throws IOException {
     TestResource repository =
         new TestRepository(gateway, getDirectory(), "test/empty", source.name());
@@ -159,6 +180,35 @@ final class ModifiedReplicaTest extends RecoveryTestBase {
   }
 
   @Test
+  void repeatedSaveReusesItsVolumeUntilThatIsAttached() throws IOException {
+    TestResource volume = createResource(Kind.VOLUME, source, 4096);
+    Path replica = locateReplica(volume, source.awaitFollower());
+    String movePath = moveResource(volume);
+    volume.addForeignWrite(replica);
+    sweepOldCopy(movePath, "DIVERGED");
+    String fingerprint = gateway.getJson(movePath + "/diff").get("fingerprint").asText();
+    Map<String, String> fields = Map.of("action", "save", "fingerprint", fingerprint);
+    cluster.killNode(destination.awaitFollower());
+
+    for (int attemptCount = 0; attemptCount < 2; attemptCount++) {
+      assertThat(gateway.tryPostJson(movePath + "/resolve", fields).body()).contains("not intact");
+    }
+
+    assertThat(listSavedVolumes(volume)).hasSize(1);
+    var _ = gateway.attachVolume(listSavedVolumes(volume).getFirst());
+    destination.startMembers();
+    awaitCompleteReplicas(volume, destination);
+    gateway.postJson(movePath + "/resolve", fields);
+    assertThat(listSavedVolumes(volume)).hasSize(2);
+  }
+
+  private List<String> listSavedVolumes(TestResource volume) {
+    return gateway.getJson("/volumes").findValuesAsText("name").stream()
+        .filter(name -> name.startsWith(volume.getName() + "-diverged-"))
+        .toList();
+  }
+
+  @Test
   void repairOfACurrentCopySavesAForeignRef() throws IOException {
     TestResource repository = createResource(Kind.REPOSITORY, source, 4096);
     awaitCompleteReplicas(repository, source);
@@ -170,6 +220,32 @@ final class ModifiedReplicaTest extends RecoveryTestBase {
 
     assertThat(repository.hasForeignWrite(replica)).isFalse();
     assertSavedReplicas(repository, 1);
+  }
+
+  /** A restore, unlike a patch, follows a crash that left the member behind the log. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairOfACurrentVolumeSavesAForeignBlock(boolean isRestored) throws IOException {
+    TestResource volume = createResource(Kind.VOLUME, source, 4096);
+    awaitCompleteReplicas(volume, source);
+    String nodeId = source.awaitFollower();
+    Path replica = locateReplica(volume, nodeId);
+    if (isRestored) {
+      cluster.killNode(nodeId);
+      Files.write(replica.resolve("dirty"), new byte[0]);
+      volume.completeWrite();
+      source.awaitTruncation(nodeId);
+    }
+
+    volume.addForeignWrite(replica);
+    source.startMembers();
+
+    waitUntil("the block is overwritten", () -> !volume.hasForeignWrite(replica));
+    Path saved = getDataDirectory(nodeId).resolve("saved").resolve(replica.getFileName());
+    assertThat(saved).isDirectory();
+    assertThat(volume.hasForeignWrite(saved)).isTrue();
+    awaitLogMessage(nodeId, saved.toString());
+    volume.assertContent();
   }
 
   /** No member can supply the copy, so each rebuilds it from its log. */
@@ -198,6 +274,20 @@ final class ModifiedReplicaTest extends RecoveryTestBase {
     }
     resource.assertContent();
     assertSavedReplicas(resource, 3);
+  }
+
+  @Test
+  void scrubRepairsDamagedTombstones() throws IOException {
+    String nodeId = source.awaitFollower();
+    sweepOldCopy(moveResource(createResource(Kind.VOLUME, source, 4096)), "COMPLETED");
+    source.awaitTruncation();
+    Path file = getDataDirectory(nodeId).resolve("tombstones");
+    byte[] expected = Files.readAllBytes(file);
+
+    TestResource.invertByte(file, expected.length - 1);
+
+    awaitLogMessage(nodeId, "Repaired the tombstones");
+    assertThat(Files.readAllBytes(file)).startsWith(expected);
   }
 
   @Override

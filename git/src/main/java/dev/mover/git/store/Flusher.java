@@ -153,6 +153,15 @@ final class Flusher {
     }
   }
 
+  /** Compares each ref in the files with the flushed state, without relying on the digest. */
+  void compareRefFiles() throws IOException {
+    synchronized (fileLock) {
+      RefTable refs = flushed.refState().refs();
+      files.completePendingWrites(refs.getRefCount());
+      files.createRefVerifier().verifyEachRef(refs);
+    }
+  }
+
   /** Walks the current state, and records the proof if it had none. */
   void verifyConnectivity() throws IOException {
     long walkedVersion;

@@ -38,11 +38,12 @@ record ForeignFiles(Path directory, List<String> names) {
       Pattern.compile(
           String.join(
               "|",
-              "HEAD(\\.tmp)?|config|mover-.*|packed-refs(\\.(tmp|new))?",
+              "HEAD(\\.tmp)?|mover-state(\\.tmp)?|packed-refs(\\.(tmp|new))?",
               "objects/pack/pack-[0-9a-f]{32}\\.pack",
               "objects/pack/[^/]*\\.(idx|keep|rev|bitmap|mtimes)",
               "objects/pack/multi-pack-index.*|objects/info/(packs|commit-graph.*)",
-              "info/refs.*|gc\\.(pid|log)|.*\\.lock|objects/(.*/)?(tmp_|\\.tmp-).*"));
+              "info/refs.*|gc\\.(pid|log)|objects/(.*/)?(tmp_|\\.tmp-).*",
+              "([A-Z_]+|config|packed-refs|shallow|gc\\.(pid|log)|objects/.*)\\.lock"));
 
   private static final Pattern LOOSE_OBJECT =
       Pattern.compile("objects/([0-9a-f]{2})/([0-9a-f]{38})");
@@ -56,7 +57,7 @@ record ForeignFiles(Path directory, List<String> names) {
 
   /** Git's bookkeeping, whose objects are saved as dangling ones. */
   private static final Pattern GIT_STATE_FILE =
-      Pattern.compile("[A-Z_]+|description|shallow|(worktrees|hooks|logs|info)/.*");
+      Pattern.compile("[A-Z_]+|config|description|shallow|(worktrees|hooks|logs|info)/.*");
 
   static ForeignFiles list(Path directory) throws IOException {
     List<String> names = new ArrayList<>();
@@ -71,9 +72,14 @@ record ForeignFiles(Path directory, List<String> names) {
           }
 
           @Override
-          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
+              throws IOException {
             String name = directory.relativize(file).toString();
-            if (!EXPLAINED_FILE.matcher(name).matches()) {
+            boolean isExplained =
+                name.equals(Constants.CONFIG)
+                    ? RepositoryFiles.isOwnConfig(file, attributes)
+                    : EXPLAINED_FILE.matcher(name).matches();
+            if (!isExplained) {
               names.add(name);
             }
             return FileVisitResult.CONTINUE;
@@ -104,6 +110,23 @@ record ForeignFiles(Path directory, List<String> names) {
         throw new CorruptCopyException("another program has written " + name);
       }
     }
+  }
+
+  /** Deletes the loose objects and packs among the files, and what git has derived from them. */
+  void deleteObjects() throws IOException {
+    for (String name : names) {
+      if (PACK.matcher(name).matches()) {
+        Files.deleteIfExists(directory.resolve("objects/pack/multi-pack-index"));
+        for (String extension : List.of("idx", "keep", "rev", "bitmap", "mtimes")) {
+          Files.deleteIfExists(directory.resolve(name.replaceFirst("pack$", extension)));
+        }
+      }
+      if (name.startsWith(Constants.OBJECTS + "/")) {
+        Files.deleteIfExists(directory.resolve(name));
+      }
+    }
+    DurableFiles.deleteRecursively(directory.resolve("objects/info/commit-graph"));
+    DurableFiles.deleteRecursively(directory.resolve("objects/info/commit-graphs"));
   }
 
   /** Returns each object id that a ref file names. Its later lines have the suffixes .2, .3, ... */

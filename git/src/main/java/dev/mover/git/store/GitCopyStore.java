@@ -1,11 +1,18 @@
 package dev.mover.git.store;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.mover.git.fetch.UploadPackService;
 import dev.mover.git.proto.Manifest;
 import dev.mover.git.proto.WriteHeader;
+import dev.mover.git.refs.Ref;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.protocol.Change;
+import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.background.ProcessorMeter;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
@@ -205,6 +212,24 @@ final class GitCopyStore implements BufferingCopyStore {
     try (AppliedState.View view = applied.openView()) {
       ForeignFiles.list(directory).verifyRedundant(view.reader());
     }
+  }
+
+  @Override
+  public ByteString hashRefs() throws IOException {
+    Hasher hasher = Hashing.sha256().newHasher();
+    try {
+      flusher.compareRefFiles();
+      try (AppliedState.View view = applied.openView()) {
+        ProcessorMeter meter = BackgroundScheduler.PROCESS.createProcessorMeter();
+        for (Ref ref : view.state().refState().refs()) {
+          meter.awaitSliceIfDue();
+          hasher.putString(ref.getId().name() + ref.getName() + "\0", ISO_8859_1);
+        }
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    return ByteString.copyFrom(hasher.hash().asBytes());
   }
 
   @Override

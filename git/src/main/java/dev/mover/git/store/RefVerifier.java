@@ -17,6 +17,7 @@ import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,26 @@ final class RefVerifier {
     }
   }
 
+  /** Throws {@link CorruptCopyException} on any difference, even one that keeps the digest. */
+  void verifyEachRef(RefTable expectedRefs) throws IOException {
+    ProcessorMeter meter = BackgroundScheduler.PROCESS.createProcessorMeter();
+    AtomicInteger refCount = new AtomicInteger();
+    var _ =
+        files.scanRefs(
+            ref -> {
+              meter.awaitSliceIfDue();
+              refCount.incrementAndGet();
+              addIfDifferent(ref.getName(), ref.getId(), expectedRefs.getValue(ref.getName()));
+            },
+            this::addDifference);
+    if (refCount.get() != expectedRefs.getRefCount()) {
+      addDifference("the files have " + refCount + " refs, expected " + expectedRefs.getRefCount());
+    }
+    if (!differences.isEmpty()) {
+      throw new CorruptCopyException(describeDifferences());
+    }
+  }
+
   private Digest readStoredRefs() throws IOException {
     RefPager pager = files.openPager();
     try {
@@ -116,7 +137,10 @@ final class RefVerifier {
   }
 
   private void addIfDifferent(String name, ObjectId expectedId) {
-    ObjectId id = storedRefs.getValue(name);
+    addIfDifferent(name, storedRefs.getValue(name), expectedId);
+  }
+
+  private void addIfDifferent(String name, ObjectId id, ObjectId expectedId) {
     if (!id.equals(expectedId)) {
       addDifference(name + " is " + describeValue(id) + ", expected " + describeValue(expectedId));
     }

@@ -54,6 +54,8 @@ final class RepositoryFiles {
       \tauto = 0
       """;
 
+  private static final int MAX_CONFIG_BYTES = 4096;
+
   private final Path directory;
   private final PackDirectory packs;
   private final RefFiles refFiles;
@@ -68,6 +70,13 @@ final class RepositoryFiles {
     this.packs = new PackDirectory(this.directory);
     this.refFiles = new RefFiles(this.directory);
     this.stateFile = new StateFile(this.directory);
+  }
+
+  /** Returns whether {@code file} has no line but those that some release writes to config. */
+  static boolean isOwnConfig(Path file, BasicFileAttributes attributes) throws IOException {
+    return attributes.isRegularFile()
+        && attributes.size() <= MAX_CONFIG_BYTES
+        && CONFIG.lines().toList().containsAll(Files.readAllLines(file, ISO_8859_1));
   }
 
   Path getDirectory() {

@@ -88,7 +88,10 @@ final class RepositoryRestore {
         new RefVerifier(new RefFiles(directory), manifest).verifyRefs(null);
       }
     } catch (CorruptCopyException e) {
+      ForeignFiles foreignFiles = ForeignFiles.list(directory);
       SavedReplicas.saveByLinks(directory, String.valueOf(e.getMessage()));
+      // They would make the next move diverge.
+      foreignFiles.deleteObjects();
     }
   }
 

@@ -1,8 +1,10 @@
 package dev.mover.protocol.namespace;
 
+import com.google.protobuf.ByteString;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.ReplicaReport;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -25,6 +27,34 @@ public final class ReclaimRules {
                   && !report.getDigest().equals(copy.getDigest()));
       case MODIFIED, UNREACHABLE, CONDITION_UNSPECIFIED, UNRECOGNIZED -> true;
     };
+  }
+
+  /**
+   * Marks as MODIFIED each intact replica whose refs differ from those of most replicas at its
+   * version. Refs can be chosen to keep the digest.
+   */
+  public static List<ReplicaReport> markDifferentRefs(List<ReplicaReport> reports) {
+    return reports.stream()
+        .map(
+            report ->
+                hasRefsOfMajority(report, reports)
+                    ? report
+                    : report.toBuilder()
+                        .setCondition(ReplicaReport.Condition.MODIFIED)
+                        .setDetail("its refs differ from those of another member")
+                        .build())
+        .toList();
+  }
+
+  private static boolean hasRefsOfMajority(ReplicaReport report, List<ReplicaReport> reports) {
+    List<ByteString> hashes =
+        reports.stream()
+            .filter(other -> other.getVersion() == report.getVersion())
+            .map(ReplicaReport::getRefsHash)
+            .filter(hash -> !hash.isEmpty())
+            .toList();
+    return report.getRefsHash().isEmpty()
+        || Collections.frequency(hashes, report.getRefsHash()) * 2 > hashes.size();
   }
 
   /** Returns whether a replica of a DELETED old copy is unmodified, or as the operator saw it. */

@@ -167,10 +167,7 @@ record SweepPlanner(
               .orElseGet(() -> address.planCommand(command -> command.setQuarantine(quarantine)));
       case QUARANTINED ->
           planReclaimChecks(address, copy)
-              .orElseGet(
-                  () ->
-                      address.planCommand(
-                          command -> command.setReclaim(Reclaim.getDefaultInstance())));
+              .orElseGet(() -> address.planCommand(command -> command.setReclaim(createReclaim())));
       case DELETED -> planRecordDeleted(address, copy, "old copy; it matched the sealed digest");
       case DIVERGED ->
           Plan.updateDirectory(
@@ -191,19 +188,11 @@ record SweepPlanner(
 
   /** Returns empty once the resource is purged or its current copy has all its replicas intact. */
   private Optional<Plan> planCurrentCopyCheck() {
-    if (resource.getState() == ResourceRecord.State.PURGED) {
+    Route route = findCurrentRoute().orElse(null);
+    if (route == null) {
       return Optional.empty();
     }
-    // Starting at the route skips intermediate namespaces, which may have been removed.
-    Route route = resource.getRoute();
     CopyRecord current = records.getOrDefault(route, CopyRecord.getDefaultInstance());
-    while (current.hasSuccessor()) {
-      route = current.getSuccessor();
-      current = records.getOrDefault(route, CopyRecord.getDefaultInstance());
-    }
-    if (current.getPurged()) {
-      return Optional.empty();
-    }
     CopyAddress address = new CopyAddress(resource.getId(), route);
     if (dryRun && !Copies.isCurrent(current)) {
       return Optional.of(
@@ -218,6 +207,26 @@ record SweepPlanner(
     }
     return CurrentCopyCheck.findDefect(route.getNamespace(), current, inspection)
         .map(Plan.Wait::new);
+  }
+
+  /** Returns empty if the resource is purged. */
+  private Optional<Route> findCurrentRoute() {
+    // Starting at the route skips intermediate namespaces, which may have been removed.
+    Route route = resource.getRoute();
+    CopyRecord current = records.getOrDefault(route, CopyRecord.getDefaultInstance());
+    while (current.hasSuccessor()) {
+      route = current.getSuccessor();
+      current = records.getOrDefault(route, CopyRecord.getDefaultInstance());
+    }
+    return resource.getState() == ResourceRecord.State.PURGED || current.getPurged()
+        ? Optional.empty()
+        : Optional.of(route);
+  }
+
+  private Reclaim.Builder createReclaim() {
+    Reclaim.Builder reclaim = Reclaim.newBuilder();
+    findCurrentRoute().ifPresent(reclaim::setCurrent);
+    return reclaim;
   }
 
   /** A period of zero has always passed, whatever the skew between the two clocks. */

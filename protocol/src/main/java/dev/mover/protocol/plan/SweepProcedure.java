@@ -147,7 +147,8 @@ public final class SweepProcedure {
         boolean lacksReport =
             step instanceof Step.Execute execute
                 && execute.command().hasReclaim()
-                && getState(route) == CopyState.QUARANTINED;
+                && getState(route) == CopyState.QUARANTINED
+                && !CurrentCopyCheck.isRejection(result.getRejection());
         previousFailure =
             lacksReport
                 ? "a node of %s did not report its files; `mover node list` shows which nodes are down"

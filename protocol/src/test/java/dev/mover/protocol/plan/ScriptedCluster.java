@@ -221,18 +221,20 @@ final class ScriptedCluster {
               CommandResult.newBuilder().setRecord(getCopy(namespace, id.getEpoch())).build());
       case Step.TransferRound(String namespace, CopyId id, _) -> transferChanges(namespace, id);
       case Step.AppendRemainder(String namespace, CopyId id, _) -> transferChanges(namespace, id);
-      case Step.Inspect(String namespace, CopyId id) -> {
-        CopyRecord copy = getCopy(namespace, id.getEpoch());
-        yield new Reply.InspectReply(
-            InspectResponse.newBuilder()
-                .setRecord(copy)
-                .addReports(createReport(namespace, copy))
-                .build());
-      }
+      case Step.Inspect(String namespace, CopyId id) ->
+          new Reply.InspectReply(inspectCopy(namespace, id.getEpoch()));
       case Step.UpdateDirectory(DirectoryCommand command) ->
           new Reply.DirectoryReply(
               directory.apply(command.toBuilder().setTimeMillis(nowMillis).build()));
     };
+  }
+
+  private InspectResponse inspectCopy(String namespace, long epoch) {
+    CopyRecord copy = getCopy(namespace, epoch);
+    return InspectResponse.newBuilder()
+        .setRecord(copy)
+        .addReports(createReport(namespace, copy))
+        .build();
   }
 
   private Reply executeCommand(String namespace, NamespaceCommand.Builder command) {
@@ -240,6 +242,13 @@ final class ScriptedCluster {
       command.getSealBuilder().setSourceDigest(sourceDigest);
     } else if (command.hasReclaim()) {
       CopyRecord copy = getCopy(namespace, command.getCopy().getEpoch());
+      Optional<String> rejection =
+          CurrentCopyCheck.findRejection(
+              command.getReclaim(), route -> inspectCopy(route.getNamespace(), route.getEpoch()));
+      if (rejection.isPresent()) {
+        return new Reply.CopyReply(
+            CommandResult.newBuilder().setRecord(copy).setRejection(rejection.get()).build());
+      }
       command.getReclaimBuilder().addMembers(namespace).addReports(createReport(namespace, copy));
     }
     return new Reply.CopyReply(

@@ -239,7 +239,6 @@ final class SweepProcedureTest {
   }
 
   @Test
-  @ExpectedToFail(value = "late-damage-follows-last-check", withExceptions = AssertionError.class)
   void keepsTheOldCopyIfTheCurrentOneIsDamagedBeforeTheReclaim() {
     moveTo("ns-2");
     expireRetention();
@@ -250,6 +249,7 @@ final class SweepProcedureTest {
     cluster.runSweep(sweep);
 
     assertThat(cluster.getCopy("ns-1", 1).getState()).isNotEqualTo(CopyState.DELETED);
+    assertThat(sweep.getKeptCopies().getFirst().getReason()).contains("ns-2 is not intact");
   }
 
   @Test

@@ -164,6 +164,9 @@ public final class Applier<R> implements Closeable {
       ByteString body = entry.readBody();
       for (ByteString command : Batches.decodeCommands(body)) {
 
+        if (!entry.isFlushed() && stateMachine.needsLocalFlush(command)) {
+          context.lifecycle().writeLog(() -> context.store().flushThrough(entry));
+        }
         results.add(stateMachine.apply(index, command));
       }
       checkpointer.addAppliedBytes(body.size());

@@ -245,6 +245,15 @@ public final class LogStore implements Closeable {
     }
   }
 
+  /** Makes {@code entry} durable. If a running flush covers it, this only waits for that. */
+  public void flushThrough(StoredEntry entry) throws IOException {
+    synchronized (flushLock) {
+      if (!entry.isFlushed()) {
+        flush();
+      }
+    }
+  }
+
   /** Drops cached bodies up to {@code index}, and further ones while the cache is too large. */
   public synchronized void evictThrough(long index) {
     long maxBytes = Math.min(MAX_CACHED_BYTES, cacheUsage.getLimitBytes());

@@ -42,6 +42,11 @@ public final class StoredEntry {
     return sizeBytes;
   }
 
+  /** Returns whether this member's log holds the entry durably. */
+  public boolean isFlushed() {
+    return location != null;
+  }
+
   public boolean isCached() {
     return cachedBody != null;
   }

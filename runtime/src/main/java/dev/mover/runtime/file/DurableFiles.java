@@ -7,6 +7,7 @@ import dev.mover.runtime.failure.Fatal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** File operations whose effect survives a power loss once they return. */
@@ -174,6 +176,12 @@ public final class DurableFiles {
    * reappear after a power loss.
    */
   public static void deleteGradually(Path path) throws IOException {
+    deleteGradually(path, (_, _) -> true);
+  }
+
+  /** Keeps the files that fail {@code filter}, and the directories above them. */
+  public static void deleteGradually(Path path, BiPredicate<Path, BasicFileAttributes> filter)
+      throws IOException {
     Files.walkFileTree(
         path,
         new DeletingVisitor() {
@@ -188,6 +196,13 @@ public final class DurableFiles {
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
               throws IOException {
+            awaitUnlink();
+            // The wait has outdated the attributes.
+            if (findAttributes(file, LinkOption.NOFOLLOW_LINKS)
+                .filter(current -> filter.test(file, current))
+                .isEmpty()) {
+              return FileVisitResult.CONTINUE;
+            }
             // A pack shares its inode with a payload for as long as the log refers to that.
             if (attributes.isRegularFile()
                 && attributes.size() > TRUNCATION_STEP_BYTES
@@ -195,7 +210,6 @@ public final class DurableFiles {
                 && (int) Files.getAttribute(file, "unix:nlink") == 1) {
               truncateGradually(file);
             }
-            awaitUnlink();
             return super.visitFile(file, attributes);
           }
 
@@ -203,7 +217,11 @@ public final class DurableFiles {
           public FileVisitResult postVisitDirectory(Path directory, @Nullable IOException failure)
               throws IOException {
             awaitUnlink();
-            return super.postVisitDirectory(directory, failure);
+            try {
+              return super.postVisitDirectory(directory, failure);
+            } catch (DirectoryNotEmptyException _) {
+              return FileVisitResult.CONTINUE;
+            }
           }
         });
   }

@@ -49,7 +49,7 @@ public final class InspectionService {
             && request.getDepth() != InspectRequest.Depth.LOCATION;
     return precedesDeletion
         ? createStampedReport(replica, request.getDepth()).report()
-        : createReport(replica, request.getDepth());
+        : createReport(replica, request.getDepth(), request.getSkipsStructure());
   }
 
   /** Returns the last report about an old copy, if a change since then would alter its stamp. */
@@ -92,7 +92,8 @@ public final class InspectionService {
       throws IOException {
     replicas.relocateReplica(replica);
     FileStamp stamp = FileStamp.take(replica.getPath());
-    StampedReport checked = new StampedReport(createReport(replica, depth), stamp);
+    StampedReport checked =
+        new StampedReport(createReport(replica, depth, /* skipsStructure= */ false), stamp);
     lastReports.remove(replica.getId());
     if (stamp.isSettled()
         && checked.report().getCondition() != ReplicaReport.Condition.UNREACHABLE) {
@@ -101,12 +102,12 @@ public final class InspectionService {
     return checked;
   }
 
-  private ReplicaReport createReport(Replica replica, InspectRequest.Depth depth)
-      throws IOException {
+  private ReplicaReport createReport(
+      Replica replica, InspectRequest.Depth depth, boolean skipsStructure) throws IOException {
     ReplicaReport.Builder report = ReplicaReport.newBuilder().setNodeId(nodeId);
     try {
       replicas.relocateReplica(replica);
-      readReplica(replica, depth, report);
+      readReplica(replica, depth, skipsStructure, report);
     } catch (CorruptCopyException | ReplicaUnavailableException e) {
       report
           .setCondition(replica.getState().classifyFailedInspection(replica.hasDirectory()))
@@ -121,7 +122,10 @@ public final class InspectionService {
   }
 
   private static void readReplica(
-      Replica replica, InspectRequest.Depth depth, ReplicaReport.Builder report)
+      Replica replica,
+      InspectRequest.Depth depth,
+      boolean skipsStructure,
+      ReplicaReport.Builder report)
       throws IOException {
     try (ReplicaHandle handle = replica.acquireHandle()) {
       CopyStore store = handle.getStore();
@@ -138,7 +142,8 @@ public final class InspectionService {
         store.verify(depth == InspectRequest.Depth.CONTENT);
         if (replica.getRecord().hasSuccessor()) {
           store.verifyOverwrittenData();
-        } else if (depth == InspectRequest.Depth.CONTENT) {
+          report.setRefsHash(store.hashRefs());
+        } else if (depth == InspectRequest.Depth.CONTENT && !skipsStructure) {
           // The sweep deletes an old copy, and a repair overwrites a replica, on this report.
           store.verifyStructure();
         }

@@ -70,6 +70,10 @@ public final class ReportCollector {
         responses.get(index).addReports(reports.get(index));
       }
     }
+    for (InspectResponse.Builder response : responses) {
+      List<ReplicaReport> reports = ReclaimRules.markDifferentRefs(response.getReportsList());
+      response.clearReports().addAllReports(reports);
+    }
     return responses.stream()
         .map(
             response ->

@@ -5,6 +5,7 @@ import com.google.common.io.MoreFiles;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.replica.ReplicaFault;
 import dev.mover.protocol.replica.ReplicaState;
@@ -16,6 +17,7 @@ import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.DivergedReplica;
 import dev.mover.storage.spi.ResourceStore;
+import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SavedReplicas;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -102,8 +104,12 @@ final class ReplicaFiles {
         checkDiskSpace();
         state.applyTransition(ReplicaState::recordCreation);
         context.incompleteMarkers().addMarker(replica.getId());
-        DurableFiles.deleteRecursively(getPath());
-        openStore = getFormat().create(getPath(), replica.getRecord().getSpec());
+        ResourceSpec spec = replica.getRecord().getSpec();
+        openStore = getFormat().openUnflushed(getPath(), spec).orElse(null);
+        if (openStore == null) {
+          DurableFiles.deleteRecursively(getPath());
+          openStore = getFormat().create(getPath(), spec);
+        }
       } else {
         throw state.markUnavailable(
             ReplicaFault.Kind.INCOMPLETE, "it has not been copied to this node");
@@ -222,6 +228,7 @@ final class ReplicaFiles {
       case KEEP -> {}
       case REPLACE -> {
         saveDirectoryIfUnopenable();
+        saveModifiedData();
         context.incompleteMarkers().addMarker(replica.getId());
         state.applyTransition(ReplicaState::invalidateFiles);
         finishRestore(restore.run(getFormat(), getPath(), before.isCorrupt()));
@@ -249,12 +256,19 @@ final class ReplicaFiles {
     }
   }
 
-  /** See {@link ReplicaRewriter#saveModifiedData}. */
-  void saveModifiedData() throws IOException {
-    Path target = context.layout().getSavedDataPath(replica.getId());
-    if (openDiverged().copyModifiedData(target)) {
-      LOG.warn("Saved the unexpected data of the old copy {} in {}", getPath(), target);
-    }
+  SavedDataTarget getSavedDataTarget() {
+    return new SavedDataTarget(
+        context.layout().getSavedDataPath(replica.getId()),
+        context.diskSpace()::checkSpaceForReplication);
+  }
+
+  private void saveModifiedData() throws IOException {
+    getFormat()
+        .saveModifiedData(
+            getPath(),
+            replica.getRecord().getSpec(),
+            state.getState().isCorrupt(),
+            getSavedDataTarget());
   }
 
   /** Returns whether the open store can be renamed and verified with its changes unflushed. */
@@ -307,6 +321,7 @@ final class ReplicaFiles {
     try {
       openDirectory().ifPresent(CopyStore::close);
       getFormat().saveForeignData(getPath(), replica.getRecord().getSpec());
+      saveModifiedData();
     } catch (IOException e) {
       SavedReplicas.saveByRename(getPath(), e.toString());
       return;
@@ -323,6 +338,7 @@ final class ReplicaFiles {
       restore.run(getFormat(), basePath, true).close();
       addLaterWrites(basePath, sourceVersion);
       getFormat().saveForeignData(getPath(), replica.getRecord().getSpec());
+      saveModifiedData();
     } catch (IOException | RuntimeException e) {
       rebases.discardReplica(replica.getId());
       throw e;

@@ -8,6 +8,7 @@ import dev.mover.protocol.namespace.Copies;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.storage.spi.SavedReplicas;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -16,9 +17,11 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -48,6 +51,12 @@ public final class ReplicaLayout {
   private final Path copiesDirectory;
   private final Path quarantineDirectory;
   private final Path trashDirectory;
+
+  /**
+   * The files that passed the last check, by entry of the trash. A process that has one of the
+   * directories open can still add or replace files.
+   */
+  private final Map<Path, CheckedFiles> checkedFiles = new ConcurrentHashMap<>();
 
   public ReplicaLayout(Path dataDirectory) throws IOException {
     copiesDirectory = dataDirectory.resolve("copies");
@@ -100,7 +109,7 @@ public final class ReplicaLayout {
     return copiesDirectory.resolveSibling("rebase");
   }
 
-  /** Returns where the repair of an old copy saves the data that it overwrites in place. */
+  /** Returns where a repair saves the data that it overwrites in place. */
   Path getSavedDataPath(CopyId id) {
     return copiesDirectory.resolveSibling("saved").resolve(Copies.formatId(id));
   }
@@ -141,7 +150,11 @@ public final class ReplicaLayout {
     boolean isDeleted = false;
     try {
       Failpoints.reach("storage.compareStamp");
+      CheckedFiles files = CheckedFiles.listFiles(recheckedPath);
       isDeleted = condition.holdsFor(recheckedPath);
+      if (isDeleted) {
+        checkedFiles.put(getTrashPath(id), files);
+      }
       return isDeleted;
     } finally {
       Files.move(
@@ -177,15 +190,25 @@ public final class ReplicaLayout {
   private void unlinkEntries(List<Path> entries) throws IOException {
     if (!entries.isEmpty()) {
       DurableFiles.sync(List.of(copiesDirectory, quarantineDirectory, trashDirectory));
-      ParallelTasks.runAll(entries, UNLINK_CONCURRENCY, ReplicaLayout::tryUnlinkEntry);
+      ParallelTasks.runAll(entries, UNLINK_CONCURRENCY, this::tryUnlinkEntry);
     }
   }
 
   /** An entry that cannot be unlinked delays no other. */
-  private static void tryUnlinkEntry(Path entry) {
+  private void tryUnlinkEntry(Path entry) {
     try {
       Failpoints.reach("storage.beforeUnlink");
-      DurableFiles.deleteGradually(entry);
+      CheckedFiles files = checkedFiles.get(entry);
+      if (files == null) {
+        DurableFiles.deleteGradually(entry);
+        return;
+      }
+      DurableFiles.deleteGradually(
+          entry, (file, attributes) -> files.containsFile(entry.relativize(file), attributes));
+      if (DurableFiles.exists(entry, LinkOption.NOFOLLOW_LINKS)) {
+        SavedReplicas.saveRemainder(entry, copiesDirectory);
+      }
+      checkedFiles.remove(entry);
     } catch (IOException e) {
       LOG.warn("Cannot unlink {}: {}", entry, e.toString());
     }

@@ -6,6 +6,7 @@ import dev.mover.protocol.replica.ReplicaState;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.ResourceStore;
+import dev.mover.storage.spi.SavedDataTarget;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -79,12 +80,8 @@ public final class ReplicaRewriter {
     replica.applyPendingChanges();
   }
 
-  /**
-   * Precedes the repair of a corrupt old copy. Its damage was found before Seal, but another
-   * program may have written to it since.
-   */
-  public void saveModifiedData() throws IOException {
-    files.saveModifiedData();
+  public SavedDataTarget getSavedDataTarget() {
+    return files.getSavedDataTarget();
   }
 
   /** Runs {@code patch} while the store serves requests, and clears the damage if none remains. */

@@ -98,6 +98,11 @@ public interface CopyStore extends Closeable {
    */
   default void patchDamage(List<SnapshotSource> peers) throws IOException {}
 
+  /** Overridden if the overwritten data may be another program's, which {@code target} receives. */
+  default void patchDamage(List<SnapshotSource> peers, SavedDataTarget target) throws IOException {
+    patchDamage(peers);
+  }
+
   /** Opens the source side of {@link ResourceStore#restore}. Changes may be applied meanwhile. */
   CopySnapshot openSnapshot() throws IOException;
 
@@ -121,6 +126,14 @@ public interface CopyStore extends Closeable {
    *     current one is intact
    */
   default void verifyOverwrittenData() throws IOException {}
+
+  /**
+   * Returns a collision-resistant hash of the refs, after comparing each with the files. Empty if
+   * the digest is keyed, so that nobody can choose content that keeps it.
+   */
+  default ByteString hashRefs() throws IOException {
+    return ByteString.EMPTY;
+  }
 
   /**
    * Deletes the data that changes up to {@code maxVersion} saved. The caller knows that the copy

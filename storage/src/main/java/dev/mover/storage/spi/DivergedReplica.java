@@ -24,12 +24,4 @@ public interface DivergedReplica {
    * Writes the content that saving the replica needs. The kind of resource defines the encoding.
    */
   void exportContent(OutputStream output) throws IOException;
-
-  /**
-   * Durably copies to {@code targetDirectory} the unexpected data that a patch or a restore would
-   * overwrite in place, and returns whether there was any.
-   */
-  default boolean copyModifiedData(Path targetDirectory) throws IOException {
-    return false;
-  }
 }

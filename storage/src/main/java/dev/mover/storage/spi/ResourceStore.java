@@ -30,6 +30,14 @@ public interface ResourceStore {
   Optional<CopyStore> open(Path directory, ResourceSpec spec) throws IOException;
 
   /**
+   * Opens at version 0 the files that changes wrote after a {@link #create} and before its first
+   * flush, if there are any. Redo then finds what another program has written to them.
+   */
+  default Optional<CopyStore> openUnflushed(Path directory, ResourceSpec spec) throws IOException {
+    return Optional.empty();
+  }
+
+  /**
    * Makes {@code directory} an exact replica of {@code source} at some version no lower than the
    * snapshot's. Moves, catch-up and repair all use it.
    *
@@ -51,6 +59,16 @@ public interface ResourceStore {
    * about to be replaced. See {@link SavedReplicas}.
    */
   default void saveForeignData(Path directory, ResourceSpec spec) throws IOException {}
+
+  /**
+   * Durably copies the unexpected data that a restore of the closed replica in {@code directory}
+   * would overwrite in place.
+   *
+   * @param isCorrupt otherwise a restore that trusts the files overwrites only outdated data
+   */
+  default void saveModifiedData(
+      Path directory, ResourceSpec spec, boolean isCorrupt, SavedDataTarget target)
+      throws IOException {}
 
   /**
    * Brings the intact, older replica in {@code baseDirectory} to the version of the one in {@code

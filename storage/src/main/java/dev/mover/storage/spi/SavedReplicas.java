@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,17 @@ public final class SavedReplicas {
     Path target = createTargetPath(directory);
     DurableFiles.rename(directory, target);
     logResult(directory, target, reason);
+  }
+
+  /** Durably moves what the unlink of a replica has left of it into {@code parentDirectory}. */
+  public static void saveRemainder(Path directory, Path parentDirectory) throws IOException {
+    Path target = createTargetPath(parentDirectory.resolve(directory.getFileName()));
+    Files.move(directory, target, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.sync(List.of(parentDirectory, DurableFiles.getParent(directory)));
+    LOG.warn(
+        "Saved the files that another program wrote during the unlink of {} as {}",
+        directory,
+        target);
   }
 
   /**

@@ -32,6 +32,7 @@ final class CheckpointStore {
 
   private final Path file;
   private final Path receivedFile;
+  private final Path repairFile;
   private final ReplicaLayout layout;
   private final TombstoneStore tombstones;
 
@@ -40,6 +41,8 @@ final class CheckpointStore {
     file = dataDirectory.resolve(FILE_NAME);
     receivedFile = dataDirectory.resolve("checkpoint.received");
     Files.deleteIfExists(receivedFile);
+    repairFile = dataDirectory.resolve("checkpoint.repair");
+    Files.deleteIfExists(repairFile);
     tombstones = new TombstoneStore(dataDirectory, readHeader(file).getTombstoneBytes());
   }
 
@@ -112,6 +115,16 @@ final class CheckpointStore {
           id -> hasReplica.test(id) || !Files.notExists(layout.locateReplica(id)));
     } finally {
       Files.deleteIfExists(receivedFile);
+    }
+  }
+
+  /** Repairs the tombstones from what {@link #sendCheckpoint} wrote. One caller at a time. */
+  void repairTombstones(InputStream input, String origin) throws IOException {
+    try {
+      Files.copy(input, repairFile, StandardCopyOption.REPLACE_EXISTING);
+      tombstones.repairEntries(MoreFiles.asByteSource(repairFile), origin);
+    } finally {
+      Files.deleteIfExists(repairFile);
     }
   }
 

@@ -15,6 +15,7 @@ import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.Payload;
 import dev.mover.protocol.Receipt;
+import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.namespace.ChangeIndex;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.namespace.NamespaceStateMachine;
@@ -41,11 +42,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Connects the namespace's log to its records and to this member's replicas.
@@ -54,6 +59,7 @@ import java.util.function.Supplier;
  * crash the records restart from that file, and each replica skips the changes that it has.
  */
 public final class NamespaceState implements ReplicatedStateMachine<CommandResult> {
+  private static final Logger LOG = LoggerFactory.getLogger(NamespaceState.class);
   private static final int MIN_SHARED_COMMAND_BYTES = 1 << 20;
 
   private final CheckpointStore checkpoints;
@@ -191,6 +197,17 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     return result;
   }
 
+  /**
+   * A volume is written in place. After a power loss, only the log tells an interrupted write from
+   * that of another program.
+   */
+  @Override
+  public boolean needsLocalFlush(ByteString bytes) throws IOException {
+    NamespaceCommand command = parseWithoutCopying(bytes);
+    return Copies.getChanges(command).stream().anyMatch(change -> !change.getBody().isEmpty())
+        && records.getRecord(command.getCopy()).getSpec().getKind() == ResourceKind.VOLUME;
+  }
+
   @Override
   public boolean ensurePayloads(long index, ByteString bytes) {
     diskSpace.expectBytes(bytes.size());
@@ -225,7 +242,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     Map<Replica, Long> versions = unflushedReplicas.captureVersions();
     return () -> {
       if (unflushedReplicas.flushReplicas(versions)) {
-        writeCheckpoint(index, changeIndex.addIndexes(copies.get()), backup);
+        writeCheckpoint(index, changeIndex.addIndexes(copies.get()), backup, List.of());
       }
     };
   }
@@ -241,31 +258,61 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
 
   @Override
   public void transferState(NodeAddress peer, long minimumIndex) throws IOException {
-    CheckpointHeader request = CheckpointHeader.newBuilder().setIndex(minimumIndex).build();
     NamespaceCheckpoint checkpoint;
-    try (RpcCall<Empty> call =
-        group
-            .getClient()
-            .open(
-                peer.getAddress(),
-                PeerMethods.FETCH_CHECKPOINT,
-                request,
-                NamespaceGroup.CALL_TIMEOUT)) {
+    try (RpcCall<Empty> call = fetchCheckpoint(peer, minimumIndex)) {
       call.awaitResponse();
       checkpoint =
           checkpoints.receiveCheckpoint(
               call.getResponseBody(), peer.getNodeId(), id -> replicas.findReplica(id).isPresent());
     }
-    repairer.catchUpReplicas(
-        checkpoint.copies().stream().map(CopyCheckpoint::getRecord).toList(), peer);
+    List<CopyId> skippedIds =
+        repairer.catchUpReplicas(
+            checkpoint.copies().stream().map(CopyCheckpoint::getRecord).toList(), peer);
     Failpoints.reach("storage.installCheckpoint");
     installCheckpoint(
-        writeCheckpoint(checkpoint.index(), checkpoint.copies(), checkpoint.directoryBackup()));
+        writeCheckpoint(
+            checkpoint.index(), checkpoint.copies(), checkpoint.directoryBackup(), skippedIds));
   }
 
   @Override
   public List<String> listMissingData() throws IOException {
     return missingReplicas.listCopyIds();
+  }
+
+  /** Repairs damaged tombstones from the other members. A start would refuse them. */
+  public void scrubTombstones() {
+    try {
+      repairTombstones();
+    } catch (IOException e) {
+      LOG.error("Cannot read the tombstones: {}", e.toString());
+    }
+  }
+
+  private void repairTombstones() throws IOException {
+    if (getTombstones().isIntact()) {
+      return;
+    }
+    for (NodeAddress peer : group.getPeers()) {
+      try (RpcCall<Empty> call = fetchCheckpoint(peer, 0)) {
+        call.awaitResponse();
+        checkpoints.repairTombstones(call.getResponseBody(), peer.getNodeId());
+      } catch (IOException e) {
+        LOG.warn("Cannot repair the tombstones from node {}: {}", peer.getNodeId(), e.toString());
+      }
+      if (getTombstones().isIntact()) {
+        LOG.info("Repaired the tombstones from node {}", peer.getNodeId());
+        return;
+      }
+    }
+    LOG.error("The tombstones are damaged, and no other member can supply them");
+  }
+
+  private RpcCall<Empty> fetchCheckpoint(NodeAddress peer, long minimumIndex) throws RpcException {
+    CheckpointHeader request = CheckpointHeader.newBuilder().setIndex(minimumIndex).build();
+    return group
+        .getClient()
+        .open(
+            peer.getAddress(), PeerMethods.FETCH_CHECKPOINT, request, NamespaceGroup.CALL_TIMEOUT);
   }
 
   /** The bodies of a large write share the entry's memory. Its receipts, which are kept, do not. */
@@ -290,13 +337,12 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
 
   @CanIgnoreReturnValue
   private NamespaceCheckpoint writeCheckpoint(
-      long index, List<CopyCheckpoint> copies, DirectoryBackup backup) throws IOException {
+      long index, List<CopyCheckpoint> copies, DirectoryBackup backup, List<CopyId> skippedIds)
+      throws IOException {
+    Set<CopyId> suspectIds = new LinkedHashSet<>(repairer.listSuspectReplicas());
+    suspectIds.addAll(skippedIds);
     NamespaceCheckpoint checkpoint =
-        new NamespaceCheckpoint(
-            index,
-            copies,
-            replicas.getFaultyReplicas().stream().map(Replica::getId).toList(),
-            backup);
+        new NamespaceCheckpoint(index, copies, List.copyOf(suspectIds), backup);
     diskSpace.refresh();
     diskSpace.awaitWritable();
     Failpoints.reach("storage.writeCheckpoint");

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A multimap from 32-bit hashes to file offsets, outside the heap: an open-addressing table with 12
@@ -35,6 +36,15 @@ final class TombstoneIndex {
     }
     offsets.sort(Comparator.reverseOrder());
     return offsets;
+  }
+
+  /** Returns every offset, in ascending order. */
+  long[] listOffsets() {
+    return IntStream.range(0, getSlotCount())
+        .mapToLong(slot -> getValue(slots, slot) - 1)
+        .filter(offset -> offset >= 0)
+        .sorted()
+        .toArray();
   }
 
   private void doubleCapacity() {

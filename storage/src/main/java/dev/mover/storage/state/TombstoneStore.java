@@ -3,10 +3,12 @@ package dev.mover.storage.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.google.common.io.ByteSource;
 import com.google.common.io.CountingInputStream;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.CopyState;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.runtime.failure.Fatal;
 import dev.mover.runtime.file.DurableFiles;
@@ -15,7 +17,6 @@ import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,6 +25,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -130,15 +132,11 @@ public final class TombstoneStore {
   /** Makes {@code records} durable. It skips those that are stored already. */
   synchronized void addTombstones(Collection<CopyRecord> records) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    DataOutputStream output = new DataOutputStream(bytes);
     Map<Long, CopyId> idsByOffset = new HashMap<>();
     for (CopyRecord record : records) {
       if (!findTombstone(record.getId()).equals(Optional.of(record))) {
         idsByOffset.put(extent.sizeBytes() + bytes.size(), record.getId());
-        byte[] content = record.toByteArray();
-        output.writeInt(content.length);
-        output.writeInt(Hashing.crc32c().hashBytes(content).asInt());
-        output.write(content);
+        bytes.write(encodeEntry(record));
       }
     }
     if (idsByOffset.isEmpty()) {
@@ -147,16 +145,92 @@ public final class TombstoneStore {
     // After a failure, the next call overwrites what this one has written.
     writer.seek(extent.sizeBytes());
     writer.write(bytes.toByteArray());
-    try {
-      writer.getFD().sync();
-    } catch (IOException e) {
-      throw Fatal.halt("cannot flush " + path, e);
-    }
+    syncFile();
     synchronized (index) {
       idsByOffset.forEach((offset, id) -> index.addOffset(computeHash(id), offset));
     }
     extent =
         new Extent(extent.sizeBytes() + bytes.size(), extent.entryCount() + idsByOffset.size());
+  }
+
+  /** Reads every entry from the device. */
+  boolean isIntact() throws IOException {
+    long sizeBytes = extent.sizeBytes();
+    PageCache.evictFile(path);
+    return scanEntries(0, sizeBytes, (_, _) -> true) == sizeBytes;
+  }
+
+  /**
+   * Rewrites each damaged entry with the record of the same copy in the checkpoint {@code source}.
+   * The index still has the hash of that copy's id, and the entry's size.
+   */
+  void repairEntries(ByteSource source, String origin) throws IOException {
+    long[] offsets;
+    long sizeBytes;
+    synchronized (this) {
+      synchronized (index) {
+        offsets = index.listOffsets();
+      }
+      sizeBytes = extent.sizeBytes();
+    }
+    CheckpointFormat.read(
+        source,
+        origin,
+        copy -> {
+          CopyRecord record = copy.getRecord();
+          long offset =
+              record.getState() == CopyState.DELETED ? findDamagedEntry(record.getId()) : -1;
+          int position = Arrays.binarySearch(offsets, offset);
+          if (position >= 0) {
+            long endOffset = position + 1 < offsets.length ? offsets[position + 1] : sizeBytes;
+            if (offset + ENTRY_HEADER_BYTES + record.getSerializedSize() == endOffset) {
+              rewriteEntry(offset, record);
+            }
+          }
+        });
+  }
+
+  /** Returns the offset of a damaged entry that is the only one of {@code id}, or -1. */
+  private long findDamagedEntry(CopyId id) throws IOException {
+    synchronized (index) {
+      long damagedOffset = -1;
+      for (long offset : index.findOffsets(computeHash(id))) {
+        reader.seek(offset);
+        Optional<CopyRecord> record = readEntry(reader);
+        if (record.isEmpty()) {
+          damagedOffset = offset;
+        } else if (record.get().getId().equals(id)) {
+          // The damaged entry may be that of another id with the same hash.
+          return -1;
+        }
+      }
+      return damagedOffset;
+    }
+  }
+
+  private synchronized void rewriteEntry(long offset, CopyRecord record) throws IOException {
+    synchronized (index) {
+      writer.seek(offset);
+      writer.write(encodeEntry(record));
+    }
+    syncFile();
+  }
+
+  private void syncFile() {
+    try {
+      writer.getFD().sync();
+    } catch (IOException e) {
+      throw Fatal.halt("cannot flush " + path, e);
+    }
+  }
+
+  private static byte[] encodeEntry(CopyRecord record) {
+    byte[] content = record.toByteArray();
+    return ByteBuffer.allocate(ENTRY_HEADER_BYTES + content.length)
+        .putInt(content.length)
+        .putInt(Hashing.crc32c().hashBytes(content).asInt())
+        .put(content)
+        .array();
   }
 
   /** Returns the offset of the entry that {@code visitor} refused, or the end of {@code end}. */

@@ -79,11 +79,6 @@ final class RemoteSnapshot {
       throw new RpcException(
           RpcException.Status.CORRUPT, "the local replica is a modified old copy");
     }
-    boolean isSealed =
-        replica.getRecord().hasSuccessor() || (isSameCopy && snapshot.getRecord().hasSuccessor());
-    if (isSealed && replica.getState().isCorrupt()) {
-      replica.getRewriter().saveModifiedData();
-    }
     Failpoints.reach("storage.beforeRestore");
     try {
       replica
@@ -135,10 +130,7 @@ final class RemoteSnapshot {
                 peer.getPlan(), peer.getSnapshot(), relays.createRelay(peer.getPlan()), observer));
       }
       if (!sources.isEmpty() && !replica.getState().isDiverged(record)) {
-        if (record.hasSuccessor()) {
-          replica.getRewriter().saveModifiedData();
-        }
-        store.patchDamage(sources);
+        store.patchDamage(sources, replica.getRewriter().getSavedDataTarget());
       }
     } finally {
       peers.forEach(SnapshotSessions::close);

@@ -13,6 +13,7 @@ import dev.mover.protocol.replica.ReplicaState.RepairSource;
 import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.concurrent.WorkerThreads;
+import dev.mover.runtime.failure.Failpoints;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.DeviceErrors;
 import dev.mover.storage.replica.DiskSpace;
@@ -23,6 +24,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -89,9 +91,23 @@ public final class ReplicaRepairer {
     scheduledChecks.addAll(ids);
   }
 
-  public void runScheduledChecks() {
-    for (CopyId id = scheduledChecks.poll(); id != null; id = scheduledChecks.poll()) {
-      replicas.findReplica(id).ifPresent(Scrubber::verifyReplica);
+  /** Returns the replicas that a restart must check: the faulty ones, and those not yet checked. */
+  public Set<CopyId> listSuspectReplicas() {
+    // A check records its fault before it leaves the queue.
+    Set<CopyId> ids = new LinkedHashSet<>(scheduledChecks);
+    replicas.getFaultyReplicas().forEach(replica -> ids.add(replica.getId()));
+    return ids;
+  }
+
+  /** One caller at a time. */
+  public void runScheduledChecks() throws IOException {
+    for (CopyId id = scheduledChecks.peek(); id != null; id = scheduledChecks.peek()) {
+      try {
+        Failpoints.reach("storage.scheduledCheck");
+        replicas.findReplica(id).ifPresent(Scrubber::verifyReplica);
+      } finally {
+        scheduledChecks.remove();
+      }
     }
   }
 
@@ -117,9 +133,11 @@ public final class ReplicaRepairer {
   /**
    * Makes each replica durable at the version of its record in {@code records} or a later one,
    * copying from {@code peer} only those that are behind. A replica that the peer cannot supply
-   * either, or whose files cannot be overwritten, is repaired later.
+   * either, or whose files cannot be overwritten, is returned for a later repair.
    */
-  public void catchUpReplicas(List<CopyRecord> records, NodeAddress peer) throws IOException {
+  public List<CopyId> catchUpReplicas(List<CopyRecord> records, NodeAddress peer)
+      throws IOException {
+    Queue<CopyId> skippedIds = new ConcurrentLinkedQueue<>();
     diskSpace.checkSpaceForReplication(0);
     ParallelTasks.runAll(
         records.stream().filter(record -> record.getState() != CopyState.DELETED).toList(),
@@ -144,10 +162,11 @@ public final class ReplicaRepairer {
               } else if (!isSourceUnusable(e)) {
                 throw e;
               }
-              scheduledChecks.add(record.getId());
+              skippedIds.add(record.getId());
             }
           }
         });
+    return List.copyOf(skippedIds);
   }
 
   /** Returns whether the replica is durable at {@code version} or a later one. */

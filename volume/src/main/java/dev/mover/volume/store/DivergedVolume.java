@@ -6,7 +6,6 @@ import static dev.mover.volume.VolumeGeometry.GROUP_CHUNKS;
 import static dev.mover.volume.store.ChunkHashes.PAGE_BYTES;
 
 import com.google.common.hash.Hasher;
-import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.mover.protocol.DivergedEntry;
@@ -17,13 +16,9 @@ import dev.mover.volume.file.SparseFile;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +95,10 @@ record DivergedVolume(Path directory, VolumeGeometry geometry, ChunkHasher chunk
 
   @Override
   public void listEntries(EntryConsumer consumer) throws IOException {
+    for (String name : ForeignEntries.listNames(directory)) {
+      consumer.acceptEntry(
+          DivergedEntry.newBuilder().setProblem(name + " is not a file of a volume").build());
+    }
     try (SparseFile data = openFile(VolumeFiles.DATA_FILE);
         SparseFile hashes = openFile(VolumeFiles.HASH_FILE)) {
       Overlay overlay = createOverlay(hashes);
@@ -137,37 +136,6 @@ record DivergedVolume(Path directory, VolumeGeometry geometry, ChunkHasher chunk
           });
     }
     fields.writeLong(-1);
-  }
-
-  /** The copy is a sparse image that holds only the modified chunks. */
-  @Override
-  public boolean copyModifiedData(Path targetDirectory) throws IOException {
-    List<ChunkRange> ranges = new ArrayList<>();
-    listEntries(
-        entry -> {
-          long offset = entry.getOffsetBytes();
-          if (entry.getLengthBytes() > 0) {
-            ranges.add(ChunkRange.ofBytes(offset, offset + entry.getLengthBytes()));
-          }
-        });
-    if (ranges.isEmpty()) {
-      return false;
-    }
-    DurableFiles.createDirectories(targetDirectory);
-    Path targetFile = targetDirectory.resolve(VolumeFiles.DATA_FILE);
-    try (FileChannel input = FileChannel.open(directory.resolve(VolumeFiles.DATA_FILE));
-        FileChannel output =
-            FileChannel.open(targetFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      for (ChunkRange range : ranges) {
-        ByteStreams.copy(
-            ByteStreams.limit(
-                Channels.newInputStream(input.position(range.getOffsetBytes())),
-                range.getLengthBytes()),
-            Channels.newOutputStream(output.position(range.getOffsetBytes())));
-      }
-    }
-    DurableFiles.sync(List.of(targetFile, targetDirectory));
-    return true;
   }
 
   private void listModifiedRanges(Image data, SparseFile hashes, EntryConsumer consumer)
@@ -248,7 +216,7 @@ record DivergedVolume(Path directory, VolumeGeometry geometry, ChunkHasher chunk
   }
 
   /** Reads zeros past the end of the file. */
-  private static byte[] readPadded(SparseFile file, long offset, int length) throws IOException {
+  static byte[] readPadded(SparseFile file, long offset, int length) throws IOException {
     return Arrays.copyOf(
         file.read(offset, Math.clamp(file.getSizeBytes() - offset, 0, length)), length);
   }

@@ -29,6 +29,7 @@ final class ReplicaVerifier {
       new TreeSet<>(Comparator.comparingLong(ChunkRange::start));
 
   private final BitSet nonZeroGroups = new BitSet();
+  private final Map<Integer, char[]> fingerprintPages = new HashMap<>();
   private long mismatchedChunkCount;
   private boolean reloadsHashes;
 
@@ -79,6 +80,7 @@ final class ReplicaVerifier {
                       .formatted(files.getDirectory(), state.version(), actual, state.digest()));
             }
             files.addNonZeroGroups(nonZeroGroups);
+            files.getFingerprints().setPages(fingerprintPages);
             return actual;
           });
     }
@@ -89,6 +91,7 @@ final class ReplicaVerifier {
     for (int pageIndex : pages.stream().toArray()) {
       byte[] page = files.readSumPage(pageIndex);
       pageSums.put(pageIndex, Digest.fromHashes(page));
+      fingerprintPages.put(pageIndex, SumFingerprints.computePage(page));
       for (int index = 0; index < VolumeFiles.SUMS_PER_PAGE; index++) {
         nonZeroGroups.set(
             pageIndex * VolumeFiles.SUMS_PER_PAGE + index, ChunkHashes.isAllocated(page, index));

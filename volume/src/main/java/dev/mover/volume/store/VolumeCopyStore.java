@@ -16,6 +16,7 @@ import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.PreparedWrite;
+import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.storage.spi.WriteDecision;
@@ -112,7 +113,7 @@ final class VolumeCopyStore implements CopyStore {
         return;
       }
       Path directory = files.getDirectory();
-      Path nextFile = directory.resolve(VolumeState.FILE_NAME + ".tmp");
+      Path nextFile = directory.resolve(VolumeState.NEXT_FILE_NAME);
       try (SparseFile output = SparseFile.open(nextFile, SparseFile.Mode.CREATE)) {
         output.write(0, ByteString.copyFrom(state.toBytes(files.getGeometry())));
       }
@@ -157,8 +158,8 @@ final class VolumeCopyStore implements CopyStore {
   }
 
   @Override
-  public void patchDamage(List<SnapshotSource> peers) throws IOException {
-    new VolumePatcher(replica, peers).patchGroups();
+  public void patchDamage(List<SnapshotSource> peers, SavedDataTarget target) throws IOException {
+    new VolumePatcher(replica, peers, new SavedImages(files.getDirectory(), target)).patchGroups();
   }
 
   @Override
@@ -188,6 +189,10 @@ final class VolumeCopyStore implements CopyStore {
   public void verifyOverwrittenData() throws IOException {
     files.awaitWrites(ChunkRange.ALL);
     guard.verifyNoSavedChunks();
+    List<String> names = ForeignEntries.listNames(files.getDirectory());
+    if (!names.isEmpty()) {
+      throw new CorruptCopyException("another program has written " + names.getFirst());
+    }
   }
 
   @Override

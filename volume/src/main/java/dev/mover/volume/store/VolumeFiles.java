@@ -36,7 +36,7 @@ final class VolumeFiles implements Closeable {
 
   static final String DATA_FILE = "data";
   static final String HASH_FILE = "hashes";
-  private static final String SUM_FILE = "sums";
+  static final String SUM_FILE = "sums";
 
   /** Reading a shorter hole costs less than a second request to the device. */
   private static final int MIN_SKIPPED_CHUNKS = 16;
@@ -50,6 +50,7 @@ final class VolumeFiles implements Closeable {
   private final SparseFile hashes;
   private final SparseFile sums;
   private final BackgroundWriter writer;
+  private final SumFingerprints fingerprints;
 
   /**
    * Groups that are known to have a non-zero sum. A truncated or deallocated part of the files
@@ -86,6 +87,11 @@ final class VolumeFiles implements Closeable {
     }
     writer = original != null ? original.writer : new BackgroundWriter(data);
     nonZeroGroups = original != null ? original.nonZeroGroups : new BitSet();
+    fingerprints = original != null ? original.fingerprints : new SumFingerprints();
+  }
+
+  SumFingerprints getFingerprints() {
+    return fingerprints;
   }
 
   Path getDirectory() {
@@ -141,7 +147,8 @@ final class VolumeFiles implements Closeable {
   /** Returns the hashes of a group after verifying them against the group's sum. */
   byte[] readHashPage(int group) throws IOException {
     byte[] page = readBytes(hashes, (long) group * PAGE_BYTES, PAGE_BYTES);
-    Digest expectedSum = Digest.fromHash(readBytes(sums, (long) group * HASH_BYTES, HASH_BYTES), 0);
+    byte[] sum = readBytes(sums, (long) group * HASH_BYTES, HASH_BYTES);
+    Digest expectedSum = Digest.fromHash(sum, 0);
     if (!Digest.fromHashes(page).equals(expectedSum)) {
       throw new CorruptCopyException(
           "%s: the hashes of %s do not match their sum"
@@ -150,6 +157,11 @@ final class VolumeFiles implements Closeable {
     if (expectedSum.equals(Digest.EMPTY) && isKnownNonZero(group)) {
       throw new CorruptCopyException(
           "%s: the hashes and the sum of %s are missing"
+              .formatted(directory, ChunkRange.ofGroup(group, geometry)));
+    }
+    if (!fingerprints.matchesSum(group, sum)) {
+      throw new CorruptCopyException(
+          "%s: the hashes and the sum of %s are outdated"
               .formatted(directory, ChunkRange.ofGroup(group, geometry)));
     }
     return page;
@@ -164,7 +176,7 @@ final class VolumeFiles implements Closeable {
 
   long getHeapBytes() {
     synchronized (nonZeroGroups) {
-      return nonZeroGroups.size() / Byte.SIZE;
+      return nonZeroGroups.size() / Byte.SIZE + fingerprints.getHeapBytes();
     }
   }
 
@@ -292,6 +304,7 @@ final class VolumeFiles implements Closeable {
     long group = sum.getGroup();
     boolean isNonZero = ChunkHashes.isAllocated(sum.getSum().toByteArray(), 0);
     setNonZero(group, group + 1, isNonZero);
+    fingerprints.setSum(group, sum.getSum().toByteArray());
     if (isNonZero) {
       sums.write(group * HASH_BYTES, sum.getSum());
     } else {
@@ -358,6 +371,7 @@ final class VolumeFiles implements Closeable {
       long endGroup = Math.max(startGroup, range.end() / GROUP_CHUNKS);
       clearUnits(sums, startGroup, endGroup, HASH_BYTES);
       setNonZero(startGroup, endGroup, false);
+      fingerprints.clearSums(startGroup, endGroup);
     } else {
       hashes.write(range.start() * HASH_BYTES, run.getHashes());
     }

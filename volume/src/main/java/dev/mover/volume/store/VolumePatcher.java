@@ -5,6 +5,7 @@ import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.volume.BulkTasks;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.slf4j.Logger;
@@ -21,8 +22,10 @@ final class VolumePatcher {
   private final VolumeReplica replica;
   private final VolumeFiles files;
   private final List<SnapshotSource> peers;
+  private final SavedImages savedImages;
 
-  VolumePatcher(VolumeReplica replica, List<SnapshotSource> peers) {
+  VolumePatcher(VolumeReplica replica, List<SnapshotSource> peers, SavedImages savedImages) {
+    this.savedImages = savedImages;
     this.replica = replica;
     this.files = replica.getFiles();
     this.peers = peers;
@@ -71,13 +74,17 @@ final class VolumePatcher {
       return false;
     }
     ChunkContent stored = files.readContent(range, Caching.BUFFERED);
+    List<ChunkRun> runs = new ArrayList<>();
     for (ChunkRange damaged : stored.findMismatches(files.getHasher())) {
       ChunkContent replacement = stored.withData(offered.getData()).getSlice(damaged);
       for (ChunkRange confirmed : replacement.findMatches(files.getHasher())) {
-        for (ChunkRun run : replacement.getSlice(confirmed).toRuns()) {
-          files.writeRun(run, Caching.BUFFERED);
-        }
+        savedImages.addChunks(confirmed.start(), stored.getSlice(confirmed).getData());
+        runs.addAll(replacement.getSlice(confirmed).toRuns());
       }
+    }
+    savedImages.syncImages();
+    for (ChunkRun run : runs) {
+      files.writeRun(run, Caching.BUFFERED);
     }
     return true;
   }

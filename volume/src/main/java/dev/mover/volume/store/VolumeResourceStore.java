@@ -9,6 +9,8 @@ import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.DivergedReplica;
 import dev.mover.storage.spi.ResourceStore;
+import dev.mover.storage.spi.SavedDataTarget;
+import dev.mover.storage.spi.SavedReplicas;
 import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.volume.VolumeGeometry;
 import dev.mover.volume.file.SparseFile;
@@ -16,6 +18,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -43,8 +46,15 @@ public final class VolumeResourceStore implements ResourceStore {
     if (Files.exists(directory)) {
       DurableFiles.deleteRecursively(directory);
     }
-    return new VolumeCopyStore(
-        new VolumeReplica(createFiles(directory, spec), VolumeState.EMPTY, trackerCapacity), null);
+    return openAtFirstVersion(directory, spec);
+  }
+
+  /** Only a change writes the dirty marker, and a restore deletes it. */
+  @Override
+  public Optional<CopyStore> openUnflushed(Path directory, ResourceSpec spec) throws IOException {
+    return DurableFiles.isDirectory(directory) && DirtyMarker.isPresent(directory)
+        ? Optional.of(openAtFirstVersion(directory, spec))
+        : Optional.empty();
   }
 
   @Override
@@ -87,6 +97,32 @@ public final class VolumeResourceStore implements ResourceStore {
     }
   }
 
+  /** A restore leaves other files in place, and needs no saved replica. */
+  @Override
+  public void saveForeignData(Path directory, ResourceSpec spec) throws IOException {
+    List<String> names =
+        DurableFiles.exists(directory) ? ForeignEntries.listNames(directory) : List.of();
+    if (!names.isEmpty()) {
+      SavedReplicas.saveByLinks(directory, "another program has written " + names.getFirst());
+    }
+  }
+
+  @Override
+  public void saveModifiedData(
+      Path directory, ResourceSpec spec, boolean isCorrupt, SavedDataTarget target)
+      throws IOException {
+    if (!isCorrupt && !DirtyMarker.isPresent(directory)) {
+      return;
+    }
+    Optional<VolumeState> state =
+        VolumeState.readFile(directory, new VolumeGeometry(spec.getVolumeSizeBytes()));
+    if (state.isPresent()) {
+      try (VolumeFiles files = openFiles(directory, spec, SparseFile.Mode.READ_ONLY)) {
+        new SavedImages(directory, target).saveModifiedChunks(files, state.get().version());
+      }
+    }
+  }
+
   @Override
   public void rebaseReplica(Path damagedDirectory, Path baseDirectory, ResourceSpec spec)
       throws IOException {
@@ -122,6 +158,11 @@ public final class VolumeResourceStore implements ResourceStore {
         directory,
         new VolumeGeometry(spec.getVolumeSizeBytes()),
         new ChunkHasher(spec.getVolumeHashKey()));
+  }
+
+  private CopyStore openAtFirstVersion(Path directory, ResourceSpec spec) throws IOException {
+    return new VolumeCopyStore(
+        new VolumeReplica(createFiles(directory, spec), VolumeState.EMPTY, trackerCapacity), null);
   }
 
   private boolean holdsCleanReplica(Path directory, ResourceSpec spec) throws IOException {

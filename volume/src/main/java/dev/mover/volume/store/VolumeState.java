@@ -23,6 +23,7 @@ record VolumeState(long version, Digest digest, long allocatedChunkCount) {
   static final int FORMAT_VERSION = 1;
 
   static final String FILE_NAME = "state";
+  static final String NEXT_FILE_NAME = "state.tmp";
 
   /** "MOVERVOL" in ASCII. */
   private static final long MAGIC = 0x4d4f564552564f4cL;

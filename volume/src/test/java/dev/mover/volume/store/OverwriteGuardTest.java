@@ -105,6 +105,49 @@ class OverwriteGuardTest extends TemporaryDirectoryTest {
     }
   }
 
+  @Property
+  void redoOfAnUnflushedReplicaFindsOnlyAModification(
+      @ForAll MissedWrite missedWrite, @ForAll boolean isModified) throws IOException {
+    List<Change> changes = decideChanges(missedWrite);
+    try (TestVolume follower = TestVolume.create(getFollowerPath(), SIZE_BYTES)) {
+      applyMissingChanges(follower, changes.subList(0, 2));
+    }
+    if (isModified) {
+      modifyFollower();
+    }
+
+    try (TestVolume follower =
+        new TestVolume(
+            new VolumeResourceStore()
+                .openUnflushed(getFollowerPath(), TestVolume.createSpec(SIZE_BYTES))
+                .orElseThrow())) {
+      applyMissingChanges(follower, changes);
+      follower.getStore().flush();
+      follower.getStore().verify(true);
+      if (isModified) {
+        assertThatThrownBy(follower.getStore()::verifyOverwrittenData)
+            .isInstanceOf(CorruptCopyException.class);
+        assertThat(exportModifiedBytes()).containsExactly(2, 9, 2);
+      } else {
+        follower.getStore().verifyOverwrittenData();
+      }
+    }
+  }
+
+  @Example
+  void addedFileIsADifferenceThatCannotBeSaved() throws IOException {
+    try (TestVolume follower = createFollower(decideChanges(MissedWrite.WHOLE_CHUNK))) {
+      Files.copy(getFollowerPath().resolve("data"), getFollowerPath().resolve("repaired.img"));
+
+      follower.getStore().verify(true);
+      assertThatThrownBy(follower.getStore()::verifyOverwrittenData)
+          .hasMessageContaining("repaired.img");
+    }
+    assertThat(listDivergedEntries())
+        .extracting(DivergedEntry::getProblem)
+        .containsExactly("repaired.img is not a file of a volume");
+  }
+
   @Example
   void changeOfAnOlderLeaderIsCheckedAgainstTheStoredHashes() throws IOException {
     List<Change> changes = removePreviousHashes(decideChanges(MissedWrite.WHOLE_CHUNK));

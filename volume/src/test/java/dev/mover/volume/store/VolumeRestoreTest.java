@@ -12,6 +12,7 @@ import dev.mover.protocol.Change;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.volume.BlockWrite;
 import dev.mover.volume.TemporaryDirectoryTest;
@@ -205,10 +206,49 @@ class VolumeRestoreTest extends TemporaryDirectoryTest {
       overwriteBytes(directory.resolve("first/hashes"), ChunkHashes.PAGE_BYTES + 64, damage);
       overwriteBytes(directory.resolve("second/data"), CHUNK_BYTES, damage);
 
-      local.getStore().patchDamage(List.of(new LocalSource(first), new LocalSource(second)));
+      local
+          .getStore()
+          .patchDamage(
+              List.of(new LocalSource(first), new LocalSource(second)), getSavedDataTarget());
 
       assertSameContent(local, expected);
     }
+  }
+
+  @Example
+  void patchSavesEachContentThatItOverwrites() throws IOException {
+    VolumeResourceStore store = new VolumeResourceStore();
+    try (TestVolume local = createFilledVolume(store, "local");
+        TestVolume source = createFilledSource(store)) {
+      for (int value : List.of(98, 99, 99)) {
+        overwriteBytes(directory.resolve("local/data"), 0, createBytes(CHUNK_BYTES, value));
+        local.getStore().patchDamage(List.of(new LocalSource(source)), getSavedDataTarget());
+        assertSameContent(local, source);
+      }
+    }
+
+    assertThat(directory.resolve("saved/data")).hasBinaryContent(createBytes(CHUNK_BYTES, 98));
+    assertThat(directory.resolve("saved/data.2")).hasBinaryContent(createBytes(CHUNK_BYTES, 99));
+    assertThat(directory.resolve("saved/data.3")).doesNotExist();
+  }
+
+  @Example
+  void copyOfModifiedDataOmitsAWriteThatACrashInterrupted() throws IOException {
+    VolumeResourceStore store = new VolumeResourceStore();
+    try (TestVolume local = createFilledVolume(store, "local")) {
+      local.getStore().flush();
+      local.write(createWrite(CHUNK_BYTES, CHUNK_BYTES, 50));
+    }
+    overwriteBytes(directory.resolve("local/data"), 0, createBytes(2 * CHUNK_BYTES, 99));
+
+    store.saveModifiedData(
+        directory.resolve("local"), TestVolume.createSpec(SIZE_BYTES), false, getSavedDataTarget());
+
+    assertThat(directory.resolve("saved/data")).hasBinaryContent(createBytes(CHUNK_BYTES, 99));
+  }
+
+  private SavedDataTarget getSavedDataTarget() {
+    return new SavedDataTarget(directory.resolve("saved"), _ -> {});
   }
 
   @Example
@@ -220,7 +260,7 @@ class VolumeRestoreTest extends TemporaryDirectoryTest {
       overwriteBytes(directory.resolve("local/data"), 0, createBytes(32, 99));
       byte[] expected = Files.readAllBytes(directory.resolve("local/data"));
 
-      local.getStore().patchDamage(List.of(new LocalSource(newer)));
+      local.getStore().patchDamage(List.of(new LocalSource(newer)), getSavedDataTarget());
 
       assertThat(Files.readAllBytes(directory.resolve("local/data"))).isEqualTo(expected);
     }

@@ -2,16 +2,13 @@ package dev.mover.gateway.api.divergence;
 
 import dev.mover.directory.DirectoryClient;
 import dev.mover.gateway.http.HttpError;
-import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.InspectRequest;
-import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.Route;
 import dev.mover.protocol.directory.Resources;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.plan.CurrentCopyCheck;
-import dev.mover.rpc.RpcException;
 import dev.mover.rpc.service.NamespaceLocator;
 import java.io.IOException;
 import java.util.List;
@@ -35,25 +32,14 @@ record CurrentCopyGuard(DirectoryClient directory, NamespaceLocator namespaces) 
     }
   }
 
-  private Optional<String> findDefect(String resourceId, Route route) throws IOException {
-    InspectResponse inspection;
-    try {
-      inspection =
-          DivergedCopy.inspectCopy(
-              namespaces.getClient(route.getNamespace()),
-              Copies.createId(resourceId, route.getEpoch()),
-              InspectRequest.Depth.CONTENT);
-    } catch (RpcException e) {
-      return Optional.of(
-          CurrentCopyCheck.describeDefect(route.getNamespace(), "unavailable: " + e.getMessage()));
-    }
-    CopyRecord record = inspection.getRecord();
-    if (record.hasSuccessor()) {
-      return findDefect(resourceId, record.getSuccessor());
-    }
-    return record.getPurged()
-        ? Optional.empty()
-        : CurrentCopyCheck.findDefect(route.getNamespace(), record, inspection);
+  private Optional<String> findDefect(String resourceId, Route route) {
+    return CurrentCopyCheck.findDefect(
+        route,
+        next ->
+            DivergedCopy.inspectCopy(
+                namespaces.getClient(next.getNamespace()),
+                Copies.createId(resourceId, next.getEpoch()),
+                InspectRequest.Depth.CONTENT));
   }
 
   private static HttpError createRefusal(String reason) {

@@ -170,7 +170,8 @@ public final class DivergenceRoutes {
 
   private ReplicaRecovery createRecovery(DivergedCopy copy, ApiRequest request) throws IOException {
     return copy.move().getSpec().getKind() == ResourceKind.VOLUME
-        ? new VolumeRecovery(copy, router, new ResourceCreator(directory, namespaces), request)
+        ? new VolumeRecovery(
+            copy, directory, router, new ResourceCreator(directory, namespaces), request)
         : RepositoryRecovery.loadBaseline(copy, router);
   }
 }

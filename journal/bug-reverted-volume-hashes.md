@@ -1,0 +1,14 @@
+# A lost write of hashes and their sum gave every replica a wrong digest
+
+**Found by** a review by a model, as the part of damage-unrepairable-with-intact-data that concerns volumes.
+
+**Symptom.** A page of hashes and its sum both reverted on the leader. The next write logged a wrong digest, so every replica failed verification and none could repair another.
+
+**Cause.** The sums were checked against the digest only once for each open, and the page still matched its sum.
+
+**Fix.** An open replica keeps 16 bits of each sum in memory, and compares them whenever it uses a page. A write or a read of such a group finds damage, and a restore repairs it.
+One checksum for each page of sums was tried first. It refused writes to the intact groups of that page.
+
+**Test.** `LostWriteTest`.
+
+**Cost.** About 5 MiB of heap for each written TiB of an open replica, by calculation. One such reversion in 65,536 is missed.

@@ -71,14 +71,17 @@ final class MovePlanner {
       return planRecovery();
     }
     if (Copies.isSealedFor(view.source(), epoch)) {
-      return planActivation();
+      // A directory that has lost a move reuses its epoch. This destination is then never
+      // activated.
+      return view.source().getSuccessor().equals(move.getDestination())
+          ? planActivation()
+          : planCleanup();
     }
     if (view.source().getPurged() && !move.getCancelRequested() && !view.purgeReported()) {
       return planRecordPurge();
     }
     if (Copies.isAbortedFor(view.source(), epoch)) {
-      // If the destination is unreachable, the sweep discards its copy later.
-      return isDiscarded() || view.discardAttempted() ? planAbortMove() : destination.planDiscard();
+      return planCleanup();
     }
     if (!getAbortReason().isEmpty()) {
       return source.planCommand(
@@ -93,6 +96,11 @@ final class MovePlanner {
       return source.planRead();
     }
     return view.source().getState() == CopyState.PAUSED ? planInsidePause() : planTransfer();
+  }
+
+  /** If the destination is unreachable, the sweep discards its copy later. */
+  private Plan planCleanup() {
+    return isDiscarded() || view.discardAttempted() ? planAbortMove() : destination.planDiscard();
   }
 
   /** With the source gone, the destination's log decides between Recover and Discard. */
@@ -214,12 +222,6 @@ final class MovePlanner {
   }
 
   private Plan planActivation() {
-    Route successor = view.source().getSuccessor();
-    if (!successor.equals(move.getDestination())) {
-      return new Plan.Wait(
-          "the directory is stale: epoch %d is already sealed for %s"
-              .formatted(epoch, successor.getNamespace()));
-    }
     if (!move.getDestinationLost() && !Copies.wasActivated(view.destination())) {
       return Plan.runStep(
           new Step.Execute(destination.namespace(), Copies.createActivation(view.source())));

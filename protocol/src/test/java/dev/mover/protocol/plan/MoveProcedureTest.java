@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.CopyLocation;
+import dev.mover.protocol.Digest;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.TransferRoundResponse;
@@ -61,6 +62,24 @@ final class MoveProcedureTest {
     cluster.unreachableNamespaces.add("ns-2");
     assertThat(cluster.runMove(cluster.createProcedure(cluster.readMove(move)), 2))
         .containsExactly("PIN", "STAGE", "RESUME");
+  }
+
+  @Test
+  void abortsAMoveWhoseEpochTheSourceHasSealedForAnotherNamespace() {
+    cluster.updateFirstCopy(command -> command.getPinBuilder().setMoveEpoch(2));
+    ByteString digest = Digest.EMPTY.toBytes();
+    cluster.updateFirstCopy(
+        command ->
+            command
+                .getSealBuilder()
+                .setDigest(digest)
+                .setSourceDigest(digest)
+                .getDestinationBuilder()
+                .setNamespace("ns-3")
+                .setEpoch(2));
+
+    assertThat(cluster.runMove(procedure)).endsWith("DISCARD", "ABORT_MOVE");
+    assertThat(cluster.readMove(move).getFailureReason()).contains("already moved to ns-3");
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
@@ -77,7 +78,12 @@ final class FenceHooks {
   }
 
   static void copyAccess(Path template, Path directory) throws IOException {
-    for (String attribute : List.of("unix:uid", "unix:gid", "unix:mode")) {
+    // An owner cannot assign a group that it is not in, and a group that cannot push needs none.
+    boolean needsGroup =
+        Files.getPosixFilePermissions(template).contains(PosixFilePermission.GROUP_WRITE)
+            || !Files.getOwner(template).equals(Files.getOwner(directory));
+    for (String attribute :
+        needsGroup ? List.of("unix:uid", "unix:gid", "unix:mode") : List.of("unix:mode")) {
       Object value = Files.getAttribute(template, attribute);
       if (!value.equals(Files.getAttribute(directory, attribute))) {
         Files.setAttribute(directory, attribute, value);

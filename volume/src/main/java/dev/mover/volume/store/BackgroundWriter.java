@@ -44,14 +44,7 @@ final class BackgroundWriter {
     void writeData(Caching caching) throws IOException;
   }
 
-  record Write(ChunkRun run, RunWriter writer) {
-    /** Such a trim reads more than one group of old data. */
-    boolean isLongTrim() {
-      return run.getData().isEmpty()
-          && run.getChunkCount() > VolumeGeometry.GROUP_CHUNKS
-          && !run.hasPreviousHashes();
-    }
-  }
+  record Write(ChunkRun run, RunWriter writer) {}
 
   private record Task(
       List<Write> writes,
@@ -80,6 +73,13 @@ final class BackgroundWriter {
   BackgroundWriter(SparseFile file) {
     this.file = file;
     account = MemoryBudget.PROCESS.getAccount(MemoryPool.VOLUME_WRITEBACK, file.toString());
+  }
+
+  /** Such a trim reads more than one group of old data. */
+  static boolean isLongTrim(ChunkRun run) {
+    return run.getData().isEmpty()
+        && run.getChunkCount() > VolumeGeometry.GROUP_CHUNKS
+        && !run.hasPreviousHashes();
   }
 
   /** The result is that of running {@code writes} in order, after those of earlier calls. */
@@ -133,7 +133,7 @@ final class BackgroundWriter {
       return;
     }
     int dataBytes = writes.stream().mapToInt(write -> write.run.getData().size()).sum();
-    boolean hasLongTrim = writes.stream().anyMatch(Write::isLongTrim);
+    boolean hasLongTrim = writes.stream().anyMatch(write -> isLongTrim(write.run));
     long memoryBytes = Math.max(dataBytes, MIN_TASK_BYTES) + (hasLongTrim ? LONG_TRIM_BYTES : 0L);
     // Started tasks wait for no memory, so they always release theirs.
     MemoryReservation memory =

@@ -14,6 +14,8 @@ final class ReadWatch implements AutoCloseable {
   /** Bit 0 is the first group of {@link #range}. */
   private BitSet modifiedGroups = new BitSet();
 
+  private boolean hasLongTrim;
+
   /** Stays in {@code openWatches}, which is concurrent, until it is closed. */
   ReadWatch(ChunkRange range, Set<ReadWatch> openWatches) {
     this.range = range;
@@ -21,12 +23,13 @@ final class ReadWatch implements AutoCloseable {
     openWatches.add(this);
   }
 
-  void recordWrite(ChunkRange written) {
+  void recordWrite(ChunkRange written, boolean isLongTrim) {
     ChunkRange overlap =
         new ChunkRange(
             Math.max(range.start(), written.start()), Math.min(range.end(), written.end()));
     if (overlap.getCount() > 0) {
       synchronized (this) {
+        hasLongTrim |= isLongTrim;
         modifiedGroups.set(
             overlap.getFirstGroup() - range.getFirstGroup(),
             overlap.getLastGroup() - range.getFirstGroup() + 1);
@@ -38,10 +41,16 @@ final class ReadWatch implements AutoCloseable {
     return modifiedGroups.cardinality();
   }
 
+  /** Returns whether a read of the modified groups may have to wait for a long trim. */
+  synchronized boolean hasLongTrim() {
+    return hasLongTrim;
+  }
+
   /** Returns the groups modified since the previous call, relative to the range's first group. */
   synchronized BitSet takeModifiedGroups() {
     BitSet groups = modifiedGroups;
     modifiedGroups = new BitSet();
+    hasLongTrim = false;
     return groups;
   }
 

@@ -115,8 +115,16 @@ final class VolumeReplica {
               source.readDataDuringWrites(parts.get(index), caching.apply(parts.get(index)));
         }
         if (watch.countModifiedGroups() <= MAX_LOCKED_GROUP_COUNT
-            || passCount == MAX_UNLOCKED_PASS_COUNT) {
-          return readLocked(() -> completeRead(source, parts, data, watch.takeModifiedGroups()));
+            || passCount >= MAX_UNLOCKED_PASS_COUNT) {
+          lock.readLock().lock();
+          try {
+            // Waiting for a long trim with the lock would stop the log's apply thread.
+            if (!watch.hasLongTrim()) {
+              return completeRead(source, parts, data, watch.takeModifiedGroups());
+            }
+          } finally {
+            lock.readLock().unlock();
+          }
         }
         unread = watch.takeModifiedGroups();
       }
@@ -143,7 +151,7 @@ final class VolumeReplica {
     // A read whose watch opens too late for this loop waits for the writes started above.
     for (ChunkRun run : change.getRunsList()) {
       ChunkRange range = ChunkRange.ofRun(run);
-      readWatches.forEach(watch -> watch.recordWrite(range));
+      readWatches.forEach(watch -> watch.recordWrite(range, BackgroundWriter.isLongTrim(run)));
       tracker.recordRun(version, run);
     }
     for (GroupSum sum : change.getSumsList()) {

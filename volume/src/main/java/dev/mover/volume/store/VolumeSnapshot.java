@@ -91,8 +91,9 @@ final class VolumeSnapshot implements CopySnapshot {
       delta.setWritten(ChunkRange.encodeAll(dirty.getWrittenRanges()));
       delta.setZeroed(ChunkRange.encodeAll(dirty.getZeroedRanges()));
     }
+    // A restore would request a cached delta that ends at sinceVersion again and again.
     SnapshotDelta answer =
-        delta.getCoverage() == SnapshotDelta.Coverage.CAPTURED
+        delta.getCoverage() == SnapshotDelta.Coverage.CAPTURED || delta.getVersion() == sinceVersion
             ? delta.build()
             : deltas.asMap().computeIfAbsent(sinceVersion, _ -> delta.build());
     answer.writeDelimitedTo(response);

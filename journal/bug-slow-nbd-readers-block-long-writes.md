@@ -10,7 +10,6 @@ fix of [steady-reader-disconnected](bug-steady-reader-disconnected.md) had cause
 **Fix.** While such replies hold the memory that other requests wait for, the 5 s count from the start of a reply again.
 Otherwise only a lack of progress disconnects a client.
 
-**Test.** `NbdMemoryTest.slowReadersOfLongRepliesAreDisconnectedWhenOthersWait` fails without the fix.
+**Test.** `NbdMemoryTest.slowReadersOfLongRepliesYieldTheirMemoryWhenOthersWait`.
 
-**Cost.** Under memory pressure a slow reader of long replies is disconnected, as in 0.2.0. Avoiding both would need a spool on
-disk.
+**Cost.** At first, such a reader was [disconnected](bug-slow-nbd-readers-disconnected.md), as in 0.2.0.

@@ -3,12 +3,14 @@
 **Found by** an independent test by a model.
 
 **Symptom.** With 6 MiB free on every member, one trim left a read of another range unanswered. The fix of
-[full-namespace-refuses-reader](bug-full-namespace-refuses-reader.md) probably caused this.
+[full-namespace-refuses-reader](bug-full-namespace-refuses-reader.md) had caused this.
 
-**Cause.** By reading: the leader accepts the trim, but its replica cannot apply it.
+**Cause.** A read needs the replica at the log's version, and a replica applied no change while its disk was almost full. The leader
+accepted a trim all the same. An attach or a new session had the same effect, although its change has no content.
 
-**Fix.** None yet. Refusing trims while the disk of the leader is not writable is untried.
+**Fix.** The leader refuses a trim while its own replica may not write. A change without content modifies only memory, and is applied at any level of space.
 
-**Test.** Its script in `fault-tests/src/test/known-issues` is expected to fail.
+**Test.** `DiskSpaceLimitTest.volumeStaysReadableAfterATrimAndAConnectionThatNoMemberCanStore`. The original case passes.
 
-**Cost.** None.
+**Cost.** Below a quarter of the critical level (64 MiB by default) on the leader, a trim fails with `ENOSPC`. If another program fills
+the disk between a write's commit and its application, that volume's reads still wait for space.

@@ -942,12 +942,13 @@ components:
         copies: {type: array, items: {$ref: '#/components/schemas/Copy'}}
     Copy:
       type: object
-      required: [namespace, epoch, state, version, replicas]
+      required: [namespace, epoch, state, version, contentVersion, replicas]
       properties:
         namespace: {type: string}
         epoch: {type: integer, format: int64}
         state: {type: string}
         version: {type: integer, format: int64}
+        contentVersion: {type: integer, format: int64}
         replicas: {type: array, items: {$ref: '#/components/schemas/Replica'}}
     Replica:
       type: object

@@ -307,7 +307,8 @@ public final class StorageNode implements Closeable {
     ReplicaMaintenance maintenance =
         new ReplicaMaintenance(
             replicas, settings.get(Settings.STORAGE_MAX_OPEN_REPLICAS), MemoryBudget.PROCESS);
-    ReceiptEvictor receiptEvictor = new ReceiptEvictor(MemoryBudget.PROCESS, System.nanoTime());
+    ReceiptEvictor receiptEvictor =
+        new ReceiptEvictor(MemoryBudget.PROCESS, settings, System.nanoTime());
     Scrubber scrubber = new Scrubber(group, replicas);
     startTask("cutover-watchdog", WATCHDOG_INTERVAL, watchdog::checkCutovers);
     tasks.add(PeriodicTask.start("disk-space", WATCHDOG_INTERVAL, diskSpace::refresh));

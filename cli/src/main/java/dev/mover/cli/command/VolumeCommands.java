@@ -14,10 +14,8 @@ import dev.mover.volume.nbd.RawImages;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -162,6 +160,7 @@ final class VolumeCommands extends ResourceCommands {
       throws IOException {
     RawImages.validateExportTarget(image);
     JsonNode volume = getVolume(name);
+    RawImages.ExportCheck check = fence || allowConcurrentWrites ? () -> {} : startWriteCheck(name);
     long dataBytes;
     try (ProgressBar progress = getOutput().startProgress()) {
       dataBytes =
@@ -173,38 +172,23 @@ final class VolumeCommands extends ResourceCommands {
               connect().getTrust(),
               image,
               bytes ->
-                  progress.update(bytes, volume.path("sizeBytes").asLong(), Sizes.format(bytes)));
-    }
-    if (!fence && !allowConcurrentWrites) {
-      try {
-        checkUnmodified(name, volume);
-      } catch (IOException e) {
-        Files.delete(image);
-        throw e;
-      }
+                  progress.update(bytes, volume.path("sizeBytes").asLong(), Sizes.format(bytes)),
+              check);
     }
     printTransfer(volume, dataBytes, "Exported volume " + name + " to " + image);
   }
 
-  private void checkUnmodified(String name, JsonNode volumeBefore) throws IOException {
-    if (getVersion(getVolume(name)) != getVersion(volumeBefore)) {
-      throw new IOException(
-          "volume "
-              + name
-              + " was written during the export, so the inconsistent image was deleted; stop its writer, or pass --fence or --allow-concurrent-writes");
-    }
-  }
-
-  private static long getVersion(JsonNode volume) throws IOException {
-    for (JsonNode copy : volume.path("copies")) {
-      if (Set.of("ACTIVE", "PAUSED").contains(copy.path("state").asText())) {
-        return copy.path("version").asLong();
+  /** Returns a check that fails if the volume is written after this call. */
+  private RawImages.ExportCheck startWriteCheck(String name) throws IOException {
+    VolumeVersion before = VolumeVersion.awaitVersion(() -> getVolume(name));
+    return () -> {
+      if (!VolumeVersion.awaitVersion(() -> getVolume(name)).hasSameContent(before)) {
+        throw new IOException(
+            "volume "
+                + name
+                + " was written during the export, so the inconsistent image was deleted; stop its writer, or pass --fence or --allow-concurrent-writes");
       }
-    }
-    throw new IOException(
-        "volume "
-            + volume.path("name").asText()
-            + " reported no current version; repeat the export");
+    };
   }
 
   private void printTransfer(JsonNode volume, long dataBytes, String summary) throws IOException {

@@ -32,4 +32,39 @@ final class ConcurrentExportTest extends RecoveryTestBase {
     commands.tryMover(arguments).assertSuccess();
     assertThat(image).isNotEmptyFile();
   }
+
+  @Test
+  void exportIgnoresAnAttachAndConnections(@TempDir Path outputDirectory) throws IOException {
+    TestVolume volume = (TestVolume) createResource(TestResource.Kind.VOLUME, source, 4096);
+    Path image = outputDirectory.resolve("image.raw");
+    TestCluster commands = TestCluster.attach(cluster.getCluster().getDirectory());
+    source.setFailpoint("storage.read", NodeFailpoints.Action.BLOCK);
+    CompletableFuture<Processes.Result> export =
+        CompletableFuture.supplyAsync(
+            () -> commands.tryMover("volume", "export", volume.getName(), image.toString()));
+    awaitFailpoint(source.awaitLeader(), "storage.read");
+
+    volume.attachAgain(gateway);
+    try (var _ = volume.openConnection()) {
+      volume.openConnection().close();
+    }
+    source.clearFailpoint("storage.read");
+
+    export.join().assertSuccess();
+    assertThat(image).isNotEmptyFile();
+  }
+
+  @Test
+  void exportOfAClosedVolumeNamesTheCause(@TempDir Path outputDirectory) throws IOException {
+    TestResource volume = createResource(TestResource.Kind.VOLUME, source, 4096);
+    Path image = outputDirectory.resolve("image.raw");
+    TestCluster commands = TestCluster.attach(cluster.getCluster().getDirectory());
+    commands.tryMover("volume", "close", volume.getName()).assertSuccess();
+
+    Processes.Result export =
+        commands.tryMover("volume", "export", volume.getName(), image.toString());
+
+    assertThat(export.assertFailure()).contains("closed", "volume reopen");
+    assertThat(outputDirectory).isEmptyDirectory();
+  }
 }

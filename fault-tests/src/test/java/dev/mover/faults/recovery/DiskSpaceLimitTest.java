@@ -1,6 +1,7 @@
 package dev.mover.faults.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.Closer;
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Writes that exceed the free space, and disks without a free block. The reserve is 16 MiB. */
 final class DiskSpaceLimitTest extends RecoveryTestBase {
+  private static final int ENOSPC = 28;
+
   private final Map<String, SmallFileSystem> fileSystems = new HashMap<>();
   private final Set<Path> earlierPayloads = new HashSet<>();
   private Closer mounts = Closer.create();
@@ -267,6 +270,28 @@ final class DiskSpaceLimitTest extends RecoveryTestBase {
 
       first.trim(0, MEBIBYTE);
       assertThat(first.read(0, 4096)).containsOnly(0);
+    }
+  }
+
+  @Test
+  void volumeStaysReadableAfterATrimAndAConnectionThatNoMemberCanStore() throws IOException {
+    TestVolume volume = (TestVolume) createResource(Kind.VOLUME, destination, MEBIBYTE);
+    mountFileSystems(destination, destination.getMemberIds());
+    try (NbdClient client = volume.openConnection()) {
+      client.write(0, new byte[] {1});
+      destination.forEachMember(id -> getFileSystem(id).reduceSpace(MEBIBYTE));
+      destination.forEachMember(id -> awaitLogMessage(id, "bytes of disk space are free"));
+
+      assertThatThrownBy(() -> client.trim(0, MEBIBYTE))
+          .isInstanceOfSatisfying(
+              NbdClient.ErrorReplyException.class,
+              reply -> assertThat(reply.getErrorCode()).isEqualTo(ENOSPC));
+
+      assertThat(client.read(0, 1)).containsOnly(1);
+    }
+    volume.attachAgain(gateway);
+    try (NbdClient client = volume.openConnection()) {
+      assertThat(client.read(0, 1)).containsOnly(1);
     }
   }
 

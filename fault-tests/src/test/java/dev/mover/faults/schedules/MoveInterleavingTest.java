@@ -62,19 +62,25 @@ class MoveInterleavingTest extends ScheduleTestBase {
   @EnumSource
   void aWriteThatOvertakesActivateIsAppliedOnlyAfterIt(Kind kind) throws IOException {
     TestResource resource = createResource(kind);
-    ScriptedMove move = new ScriptedMove(cluster, resource);
-    move.advanceTo(cluster.blockNamespace(DESTINATION, "storage.beforePropose.ACTIVATE", resource));
-    CopyRecord staged = cluster.readCopy(resource, DESTINATION, 2);
-    Breakpoint commit = cluster.blockNamespace(DESTINATION, "storage.afterCommit.WRITE", resource);
+    // An NBD handshake begins with a read, which cannot overtake Activate.
+    try (ResourceConnection writer = resource.connectWriter(0)) {
+      ScriptedMove move = new ScriptedMove(cluster, resource);
+      move.advanceTo(
+          cluster.blockNamespace(DESTINATION, "storage.beforePropose.ACTIVATE", resource));
+      CopyRecord staged = cluster.readCopy(resource, DESTINATION, 2);
+      Breakpoint commit =
+          cluster.blockNamespace(DESTINATION, "storage.afterCommit.WRITE", resource);
 
-    CompletableFuture<Void> write = Tasks.startTask(resource::writeNewKey);
-    commit.awaitReached();
+      CompletableFuture<Void> write =
+          Tasks.startTask(() -> resource.writeKey(writer, resource.allocateKey()));
+      commit.awaitReached();
 
-    assertThat(staged.getState()).isEqualTo(CopyState.STAGING);
-    assertThat(cluster.readCopy(resource, DESTINATION, 2)).isEqualTo(staged);
-    commit.releaseThreads();
-    move.finishMove();
-    write.join();
+      assertThat(staged.getState()).isEqualTo(CopyState.STAGING);
+      assertThat(cluster.readCopy(resource, DESTINATION, 2)).isEqualTo(staged);
+      commit.releaseThreads();
+      move.finishMove();
+      write.join();
+    }
     cluster.assertConverges(resource, DESTINATION);
   }
 

@@ -69,7 +69,7 @@ public final class HttpError extends IOException {
             case NOT_FOUND -> notFound(message);
             case FENCED -> refused(message);
             case INVALID -> invalidArgument(message);
-            case UNAVAILABLE, UNKNOWN_OUTCOME -> unavailable(message);
+            case UNAVAILABLE, NO_SPACE, UNKNOWN_OUTCOME -> unavailable(message);
           };
       case RpcException error ->
           error.getStatus() == RpcException.Status.INVALID

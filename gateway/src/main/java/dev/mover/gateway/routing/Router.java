@@ -106,6 +106,49 @@ public final class Router implements ResourceAccess {
   }
 
   @Override
+  public Duration getHoldTimeout() {
+    return holdTimeout;
+  }
+
+  @Override
+  public ByteString write(String resourceId, WriterFence fence, RequestBody body, Deadline deadline)
+      throws IOException {
+    return withDeadline(deadline).write(resourceId, fence, body);
+  }
+
+  @Override
+  public WriterFence openSession(String resourceId, WriterFence expected, Deadline deadline)
+      throws IOException {
+    WriteRequest.Builder request =
+        WriteRequest.newBuilder()
+            .setOperation(WriteRequest.Operation.OPEN_SESSION)
+            .setExpectedName(ANY_NAME)
+            .setFence(expected)
+            .setChecksSession(true);
+    AccessResponse response = withDeadline(deadline).commitWrite(resourceId, request, output -> {});
+    return Attributes.parseFrom(response.getOutcome()).getFence();
+  }
+
+  @Override
+  public InputStream read(String resourceId, long attachment, RequestBody body, Deadline deadline)
+      throws IOException {
+    return withDeadline(deadline).read(resourceId, attachment, body);
+  }
+
+  @Override
+  public WriterFence readFence(
+      String resourceId, long attachment, RequestBody smallRead, Deadline deadline)
+      throws IOException {
+    ReadRequest.Builder request =
+        ReadRequest.newBuilder()
+            .setExpectedName(ANY_NAME)
+            .setAttachment(attachment)
+            .setOmitsContent(true);
+    return withDeadline(deadline)
+        .readAttributes(RequestClass.UNLIMITED, resourceId, request, smallRead)
+        .getFence();
+  }
+
   public ByteString write(String resourceId, WriterFence fence, RequestBody body)
       throws IOException {
     return commitWrite(
@@ -135,7 +178,7 @@ public final class Router implements ResourceAccess {
     return write.commit(write.createStreamSender(body)).getOutcome();
   }
 
-  @Override
+  /** Commits a write other than CONTENT and returns the attributes that it produced. */
   public Attributes updateAttributes(
       String resourceId, WriteRequest.Operation operation, WriterFence fence) throws IOException {
     WriteRequest.Builder request =
@@ -159,12 +202,23 @@ public final class Router implements ResourceAccess {
   /** Returns the current attributes, which storage sends with the response to any small read. */
   public Attributes readAttributes(ResourceRoute resource, RequestBody smallRead)
       throws IOException {
+    ReadRequest.Builder request = ReadRequest.newBuilder().setExpectedName(resource.getName());
+    return readAttributes(RequestClass.READ, resource.getId(), request, smallRead);
+  }
+
+  private Attributes readAttributes(
+      RequestClass requestClass,
+      String resourceId,
+      ReadRequest.Builder request,
+      RequestBody smallRead)
+      throws IOException {
     ByteString.Output body = ByteString.newOutput();
     smallRead.writeTo(body);
     HoldTimer timer = createTimer(Duration.ZERO);
     try (Answer answer =
-        createRead(RequestClass.READ, resource.getId(), timer)
-            .sendUntilAnswered(createMultiplexedReadSender(resource, body.toByteString(), timer))) {
+        createRead(requestClass, resourceId, timer)
+            .sendUntilAnswered(createMultiplexedReadSender(request, body.toByteString(), timer))) {
+      recordVersion(resourceId, answer.response());
       return answer.response().getRecord().getAttributes();
     }
   }
@@ -202,13 +256,16 @@ public final class Router implements ResourceAccess {
     return WriteRequest.newBuilder().setExpectedName(resource.getName());
   }
 
-  @Override
   public InputStream read(String resourceId, long attachment, RequestBody body) throws IOException {
     return openStream(
         RequestClass.UNLIMITED,
         resourceId,
         createReadSender(
-            ReadRequest.newBuilder().setExpectedName(ANY_NAME).setAttachment(attachment), body));
+            ReadRequest.newBuilder()
+                .setExpectedName(ANY_NAME)
+                .setAttachment(attachment)
+                .setGatewayInstanceId(requestIdPrefix),
+            body));
   }
 
   /** Like {@link #read}, with a bound on the concurrent calls. */
@@ -242,7 +299,9 @@ public final class Router implements ResourceAccess {
   public CompletableFuture<Optional<ByteString>> readAsync(
       RequestClass requestClass, ResourceRoute resource, ByteString body) {
     HoldTimer timer = createTimer(Duration.ZERO);
-    AttemptSender sender = createMultiplexedReadSender(resource, body, timer);
+    AttemptSender sender =
+        createMultiplexedReadSender(
+            ReadRequest.newBuilder().setExpectedName(resource.getName()), body, timer);
     RoutedRequest routed = createRead(requestClass, resource.getId(), timer);
     return routed
         .sendAsync(resource.getRoute(), sender)
@@ -284,14 +343,11 @@ public final class Router implements ResourceAccess {
   }
 
   private static AttemptSender createMultiplexedReadSender(
-      ResourceRoute resource, ByteString body, HoldTimer timer) {
+      ReadRequest.Builder request, ByteString body, HoldTimer timer) {
     return attempt ->
         attempt.sendMultiplexed(
             StorageMethods.READ,
-            ReadRequest.newBuilder()
-                .setCopy(attempt.copy())
-                .setExpectedName(resource.getName())
-                .build(),
+            request.setCopy(attempt.copy()).build(),
             body,
             timer.getAttemptTimeout());
   }

@@ -117,7 +117,7 @@ public final class Admission {
           checkWriter(
               attributes,
               !request.getIsImport() || request.getIsForced() || !hasClient(attributes));
-      case OPEN_SESSION -> checkWriter(attributes, canOpenSession(fence, request.getFence()));
+      case OPEN_SESSION -> checkWriter(attributes, canOpenSession(fence, request));
       case CONTENT ->
           checkWriter(
               attributes,
@@ -134,9 +134,11 @@ public final class Admission {
             .equals(attributes.getLastImport().getWriteId());
   }
 
-  private static boolean canOpenSession(WriterFence current, WriterFence requested) {
+  private static boolean canOpenSession(WriterFence current, WriteRequest request) {
+    WriterFence requested = request.getFence();
+    boolean isUnconditional = requested.getSession() == 0 && !request.getChecksSession();
     return current.getAttachment() == requested.getAttachment()
-        && (requested.getSession() == 0 || requested.getSession() == current.getSession());
+        && (isUnconditional || requested.getSession() == current.getSession());
   }
 
   private static Status checkWriter(Attributes attributes, boolean isCurrentWriter) {

@@ -9,6 +9,7 @@ import dev.mover.protocol.CopyState;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.ReadBackupResponse;
 import dev.mover.protocol.ReceiptHistory;
+import dev.mover.protocol.ResourceKind;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -123,6 +124,16 @@ public final class NamespaceStateMachine {
   /** Evicts the receipts that existed at the previous call. Members may do so independently. */
   public void evictOldReceipts() {
     receiptLogs.values().forEach(ReceiptLog::evictOldReceipts);
+  }
+
+  /** Like {@link #evictOldReceipts()}, for the copies of one kind. */
+  public void evictOldReceipts(ResourceKind kind) {
+    receiptLogs.forEach(
+        (id, receipts) -> {
+          if (getRecord(id).getSpec().getKind() == kind) {
+            receipts.evictOldReceipts();
+          }
+        });
   }
 
   /** Returns the heap that all receipts take. */

@@ -8,6 +8,8 @@ public enum FailureReason {
   INVALID,
   /** The hold timed out; the user may retry. */
   UNAVAILABLE,
+  /** The hold timed out while the namespace was out of disk space. */
+  NO_SPACE,
   /** The hold timed out after an attempt that may have been applied, or may be applied later. */
   UNKNOWN_OUTCOME
 }

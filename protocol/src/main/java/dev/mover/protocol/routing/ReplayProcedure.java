@@ -51,6 +51,7 @@ public final class ReplayProcedure {
   private long knownVersion;
   private boolean mayBeApplied;
   private boolean hasMetCutover;
+  private boolean isOutOfSpace;
   private String holdReason = "";
 
   /** The copy that forwarded this request to {@link #route}, if any. */
@@ -90,6 +91,7 @@ public final class ReplayProcedure {
   public Action acceptRefusal(AccessResponse response) {
     CopyRecord record = response.getRecord();
     hasMetCutover |= record.hasSuccessor() || record.getState() == CopyState.PAUSED;
+    isOutOfSpace = response.getIsOutOfSpace();
     return switch (response.getStatus()) {
       case MOVED -> followSuccessor(record);
       case NOT_ACTIVE ->
@@ -132,11 +134,14 @@ public final class ReplayProcedure {
 
   /** Takes the failure of an attempt or of an activation to get an answer. */
   public Action acceptUnavailability(String cause) {
+    isOutOfSpace = false;
     return holdRequest("namespace " + route.getNamespace() + " is unavailable (" + cause + ")");
   }
 
   public Action.Fail createTimeoutFailure() {
-    return createFailure(FailureReason.UNAVAILABLE, "timed out, please retry: " + holdReason);
+    return createFailure(
+        isOutOfSpace ? FailureReason.NO_SPACE : FailureReason.UNAVAILABLE,
+        "timed out, please retry: " + holdReason);
   }
 
   public Action.Fail createFailure(FailureReason reason, String message) {

@@ -108,6 +108,21 @@ final class AdmissionTest {
   }
 
   @Test
+  void checkedSessionZeroIsNoWildcard() {
+    WriteRequest.Builder request =
+        WriteRequest.newBuilder()
+            .setRequestId(ByteString.copyFromUtf8("new"))
+            .setOperation(Operation.OPEN_SESSION)
+            .setChecksSession(true);
+    assertThat(checkWrite(request)).isInstanceOf(Admission.Accepted.class);
+
+    copy.expectAccepted(
+        "write { base_version: 1 changes { attributes { fence { session: 1 } } } }");
+
+    assertThat(checkWrite(request)).isEqualTo(new Admission.Refused(Status.FENCED));
+  }
+
+  @Test
   void closedResourceAcceptsOnlyReopenAndClose() {
     copy.expectAccepted("write { base_version: 1 changes { attributes { closed: true } } }");
     assertThat(checkWrite(Operation.CONTENT, 0, 0)).isEqualTo(new Admission.Refused(Status.CLOSED));

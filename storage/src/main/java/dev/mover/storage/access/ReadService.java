@@ -25,6 +25,7 @@ import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.ReplicaUnavailableException;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
+import dev.mover.storage.spi.ReadOrigin;
 import dev.mover.storage.spi.RetryableException;
 import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
@@ -116,10 +117,16 @@ public final class ReadService {
     CopyRecord record = CopyLookup.awaitActivation(state, replicas, request.getCopy());
     AccessResponse response =
         AccessResponses.create(Admission.checkReadRequest(record, request), record, "");
-    if (response.getStatus() == AccessResponse.Status.OK) {
+    if (response.getStatus() == AccessResponse.Status.OK && !request.getOmitsContent()) {
       try {
         streamCount.incrementAndGet();
-        streamResponse(response, exchange);
+        AccessResponse admission = response;
+        ScopedValue.where(ReadOrigin.GATEWAY_ID, Long.toHexString(request.getGatewayInstanceId()))
+            .call(
+                () -> {
+                  streamResponse(admission, exchange);
+                  return admission;
+                });
       } catch (InvalidRequestException
           | ReplicaUnavailableException
           | CorruptCopyException

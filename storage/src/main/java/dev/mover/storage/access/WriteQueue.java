@@ -4,6 +4,7 @@ import dev.mover.protocol.AccessResponse;
 import dev.mover.runtime.concurrent.WorkerThreads;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.Replica;
+import dev.mover.storage.replica.ReplicaUnavailableException;
 import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -75,9 +76,7 @@ final class WriteQueue {
     replica.getWriteGate().beginBatch();
     List<WriteBatch.Submission> batch = takeBatch();
     try {
-      new WriteBatch(replica, batch).commit(group, state.getRecords().getReceipts(replica.getId()));
-    } catch (IOException | RuntimeException e) {
-      batch.forEach(submission -> submission.response().completeExceptionally(e));
+      commitSubmissions(batch);
     } finally {
       replica.getWriteGate().endBatch();
     }
@@ -91,6 +90,19 @@ final class WriteQueue {
     synchronized (this) {
       isCommitting = !submissions.isEmpty();
       return isCommitting;
+    }
+  }
+
+  private void commitSubmissions(List<WriteBatch.Submission> batch) {
+    try {
+      new WriteBatch(replica, batch).commit(group, state.getRecords().getReceipts(replica.getId()));
+    } catch (IOException | RuntimeException e) {
+      if (e instanceof ReplicaUnavailableException && batch.size() > 1) {
+        // Nothing was proposed. A damaged chunk must fail only the writes that need its data.
+        batch.forEach(submission -> commitSubmissions(List.of(submission)));
+      } else {
+        batch.forEach(submission -> submission.response().completeExceptionally(e));
+      }
     }
   }
 

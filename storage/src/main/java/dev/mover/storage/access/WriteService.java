@@ -158,7 +158,7 @@ public final class WriteService {
     if (request.getOperation() == WriteRequest.Operation.CONTENT
         && record.getSpec().getKind() != ResourceKind.VOLUME
         && !diskSpace.acceptsContent()) {
-      return Optional.of(createRetry(record, NO_SPACE_MESSAGE));
+      return Optional.of(createSpaceRetry(record));
     }
     return Optional.empty();
   }
@@ -220,8 +220,9 @@ public final class WriteService {
     long payloadBytes = files.stream().mapToLong(Payload::getSizeBytes).sum();
     write.getDeadline().reportStreamProgress();
     diskSpace.expectBytes(content.getMaxBodyBytes());
-    if (content.needsSpace() && !diskSpace.acceptsContent()) {
-      return createRetry(replica.getRecord(), NO_SPACE_MESSAGE);
+    // A committed change that this replica cannot apply would block its reads.
+    if (content.needsSpace() ? !diskSpace.acceptsContent() : !diskSpace.isWritable()) {
+      return createSpaceRetry(replica.getRecord());
     }
     if (!files.isEmpty()
         && !payloadReplicator.replicatePayloads(files, write.getDeadline()::reportStreamProgress)) {
@@ -243,8 +244,12 @@ public final class WriteService {
       throws IOException {
     diskSpace.refresh();
     return !diskSpace.acceptsContent() || spaceMonitor.handOverForWrite(sizeBytes)
-        ? createRetry(record, NO_SPACE_MESSAGE)
+        ? createSpaceRetry(record)
         : createSpaceRefusal(record, sizeBytes);
+  }
+
+  private static AccessResponse createSpaceRetry(CopyRecord record) {
+    return createRetry(record, NO_SPACE_MESSAGE).toBuilder().setIsOutOfSpace(true).build();
   }
 
   private static AccessResponse createSpaceRefusal(CopyRecord record, long sizeBytes) {

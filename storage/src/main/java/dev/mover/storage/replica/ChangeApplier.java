@@ -195,7 +195,10 @@ final class ChangeApplier {
   /** Returns the store's new version. */
   @CanIgnoreReturnValue
   private long applyChange(CopyStore store, Change change) throws ReplicaUnavailableException {
-    files.checkDiskSpace();
+    // A change without content modifies only memory, and reads wait for it.
+    if (!change.getBody().isEmpty() || change.getPayloadsCount() > 0) {
+      files.checkDiskSpace();
+    }
     try {
       if (!change.getBody().isEmpty()) {
         Failpoints.reach("storage.applyContent", getRecord().getId().getResourceId());

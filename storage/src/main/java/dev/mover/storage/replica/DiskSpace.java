@@ -150,7 +150,8 @@ public final class DiskSpace {
     }
   }
 
-  boolean isWritable() {
+  /** Returns whether a replica may write to its files. */
+  public boolean isWritable() {
     return usableBytes >= criticalBytes / 4 && usableInodeCount >= reservedInodeCount / 8;
   }
 

@@ -20,6 +20,8 @@ public final class AccessException extends IOException {
 
   /** Returns whether the cluster failed to answer, as opposed to refusing the request. */
   public boolean isTimeout() {
-    return reason == FailureReason.UNAVAILABLE || reason == FailureReason.UNKNOWN_OUTCOME;
+    return reason == FailureReason.UNAVAILABLE
+        || reason == FailureReason.NO_SPACE
+        || reason == FailureReason.UNKNOWN_OUTCOME;
   }
 }

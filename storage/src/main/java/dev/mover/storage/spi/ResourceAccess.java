@@ -1,19 +1,21 @@
 package dev.mover.storage.spi;
 
 import com.google.protobuf.ByteString;
-import dev.mover.protocol.Attributes;
-import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.WriterFence;
+import dev.mover.runtime.time.Deadline;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.time.Duration;
 
 /**
  * How a client protocol in a gateway reaches a resource, wherever it currently is. Each call holds
  * its request through pauses, elections and cutovers and replays it at the current location; a
  * write applies at most once. Thread-safe.
  *
- * <p>Every method throws {@link AccessException} if the request is refused or the hold times out.
+ * <p>The calls of one client request share its {@code deadline}; see {@link
+ * Deadline#computeCallTimeout}. Every method throws {@link AccessException} if the request is
+ * refused or the hold times out.
  */
 public interface ResourceAccess {
   /** A request body that can be sent any number of times. */
@@ -25,12 +27,19 @@ public interface ResourceAccess {
   /** Returns the namespace that requests go to first, or "" if it is unknown. Does not block. */
   String findCachedNamespace(String resourceId);
 
-  /** Sends {@code body} to {@link CopyStore#prepareWrite} and returns the committed outcome. */
-  ByteString write(String resourceId, WriterFence fence, RequestBody body) throws IOException;
+  /** Returns the configured time for which a client's request is held, over all of its calls. */
+  Duration getHoldTimeout();
 
-  /** Commits a write other than CONTENT and returns the attributes that it produced. */
-  Attributes updateAttributes(
-      String resourceId, WriteRequest.Operation operation, WriterFence fence) throws IOException;
+  /** Sends {@code body} to {@link CopyStore#prepareWrite} and returns the committed outcome. */
+  ByteString write(String resourceId, WriterFence fence, RequestBody body, Deadline deadline)
+      throws IOException;
+
+  /**
+   * Opens the next session if {@code expected} is current, and returns its fence. Storage before
+   * version 0.3.0 takes an expected session of 0 for any.
+   */
+  WriterFence openSession(String resourceId, WriterFence expected, Deadline deadline)
+      throws IOException;
 
   /**
    * Sends {@code body} to {@link CopyStore#read}, linearizably, and returns the response. The
@@ -38,5 +47,14 @@ public interface ResourceAccess {
    *
    * @param attachment the attachment that must be current, or 0 for no such check
    */
-  InputStream read(String resourceId, long attachment, RequestBody body) throws IOException;
+  InputStream read(String resourceId, long attachment, RequestBody body, Deadline deadline)
+      throws IOException;
+
+  /**
+   * Returns the current fence, and is refused like {@link #read}. Only storage before version 0.3.0
+   * serves {@code smallRead} for it.
+   */
+  WriterFence readFence(
+      String resourceId, long attachment, RequestBody smallRead, Deadline deadline)
+      throws IOException;
 }

@@ -2,7 +2,9 @@ package dev.mover.volume.nbd;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.ResourceAccess;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.time.Duration;
@@ -13,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One client connection: its handshake, its session, and the checks that disconnect it. */
-final class NbdConnection {
+final class NbdConnection implements NbdHandshake.ExportOpener {
   private static final Logger logger = LoggerFactory.getLogger(NbdConnection.class);
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration AUTHENTICATION_TIMEOUT = Duration.ofSeconds(10);
@@ -33,8 +35,11 @@ final class NbdConnection {
   private final StalledPayloads stalledPayloads;
   private final WriteBarrier barrier;
   private final ReplyQueue replies;
-  private final long startNanos = System.nanoTime();
   private final CountDownLatch finished = new CountDownLatch(1);
+
+  /** Does not run while the client waits for storage. */
+  private volatile Deadline handshakeDeadline = Deadline.after(AUTHENTICATION_TIMEOUT);
+
   private volatile @Nullable NbdExport openedExport;
   private volatile @Nullable String exportName;
   private volatile @Nullable NbdTransmission transmission;
@@ -64,7 +69,7 @@ final class NbdConnection {
     Thread.ofVirtual().name("nbd-monitor").start(this::monitorConnection);
     try {
       Negotiation negotiation =
-          new NbdHandshake(transport, authenticator, this::openExport, refusals).negotiateExport();
+          new NbdHandshake(transport, authenticator, this, refusals).negotiateExport();
       exportName = negotiation.exportName();
       SessionRegistry.Writer currentWriter = writer;
       VolumeReader reader =
@@ -75,7 +80,15 @@ final class NbdConnection {
       PayloadMemory memory =
           new PayloadMemory(budget, access, negotiation.export().resourceId(), transport);
       NbdTransmission started =
-          new NbdTransmission(transport, negotiation, replies, barrier, memory, reader, writer);
+          new NbdTransmission(
+              transport,
+              negotiation,
+              replies,
+              barrier,
+              memory,
+              reader,
+              writer,
+              access.getHoldTimeout());
       transmission = started;
       started.serveRequests();
       transport.shutdownTls();
@@ -91,15 +104,31 @@ final class NbdConnection {
     }
   }
 
-  private void openExport(NbdExport export) throws IOException {
-    openedExport = export;
+  @Override
+  public void checkExport(NbdExport export) throws IOException {
+    Duration remaining = Duration.ofNanos(handshakeDeadline.getRemainingNanos());
+    handshakeDeadline = Deadline.NONE;
+    try {
+      var _ = VolumeReader.readFence(access, export, Deadline.after(access.getHoldTimeout()));
+    } finally {
+      handshakeDeadline = Deadline.after(remaining);
+    }
+  }
+
+  @Override
+  public void openExport(NbdExport export) throws IOException {
     if (export.readOnly()) {
+      checkExport(export);
+      openedExport = export;
       return;
     }
-    try {
-      writer = sessions.joinSession(export, barrier);
+    Duration remaining = Duration.ofNanos(handshakeDeadline.getRemainingNanos());
+    openedExport = export;
+    try (Closeable _ = transport.probeClient()) {
+      writer = sessions.joinSession(export, barrier, transport::checkConnected);
       barrier.setDispatchedPosition(transport.getConsumedPosition());
     } catch (IOException e) {
+      handshakeDeadline = Deadline.after(remaining);
       closeExport();
       throw e;
     }
@@ -125,17 +154,26 @@ final class NbdConnection {
       if (PayloadMemory.isScarce(budget)) {
         replies.dropRepliesIfDelayed(MAX_REPLY_DELAY);
       }
+      NbdTransmission currentTransmission = transmission;
+      if (currentTransmission != null) {
+        currentTransmission.sampleArrivals();
+      }
       long previousBytes = stalledBytes;
       stalledBytes = getStalledBytes();
       stalledPayloads.addBytes(stalledBytes - previousBytes);
+      boolean isBlocking = stalledBytes > 0 && stalledPayloads.areBlockingRequests();
+      if (isBlocking) {
+        replies.releaseCurrentPayload();
+      }
       SessionRegistry.Writer currentWriter = writer;
-      if (openedExport == null
-          && System.nanoTime() - startNanos > AUTHENTICATION_TIMEOUT.toNanos()) {
+      if (openedExport == null && handshakeDeadline.isExpired()) {
         disconnectClient(
             RefusalReason.HANDSHAKE_TIMEOUT,
             "no export was opened within %d s; %d bytes were received"
                 .formatted(AUTHENTICATION_TIMEOUT.toSeconds(), transport.getDeliveredPosition()));
-      } else if (stalledBytes > 0 && stalledPayloads.areBlockingRequests()) {
+      } else if (isBlocking
+          && (barrier.isRequestStalled(StalledPayloads.TIMEOUT)
+              || replies.isSendStalled(StalledPayloads.TIMEOUT))) {
         disconnectClient(
             RefusalReason.STALLED,
             "a payload of %d bytes held memory for %d s while other requests waited"

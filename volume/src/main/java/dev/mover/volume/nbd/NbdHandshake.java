@@ -55,9 +55,12 @@ final class NbdHandshake {
   private static final int PREFERRED_BLOCK_BYTES = 4096;
   private static final int EXPORT_NAME_PADDING_BYTES = 124;
 
-  /** Prepares an export for I/O before the client learns that the handshake has succeeded. */
-  @FunctionalInterface
+  /** Both methods throw if the export is stale or its volume is closed. */
   interface ExportOpener {
+    /** Changes nothing. */
+    void checkExport(NbdExport export) throws IOException;
+
+    /** Prepares an export for I/O before the client learns that the handshake has succeeded. */
     void openExport(NbdExport export) throws IOException;
   }
 
@@ -254,7 +257,9 @@ final class NbdHandshake {
                       refuseExport(
                           RefusalReason.UNAUTHENTICATED,
                           "the export name is invalid, expired or revoked; attach the volume again"));
-      if (option != OPT_INFO) {
+      if (option == OPT_INFO) {
+        opener.checkExport(export);
+      } else {
         opener.openExport(export);
       }
       return new Negotiation(name, export, structuredReplies, name.equals(contextExportName));

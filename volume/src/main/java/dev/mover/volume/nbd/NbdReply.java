@@ -19,10 +19,11 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** An encoded reply in the transmission phase. A structured reply always has a single chunk. */
 record NbdReply(ByteString header, ByteString payload) {
-  private static final int PART_BYTES = 128 << 10;
+  static final int PART_BYTES = 128 << 10;
 
   static NbdReply ofSuccess(NbdRequest request) {
     return new NbdReply(encodeSimpleHeader(request, 0), ByteString.EMPTY);
@@ -60,14 +61,22 @@ record NbdReply(ByteString header, ByteString payload) {
     return encodeChunk(request, REPLY_TYPE_BLOCK_STATUS, fields, ByteString.EMPTY);
   }
 
-  /** Runs {@code progressListener} after each part of the payload. */
-  void writeTo(OutputStream output, Runnable progressListener) throws IOException {
+  /**
+   * Calls {@code shouldContinue} after each part of the payload, and returns the number of the
+   * payload's bytes that were written.
+   */
+  int writeTo(OutputStream output, BooleanSupplier shouldContinue) throws IOException {
     ByteStrings.writeWithoutCopy(header, output);
-    for (int start = 0; start < payload.size(); start += PART_BYTES) {
-      int end = Math.min(start + PART_BYTES, payload.size());
+    int end = 0;
+    while (end < payload.size()) {
+      int start = end;
+      end = Math.min(start + PART_BYTES, payload.size());
       ByteStrings.writeWithoutCopy(payload.substring(start, end), output);
-      progressListener.run();
+      if (!shouldContinue.getAsBoolean()) {
+        break;
+      }
     }
+    return end;
   }
 
   private static ByteString encodeSimpleHeader(NbdRequest request, int error) {

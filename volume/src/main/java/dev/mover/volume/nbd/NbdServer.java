@@ -64,7 +64,7 @@ public final class NbdServer implements Closeable {
       ExportAuthenticator authenticator,
       MemoryBudget budget)
       throws IOException {
-    ServerSocket listener = new ServerSocket();
+    ServerSocket listener = new NbdSocket.Listener();
     try {
       listener.setReuseAddress(true);
       listener.bind(address, BACKLOG);

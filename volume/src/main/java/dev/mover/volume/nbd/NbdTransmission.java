@@ -6,15 +6,23 @@ import static dev.mover.volume.nbd.NbdProtocol.CMD_FLUSH;
 import static dev.mover.volume.nbd.NbdProtocol.CMD_READ;
 import static dev.mover.volume.nbd.NbdProtocol.CMD_WRITE;
 import static dev.mover.volume.nbd.NbdProtocol.EIO;
+import static dev.mover.volume.nbd.NbdProtocol.ENOSPC;
 import static dev.mover.volume.nbd.NbdProtocol.MAX_PAYLOAD_BYTES;
 
+import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
+import dev.mover.protocol.routing.FailureReason;
 import dev.mover.runtime.memory.MemoryReservation;
+import dev.mover.runtime.time.Deadline;
+import dev.mover.storage.spi.AccessException;
+import dev.mover.volume.BlockRead;
 import dev.mover.volume.BlockWrite;
 import dev.mover.volume.ByteStrings;
 import dev.mover.volume.Extent;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -25,7 +33,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The transmission phase of one connection. One thread reads requests, which then run concurrently
- * and are answered in any order. Acknowledged writes are durable, so flush and FUA need no work.
+ * and are answered in any order. Acknowledged writes are durable, so FUA needs no work, and a flush
+ * only checks that the export is current.
  *
  * <p>A request holds its part of the connection's window until its reply is written. It reserves
  * the memory for its payload at once, and holds that only while the payload exists.
@@ -47,6 +56,8 @@ final class NbdTransmission {
   private final Semaphore window = new Semaphore(WINDOW_BYTES);
   private final VolumeReader reader;
   private final ReadMerger readMerger;
+  private final HoldClock holdClock;
+  private final ArrivalTimes arrivals = new ArrivalTimes();
 
   /** Null for a read-only export. */
   private final SessionRegistry.@Nullable Writer writer;
@@ -61,7 +72,9 @@ final class NbdTransmission {
       WriteBarrier barrier,
       PayloadMemory memory,
       VolumeReader reader,
-      SessionRegistry.@Nullable Writer writer) {
+      SessionRegistry.@Nullable Writer writer,
+      Duration holdTimeout) {
+    holdClock = new HoldClock(holdTimeout, System::nanoTime);
     this.transport = transport;
     this.negotiation = negotiation;
     this.replies = replies;
@@ -82,9 +95,13 @@ final class NbdTransmission {
         if (request.command() == CMD_DISC) {
           return;
         }
+        if (transport.hasOutputFailed() && !request.isModification()) {
+          continue;
+        }
+        long arrivalNanos = arrivals.takeArrivalNanos(position, System.nanoTime());
         window.acquireUninterruptibly(getWindowShareBytes(request));
         try {
-          dispatchRequest(request, position);
+          dispatchRequest(request, position, arrivalNanos);
         } catch (IOException e) {
           window.release(getWindowShareBytes(request));
           throw e;
@@ -96,44 +113,55 @@ final class NbdTransmission {
     }
   }
 
+  /** Records when the requests that wait in the socket's buffer arrived. Call it periodically. */
+  void sampleArrivals() {
+    arrivals.addSample(transport.getDeliveredPosition(), System.nanoTime());
+  }
+
   /** Returns the size of the payload that the client is sending. */
   long getReceivingBytes() {
     return receivingBytes;
   }
 
   /** Unless this throws, a reply to {@code request} will be queued. */
-  private void dispatchRequest(NbdRequest request, long position) throws IOException {
+  private void dispatchRequest(NbdRequest request, long position, long arrivalNanos)
+      throws IOException {
     int error = request.findError(negotiation);
     if (error != 0) {
       transport.getInput().skipNBytes(request.command() == CMD_WRITE ? request.length() : 0);
       sendReply(request, NbdReply.ofError(request, error, negotiation.structuredReplies()));
-    } else if (request.command() == CMD_FLUSH) {
-      sendReply(request, NbdReply.ofSuccess(request));
     } else if (request.isModification()) {
+      HoldClock.Hold hold = holdClock.startHold(HoldClock.Kind.WRITE, arrivalNanos);
       MemoryReservation reservation = memory.reserve(getPayloadBytes(request));
       try {
-        startWrite(request, readPayload(request), reservation, position);
+        startWrite(request, readPayload(request, hold), hold, reservation, position);
       } catch (IOException e) {
         reservation.close();
         throw e;
       }
     } else {
-      startRead(request);
+      startRead(request, arrivalNanos);
     }
   }
 
-  private ByteString readPayload(NbdRequest request) throws IOException {
+  private ByteString readPayload(NbdRequest request, HoldClock.Hold hold) throws IOException {
     if (request.command() != CMD_WRITE) {
       return ByteString.EMPTY;
     }
+    long startNanos = System.nanoTime();
     receivingBytes = request.length();
     ByteString payload = ByteStrings.readExactly(transport.getInput(), (int) request.length());
     receivingBytes = 0;
+    hold.excludeUpload(System.nanoTime() - startNanos);
     return payload;
   }
 
   private void startWrite(
-      NbdRequest request, ByteString payload, MemoryReservation reservation, long position)
+      NbdRequest request,
+      ByteString payload,
+      HoldClock.Hold hold,
+      MemoryReservation reservation,
+      long position)
       throws ProtocolException {
     BlockWrite write = new BlockWrite(request.offset(), request.length(), payload);
     Runnable completion;
@@ -147,9 +175,10 @@ final class NbdTransmission {
     var _ =
         writer
             .batcher()
-            .submitWrite(write, replies, transport::isClosed)
+            .submitWrite(write, hold, replies, transport::isClosed)
             .whenComplete(
                 (_, failure) -> {
+                  hold.close();
                   reservation.close();
                   if (failure == null) {
                     sendReply(request, NbdReply.ofSuccess(request));
@@ -161,22 +190,28 @@ final class NbdTransmission {
                 });
   }
 
-  /** Starts a READ or a BLOCK_STATUS. */
-  private void startRead(NbdRequest request) throws IOException {
+  /** Starts a READ, a BLOCK_STATUS or a FLUSH. */
+  private void startRead(NbdRequest request, long arrivalNanos) throws IOException {
+    HoldClock.Hold hold = holdClock.startHold(HoldClock.Kind.READ, arrivalNanos);
     MemoryReservation reservation = memory.reserve(getPayloadBytes(request));
     CompletableFuture<NbdReply> result =
         request.command() == CMD_READ
             ? readMerger
-                .submitRead(request.offset(), request.length())
+                .submitRead(request.offset(), request.length(), hold)
                 .thenApply(data -> NbdReply.ofData(request, data, negotiation.structuredReplies()))
-            : readExtents(request);
+            : startQuery(request, hold);
     var _ =
         result.whenComplete(
             (reply, failure) -> {
+              hold.close();
               if (failure == null) {
                 replies.sendReply(
                     reply,
-                    new ReplyQueue.Repeatable(reservation, () -> repeatRead(request)),
+                    new ReplyQueue.Repeatable(
+                        reservation,
+                        () -> repeatRead(request),
+                        (startIndex, length, consumer) ->
+                            readPart(request.offset() + startIndex, length, consumer)),
                     () -> window.release(getWindowShareBytes(request)));
               } else {
                 reservation.close();
@@ -191,28 +226,48 @@ final class NbdTransmission {
         .start(
             () -> {
               try {
-                startRead(request);
+                startRead(request, System.nanoTime());
               } catch (IOException e) {
                 sendFailure(request, e);
               }
             });
   }
 
-  private CompletableFuture<NbdReply> readExtents(NbdRequest request) {
+  private void readPart(long offset, int length, ReleasedPayload.PartConsumer consumer)
+      throws IOException {
+    try (HoldClock.Hold hold = holdClock.startHold(HoldClock.Kind.READ, System.nanoTime());
+        MemoryReservation _ = memory.reserve(length)) {
+      BlockRead read = new BlockRead(BlockRead.Type.DATA, offset, length);
+      ByteString part = reader.readData(List.of(read), hold.computeDeadline()).getFirst();
+      hold.recordProgress();
+      consumer.acceptPart(part);
+    }
+  }
+
+  private CompletableFuture<NbdReply> startQuery(NbdRequest request, HoldClock.Hold hold) {
     CompletableFuture<NbdReply> result = new CompletableFuture<>();
     Thread.ofVirtual()
-        .name("nbd-extents")
+        .name("nbd-query")
         .start(
             () -> {
               try {
-                result.complete(
-                    NbdReply.ofExtents(
-                        request, reader.readExtents(request.offset(), request.length())));
+                NbdReply reply = runQuery(request, hold.computeDeadline());
+                hold.recordProgress();
+                result.complete(reply);
               } catch (IOException | RuntimeException e) {
                 result.completeExceptionally(e);
               }
             });
     return result;
+  }
+
+  private NbdReply runQuery(NbdRequest request, Deadline deadline) throws IOException {
+    if (request.command() == CMD_FLUSH) {
+      reader.checkCurrent(deadline);
+      return NbdReply.ofSuccess(request);
+    }
+    return NbdReply.ofExtents(
+        request, reader.readExtents(request.offset(), request.length(), deadline));
   }
 
   private void sendFailure(NbdRequest request, Throwable failure) {
@@ -223,7 +278,15 @@ final class NbdTransmission {
           request,
           failure.toString());
     }
-    sendReply(request, NbdReply.ofError(request, EIO, negotiation.structuredReplies()));
+    sendReply(
+        request, NbdReply.ofError(request, toError(failure), negotiation.structuredReplies()));
+  }
+
+  private static int toError(Throwable failure) {
+    return Throwables.getRootCause(failure) instanceof AccessException refusal
+            && refusal.getReason() == FailureReason.NO_SPACE
+        ? ENOSPC
+        : EIO;
   }
 
   private void sendReply(NbdRequest request, NbdReply reply) {

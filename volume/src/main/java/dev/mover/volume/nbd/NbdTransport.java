@@ -1,6 +1,7 @@
 package dev.mover.volume.nbd;
 
 import com.google.common.io.CountingInputStream;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -12,11 +13,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
 import java.net.SocketAddress;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
+import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,14 +31,16 @@ import org.slf4j.LoggerFactory;
 final class NbdTransport implements Closeable {
   private static final Logger logger = LoggerFactory.getLogger(NbdTransport.class);
   private static final int BUFFER_BYTES = 32 << 10;
+  private static final int HANDSHAKE_PROBE_COUNT = 3;
 
   /** The heap that a connection holds besides its payloads. */
   static final int MEMORY_BYTES = 2 * BUFFER_BYTES;
 
-  private record BlockedRead(long position, long startNanos) {}
+  private record BlockedRead(long position, long startNanos, Thread thread) {}
 
   private final Socket socket;
   private final InputStream socketInput;
+  private final BufferedInputStream bufferedInput;
   private final CountingInputStream consumedInput;
   private final @Nullable SSLContext tlsContext;
   private final AtomicLong receivedBytes = new AtomicLong();
@@ -52,9 +57,8 @@ final class NbdTransport implements Closeable {
     this.socket = socket;
     this.tlsContext = tlsContext;
     socketInput = socket.getInputStream();
-    consumedInput =
-        new CountingInputStream(
-            new BufferedInputStream(new TrackedInput(socketInput), BUFFER_BYTES));
+    bufferedInput = new BufferedInputStream(new TrackedInput(socketInput), BUFFER_BYTES);
+    consumedInput = new CountingInputStream(bufferedInput);
     input = new DataInputStream(consumedInput);
     output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), BUFFER_BYTES));
   }
@@ -89,7 +93,8 @@ final class NbdTransport implements Closeable {
                 .getSocketFactory()
                 .createSocket(socket, consumedInput, /* autoClose= */ false);
     tlsSocket.startHandshake();
-    input = new DataInputStream(tlsSocket.getInputStream());
+    // The buffer of 1 byte is for checkConnected.
+    input = new DataInputStream(new BufferedInputStream(tlsSocket.getInputStream(), 1));
     output =
         new DataOutputStream(new BufferedOutputStream(tlsSocket.getOutputStream(), BUFFER_BYTES));
   }
@@ -110,7 +115,18 @@ final class NbdTransport implements Closeable {
   /** Returns the number of bytes that have reached this host, or the maximum after a close. */
   long getDeliveredPosition() {
     try {
-      return socketInput.available() + receivedBytes.get();
+      while (true) {
+        long position = receivedBytes.get();
+        int availableBytes = socketInput.available();
+        // A running read may have taken bytes that it has not counted. A virtual thread that waits
+        // for input is not RUNNABLE.
+        BlockedRead read = blockedRead;
+        if ((read == null || read.thread.getState() != Thread.State.RUNNABLE)
+            && receivedBytes.get() == position) {
+          return position + availableBytes;
+        }
+        Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(100_000));
+      }
     } catch (IOException e) {
       close();
       return Long.MAX_VALUE;
@@ -123,6 +139,47 @@ final class NbdTransport implements Closeable {
     return read != null
         && read.position > position
         && System.nanoTime() - read.startNanos > timeout.toNanos();
+  }
+
+  /** Until the result is closed, the input fails within seconds if the client is unreachable. */
+  Closeable probeClient() throws IOException {
+    int idleSeconds = socket.getOption(ExtendedSocketOptions.TCP_KEEPIDLE);
+    int intervalSeconds = socket.getOption(ExtendedSocketOptions.TCP_KEEPINTERVAL);
+    int probeCount = socket.getOption(ExtendedSocketOptions.TCP_KEEPCOUNT);
+    setKeepAlive(1, 1, HANDSHAKE_PROBE_COUNT);
+    return () -> setKeepAlive(idleSeconds, intervalSeconds, probeCount);
+  }
+
+  private void setKeepAlive(int idleSeconds, int intervalSeconds, int probeCount)
+      throws IOException {
+    socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, idleSeconds);
+    socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, intervalSeconds);
+    socket.setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, probeCount);
+  }
+
+  /**
+   * Throws if the client has disconnected without a further request. It consumes no input, and only
+   * the reader of {@link #getInput} may call it.
+   */
+  void checkConnected() throws IOException {
+    InputStream plaintext = isEncrypted() ? input : bufferedInput;
+    socket.setSoTimeout(1);
+    plaintext.mark(1);
+    try {
+      if (plaintext.read() < 0) {
+        throw new EOFException("the NBD client disconnected");
+      }
+      plaintext.reset();
+    } catch (SocketTimeoutException _) {
+      // The client waits for its reply.
+    } finally {
+      socket.setSoTimeout(0);
+    }
+  }
+
+  /** Returns whether replies no longer reach the client. */
+  boolean hasOutputFailed() {
+    return socket instanceof NbdSocket accepted && accepted.hasOutputFailed();
   }
 
   boolean isClosed() {
@@ -156,7 +213,7 @@ final class NbdTransport implements Closeable {
 
     @Override
     public int read(byte[] bytes, int offset, int length) throws IOException {
-      blockedRead = new BlockedRead(receivedBytes.get(), System.nanoTime());
+      blockedRead = new BlockedRead(receivedBytes.get(), System.nanoTime(), Thread.currentThread());
       try {
         int count = in.read(bytes, offset, length);
         if (count < 0) {

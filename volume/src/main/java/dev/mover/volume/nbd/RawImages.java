@@ -35,6 +35,12 @@ public final class RawImages {
     List<Extent> copyPrefix(long startOffset, long endOffset) throws IOException;
   }
 
+  /** Runs after the last read of an export, and throws to discard the image. */
+  @FunctionalInterface
+  public interface ExportCheck {
+    void checkExport() throws IOException;
+  }
+
   private final LongConsumer progress;
   private long processedBytes;
   private long dataBytes;
@@ -89,9 +95,10 @@ public final class RawImages {
 
   /**
    * Writes a volume to the new sparse file {@code image} and returns the data bytes received. The
-   * file appears only when it is complete and durable.
+   * file appears only when it is complete and durable, and {@code check} has passed.
    */
-  public static long exportImage(URI nbdUri, TlsTrust trust, Path image, LongConsumer progress)
+  public static long exportImage(
+      URI nbdUri, TlsTrust trust, Path image, LongConsumer progress, ExportCheck check)
       throws IOException {
     validateExportTarget(image);
     Path directory = DurableFiles.getParent(image);
@@ -103,6 +110,7 @@ public final class RawImages {
       file.setSizeBytes(volumeBytes);
       long receivedBytes =
           copy.copySegments(volumeBytes, (start, end) -> exportPrefix(file, client, start, end));
+      check.checkExport();
       DurableFiles.sync(List.of(temporaryFile));
       Files.move(temporaryFile, image);
       DurableFiles.sync(List.of(directory));

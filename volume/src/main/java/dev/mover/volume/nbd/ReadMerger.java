@@ -1,6 +1,7 @@
 package dev.mover.volume.nbd;
 
 import com.google.protobuf.ByteString;
+import dev.mover.runtime.time.Deadline;
 import dev.mover.volume.BlockRead;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -19,7 +20,8 @@ final class ReadMerger {
 
   static final int MAX_BATCHES_IN_FLIGHT = 3;
 
-  private record QueuedRead(BlockRead read, CompletableFuture<ByteString> result) {}
+  private record QueuedRead(
+      BlockRead read, HoldClock.Hold hold, CompletableFuture<ByteString> result) {}
 
   private final VolumeReader reader;
   private final Queue<QueuedRead> queue = new ArrayDeque<>();
@@ -29,15 +31,15 @@ final class ReadMerger {
     this.reader = reader;
   }
 
-  CompletableFuture<ByteString> submitRead(long offset, long length) {
+  CompletableFuture<ByteString> submitRead(long offset, long length, HoldClock.Hold hold) {
     if (length == 0) {
       return CompletableFuture.completedFuture(ByteString.EMPTY);
     }
     QueuedRead queued =
         new QueuedRead(
-            new BlockRead(BlockRead.Type.DATA, offset, length), new CompletableFuture<>());
+            new BlockRead(BlockRead.Type.DATA, offset, length), hold, new CompletableFuture<>());
     if (length >= MAX_BATCH_BYTES) {
-      startAlone(queued);
+      startAlone(queued, hold.computeDeadline());
     } else {
       enqueueRead(queued);
     }
@@ -52,8 +54,17 @@ final class ReadMerger {
     }
   }
 
-  private void startAlone(QueuedRead read) {
-    Thread.ofVirtual().name("nbd-read").start(() -> sendBatch(List.of(read)));
+  private void startAlone(QueuedRead queued, Deadline deadline) {
+    Thread.ofVirtual()
+        .name("nbd-read")
+        .start(
+            () -> {
+              try {
+                completeReads(List.of(queued), deadline);
+              } catch (IOException | RuntimeException e) {
+                queued.result.completeExceptionally(e);
+              }
+            });
   }
 
   private void sendBatches() {
@@ -63,18 +74,36 @@ final class ReadMerger {
   }
 
   private void sendBatch(List<QueuedRead> batch) {
+    List<Deadline> deadlines = batch.stream().map(read -> read.hold.computeDeadline()).toList();
     try {
-      List<ByteString> results = reader.readData(batch.stream().map(QueuedRead::read).toList());
-      for (int index = 0; index < batch.size(); index++) {
-        batch.get(index).result.complete(results.get(index));
-      }
+      completeReads(batch, deadlines.getFirst());
     } catch (IOException | RuntimeException e) {
       if (batch.size() == 1) {
         batch.getFirst().result.completeExceptionally(e);
       } else {
         // A damaged chunk must fail only the reads that cover it.
-        batch.forEach(this::startAlone);
+        for (int index = 0; index < batch.size(); index++) {
+          startAlone(batch.get(index), deadlines.get(index));
+        }
       }
+      startExpiringReads();
+    }
+  }
+
+  private void completeReads(List<QueuedRead> batch, Deadline deadline) throws IOException {
+    List<ByteString> results =
+        reader.readData(batch.stream().map(QueuedRead::read).toList(), deadline);
+    batch.getFirst().hold.recordProgress();
+    for (int index = 0; index < batch.size(); index++) {
+      batch.get(index).result.complete(results.get(index));
+    }
+  }
+
+  /** Their last attempts would otherwise run a few at a time. */
+  private synchronized void startExpiringReads() {
+    while (!queue.isEmpty() && queue.element().hold.isExpiring()) {
+      QueuedRead read = queue.remove();
+      startAlone(read, read.hold.computeDeadline());
     }
   }
 

@@ -8,14 +8,19 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends one connection's replies in order. Only {@link #sendRepliesOf} blocks. Thread-safe.
  *
  * <p>The data of a read that waits here can be dropped, because the read can be repeated. A client
- * that stops receiving then holds only the reply that it is receiving.
+ * that stops receiving then holds only the reply that it is receiving. One that receives slowly can
+ * release that too, as a {@link ReleasedPayload}.
  */
 final class ReplyQueue {
+  private static final Logger logger = LoggerFactory.getLogger(ReplyQueue.class);
+
   /** The reply to one request. */
   private static final class Entry {
     final long queuedNanos = System.nanoTime();
@@ -27,6 +32,8 @@ final class ReplyQueue {
     /** Null unless the reply can be dropped. */
     @Nullable Repeatable repeatable;
 
+    volatile boolean shouldReleasePayload;
+
     Entry(NbdReply reply, Runnable completion) {
       this.reply = reply;
       this.completion = completion;
@@ -37,7 +44,8 @@ final class ReplyQueue {
    * A reply that holds {@code memory}. If it is dropped, {@code repetition} runs when its turn
    * comes; it must not block, and must queue another reply.
    */
-  record Repeatable(MemoryReservation memory, Runnable repetition) {}
+  record Repeatable(
+      MemoryReservation memory, Runnable repetition, ReleasedPayload.PartReader partReader) {}
 
   private final NbdTransport transport;
   private final Deque<Entry> queue = new ArrayDeque<>();
@@ -96,6 +104,13 @@ final class ReplyQueue {
     return current != null && System.nanoTime() - currentStartNanos > timeout.toNanos();
   }
 
+  /** Makes the sender free the payload of the current reply after its next part. */
+  synchronized void releaseCurrentPayload() {
+    if (current != null && current.repeatable != null) {
+      current.shouldReleasePayload = true;
+    }
+  }
+
   /** Returns the payload size of the reply that is being written. */
   synchronized int getSendingBytes() {
     return current == null || current.reply == null ? 0 : current.reply.payload().size();
@@ -124,11 +139,11 @@ final class ReplyQueue {
     for (Entry entry = first; entry != null; entry = takeNextEntry()) {
       if (entry.reply == null && entry.repeatable != null && !transport.isClosed()) {
         entry.repeatable.repetition.run();
-        writeReply(null);
+        writeReply(entry);
         continue;
       }
       try {
-        writeReply(entry.reply);
+        writeReply(entry);
       } finally {
         clearReply(entry);
         if (entry.repeatable != null) {
@@ -140,17 +155,39 @@ final class ReplyQueue {
   }
 
   /** Flushes the output unless another reply follows. */
-  private void writeReply(@Nullable NbdReply reply) {
+  private void writeReply(Entry entry) {
     try {
-      if (reply != null) {
-        reply.writeTo(transport.getOutput(), this::recordProgress);
+      ReleasedPayload remainder = writeFromMemory(entry);
+      if (remainder != null && entry.repeatable != null) {
+        clearReply(entry);
+        entry.repeatable.memory.close();
+        remainder.writeTo(transport.getOutput(), entry.repeatable.partReader, this::recordProgress);
       }
       if (isQueueEmpty()) {
         transport.getOutput().flush();
       }
     } catch (IOException e) {
+      logger.debug("cannot send a reply to {}", transport.getRemoteAddress(), e);
       transport.close();
     }
+  }
+
+  /** Returns the part of the payload that is left to send, if any. */
+  private @Nullable ReleasedPayload writeFromMemory(Entry entry) throws IOException {
+    NbdReply reply = entry.reply;
+    if (reply == null) {
+      return null;
+    }
+    int sentBytes =
+        reply.writeTo(
+            transport.getOutput(),
+            () -> {
+              recordProgress();
+              return !entry.shouldReleasePayload;
+            });
+    return sentBytes < reply.payload().size()
+        ? new ReleasedPayload(reply.payload(), sentBytes)
+        : null;
   }
 
   /** The sender's thread keeps a reference to its first entry. */

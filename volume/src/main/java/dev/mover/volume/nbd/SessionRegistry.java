@@ -1,8 +1,9 @@
 package dev.mover.volume.nbd;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.ResourceAccess;
 import java.io.IOException;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
@@ -16,7 +17,7 @@ final class SessionRegistry {
     /** Every connection between {@code joinSession} and {@code leaveSession}. */
     final Set<WriteBarrier> connections = ConcurrentHashMap.newKeySet();
 
-    final Lock joinLock = new ReentrantLock();
+    final Lock joinLock = new ReentrantLock(/* fair= */ true);
 
     /** The connections of the current session. Storage fences those of earlier sessions. */
     ConnectionOrder order = new ConnectionOrder();
@@ -38,7 +39,9 @@ final class SessionRegistry {
    * Returns a writer in a current session, once no write that an earlier connection delivered can
    * still apply. The caller calls {@link #leaveSession} even if this throws.
    */
-  Writer joinSession(NbdExport export, WriteBarrier connection) throws IOException {
+  Writer joinSession(NbdExport export, WriteBarrier connection, WriteSession.ClientCheck client)
+      throws IOException {
+    Deadline deadline = Deadline.after(access.getHoldTimeout());
     Attachment attachment =
         attachments.compute(
             export,
@@ -47,16 +50,18 @@ final class SessionRegistry {
               result.connections.add(connection);
               return result;
             });
-    attachment.joinLock.lock();
+    if (!Uninterruptibles.tryLockUninterruptibly(attachment.joinLock, access.getHoldTimeout())) {
+      throw new IOException("timed out behind another handshake of the same attachment");
+    }
     try {
       WriteBatcher batcher = attachment.batcher;
       if (batcher != null && !batcher.getSession().hasEnded()) {
         attachment.connections.forEach(WriteBarrier::awaitDeliveredWrites);
-        if (isCurrent(batcher.getSession())) {
+        if (batcher.getSession().isCurrent(deadline)) {
           return new Writer(batcher, attachment.order.addMember());
         }
       }
-      attachment.batcher = new WriteBatcher(new WriteSession(access, export));
+      attachment.batcher = new WriteBatcher(WriteSession.open(access, export, deadline, client));
       attachment.order = new ConnectionOrder();
       return new Writer(attachment.batcher, attachment.order.addMember());
     } finally {
@@ -72,17 +77,5 @@ final class SessionRegistry {
           attachment.connections.remove(connection);
           return attachment.connections.isEmpty() ? null : attachment;
         });
-  }
-
-  /** Asks storage, because the client may have used another gateway since the last write. */
-  private static boolean isCurrent(WriteSession session) throws IOException {
-    try {
-      session.writeBatch(List.of());
-    } catch (IOException e) {
-      if (!session.hasEnded()) {
-        throw e;
-      }
-    }
-    return !session.hasEnded();
   }
 }

@@ -6,9 +6,9 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The long payloads that a server's clients have stopped sending, or receive too slowly. Only a
- * disconnect frees them, which is justified if they can be what another request waits for.
- * Thread-safe.
+ * The long payloads that a server's clients have stopped sending, or receive too slowly. If they
+ * can be what another request waits for, a slow reply releases its payload, and a stopped client is
+ * disconnected. Thread-safe.
  */
 final class StalledPayloads {
   static final Duration TIMEOUT = Duration.ofSeconds(5);

@@ -2,6 +2,8 @@ package dev.mover.volume.nbd;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import dev.mover.protocol.WriterFence;
+import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.AccessException;
 import dev.mover.storage.spi.ResourceAccess;
 import dev.mover.volume.BlockRead;
@@ -17,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one export from storage, and repeats a read whose node fails during the response. */
 final class VolumeReader {
-  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
   @FunctionalInterface
@@ -38,9 +39,10 @@ final class VolumeReader {
   }
 
   /** Returns the data of each of {@code reads}, which have the type DATA. */
-  List<ByteString> readData(List<BlockRead> reads) throws IOException {
+  List<ByteString> readData(List<BlockRead> reads, Deadline deadline) throws IOException {
     return sendReads(
         reads,
+        deadline,
         response -> {
           List<ByteString> results = new ArrayList<>(reads.size());
           for (BlockRead read : reads) {
@@ -50,16 +52,37 @@ final class VolumeReader {
         });
   }
 
-  List<Extent> readExtents(long offset, long length) throws IOException {
+  List<Extent> readExtents(long offset, long length, Deadline deadline) throws IOException {
     return sendReads(
-        List.of(new BlockRead(BlockRead.Type.EXTENTS, offset, length)), Extent::readList);
+        List.of(new BlockRead(BlockRead.Type.EXTENTS, offset, length)), deadline, Extent::readList);
   }
 
-  private <T> T sendReads(List<BlockRead> reads, ResponseParser<T> parser) throws IOException {
+  /** Throws if a read would be refused, because the export is stale or its volume is closed. */
+  void checkCurrent(Deadline deadline) throws IOException {
+    awaitSession(deadline);
+    var _ = readFence(access, export, deadline);
+  }
+
+  /** Returns the volume's fence, or throws if {@code export} is stale or the volume is closed. */
+  static WriterFence readFence(ResourceAccess access, NbdExport export, Deadline deadline)
+      throws IOException {
+    return access.readFence(
+        export.resourceId(),
+        export.attachment(),
+        new BlockRead(BlockRead.Type.EXTENTS, 0, 1)::writeTo,
+        deadline);
+  }
+
+  private void awaitSession(Deadline deadline) throws AccessException {
     if (session != null) {
-      session.awaitFence();
+      session.awaitFence(deadline);
     }
-    long startNanos = System.nanoTime();
+  }
+
+  private <T> T sendReads(List<BlockRead> reads, Deadline deadline, ResponseParser<T> parser)
+      throws IOException {
+    awaitSession(deadline);
+    int failureCount = 0;
     while (true) {
       try (InputStream response =
           access.read(
@@ -69,15 +92,16 @@ final class VolumeReader {
                 for (BlockRead read : reads) {
                   read.writeTo(output);
                 }
-              })) {
+              },
+              deadline)) {
         T result = parser.parseResponse(new DataInputStream(response));
         if (response.read() >= 0) {
           throw new IOException("the response to " + reads + " has trailing bytes");
         }
         return result;
       } catch (IOException e) {
-        if (e instanceof AccessException
-            || System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
+        // A gateway that was suspended finds its response aborted and its deadline expired.
+        if (e instanceof AccessException || (failureCount++ > 0 && deadline.isExpired())) {
           throw e;
         }
         Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);

@@ -1,11 +1,15 @@
 package dev.mover.volume.nbd;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.mover.protocol.routing.FailureReason;
+import dev.mover.runtime.time.Deadline;
+import dev.mover.storage.spi.AccessException;
 import dev.mover.volume.BlockWrite;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -39,8 +43,12 @@ final class WriteBatcher {
    */
   private static final int BULK_BATCH_BYTES = 1 << 20;
 
+  /** The writes of a batch time out together, so their deadlines differ by at most this. */
+  private static final long MAX_DEADLINE_SPREAD_NANOS = Duration.ofSeconds(1).toNanos();
+
   private record QueuedWrite(
       BlockWrite write,
+      HoldClock.Hold hold,
       ReplyQueue replies,
       BooleanSupplier cancelled,
       CompletableFuture<Void> result,
@@ -71,13 +79,18 @@ final class WriteBatcher {
    * @param cancelled returns true once parts that are still queued should be dropped
    */
   CompletableFuture<Void> submitWrite(
-      BlockWrite write, ReplyQueue replies, BooleanSupplier cancelled) {
+      BlockWrite write, HoldClock.Hold hold, ReplyQueue replies, BooleanSupplier cancelled) {
     List<BlockWrite> parts = write.splitToFit();
     CompletableFuture<?>[] results = new CompletableFuture<?>[parts.size()];
     for (int index = 0; index < results.length; index++) {
       QueuedWrite part =
           new QueuedWrite(
-              parts.get(index), replies, cancelled, new CompletableFuture<>(), System.nanoTime());
+              parts.get(index),
+              hold,
+              replies,
+              cancelled,
+              new CompletableFuture<>(),
+              System.nanoTime());
       results[index] = part.result;
       enqueueWrite(part);
     }
@@ -124,14 +137,44 @@ final class WriteBatcher {
     if (batch.isEmpty()) {
       return;
     }
+    Deadline deadline =
+        batch.stream()
+            .map(queued -> queued.hold.computeDeadline())
+            .max(Comparator.comparingLong(Deadline::getRemainingNanos))
+            .orElseThrow();
     try {
-      sendBatch(batch);
+      sendBatch(batch, deadline);
     } catch (IOException | RuntimeException e) {
-      batch.forEach(queued -> queued.result.completeExceptionally(e));
+      if (batch.size() > 1 && isRefusedAsAWhole(e)) {
+        batch.forEach(queued -> startAlone(queued, deadline));
+      } else {
+        batch.forEach(queued -> queued.result.completeExceptionally(e));
+      }
       return;
     }
     // This thread no longer counts as a sender, so a client that blocks it delays no other write.
     batch.getLast().replies.sendRepliesOf(() -> completeWrites(batch));
+  }
+
+  /** A write to part of a damaged chunk, or one that needs space, must not fail the others. */
+  private static boolean isRefusedAsAWhole(Exception failure) {
+    return failure instanceof AccessException refusal
+        && (refusal.getReason() == FailureReason.UNAVAILABLE
+            || refusal.getReason() == FailureReason.NO_SPACE);
+  }
+
+  private void startAlone(QueuedWrite queued, Deadline deadline) {
+    Thread.ofVirtual()
+        .name("nbd-batch")
+        .start(
+            () -> {
+              try {
+                commitWrites(List.of(queued), deadline);
+                queued.result.complete(null);
+              } catch (IOException | RuntimeException e) {
+                queued.result.completeExceptionally(e);
+              }
+            });
   }
 
   /** Empties {@code batch}, because the memory of a completed write is no longer reserved. */
@@ -140,22 +183,27 @@ final class WriteBatcher {
     batch.clear();
   }
 
-  private void sendBatch(List<QueuedWrite> batch) throws IOException {
+  private void sendBatch(List<QueuedWrite> batch, Deadline deadline) throws IOException {
     long startNanos = System.nanoTime();
     try {
-      List<BlockWrite> writes = new ArrayList<>(batch.size());
-      for (QueuedWrite queued : batch) {
-        if (queued.cancelled.getAsBoolean()) {
-          queued.result.cancel(false);
-        } else {
-          writes.add(queued.write);
-        }
-      }
-      if (!writes.isEmpty()) {
-        session.writeBatch(writes);
-      }
+      commitWrites(batch, deadline);
     } finally {
       recordCompletion(batch.size(), System.nanoTime() - startNanos);
+    }
+  }
+
+  private void commitWrites(List<QueuedWrite> batch, Deadline deadline) throws IOException {
+    List<BlockWrite> writes = new ArrayList<>(batch.size());
+    for (QueuedWrite queued : batch) {
+      if (queued.cancelled.getAsBoolean()) {
+        queued.result.cancel(false);
+      } else {
+        writes.add(queued.write);
+      }
+    }
+    if (!writes.isEmpty()) {
+      session.writeBatch(writes, deadline);
+      batch.forEach(queued -> queued.hold.recordProgress());
     }
   }
 
@@ -186,7 +234,9 @@ final class WriteBatcher {
         return batch;
       }
       BlockWrite.BatchSize size = new BlockWrite.BatchSize();
+      long maxExpiryNanos = getNextExpiryNanos() + MAX_DEADLINE_SPREAD_NANOS;
       while (!queue.isEmpty()
+          && (batch.isEmpty() || getNextExpiryNanos() - maxExpiryNanos <= 0)
           && size.getMaxChangeBytes() < BULK_BATCH_BYTES
           && size.tryAdd(queue.element().write)) {
         batch.add(queue.remove());
@@ -201,6 +251,10 @@ final class WriteBatcher {
     } finally {
       lock.unlock();
     }
+  }
+
+  private long getNextExpiryNanos() {
+    return queue.isEmpty() ? 0 : queue.element().hold.computeDeadline().expiryNanos();
   }
 
   /** Returns false if the senders exceed their limit. At most one waits, and for a queued write. */

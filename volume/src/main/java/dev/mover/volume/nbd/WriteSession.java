@@ -1,15 +1,17 @@
 package dev.mover.volume.nbd;
 
-import dev.mover.protocol.WriteRequest;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.protocol.WriterFence;
 import dev.mover.protocol.routing.FailureReason;
+import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.AccessException;
 import dev.mover.storage.spi.ResourceAccess;
 import dev.mover.volume.BlockWrite;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * This gateway's permission to write to one attachment, shared by the attachment's connections.
@@ -17,107 +19,204 @@ import java.util.concurrent.locks.ReentrantLock;
  * <p>Storage accepts writes from the latest session only. A session that storage has fenced ends
  * for good: its client may have written newer data through another gateway, so only a new
  * connection may open another. After a write with an unknown outcome the session renews its number,
- * on the condition that the old number is still current, before it reports the failure.
+ * on the condition that the old number is still current, before any further I/O.
  */
 final class WriteSession {
-  private final ResourceAccess access;
-  private final String resourceId;
+  private static final Logger logger = LoggerFactory.getLogger(WriteSession.class);
 
-  /** Held during a renewal, so that no I/O starts until the unknown write is fenced. */
-  private final Lock fenceLock = new ReentrantLock();
+  /** Throws if the client that asked for a session has disconnected. */
+  @FunctionalInterface
+  interface ClientCheck {
+    void checkConnected() throws IOException;
+  }
+
+  private final ResourceAccess access;
+  private final NbdExport export;
+  private final InFlightBatches batches = new InFlightBatches();
+
+  /** Counts 1 during a renewal, so that no I/O starts until the unknown write is fenced. */
+  private CountDownLatch renewal = new CountDownLatch(0);
 
   private WriterFence fence;
   private volatile boolean ended;
 
-  /** Opens a session, which fences the delayed writes of every earlier one. */
-  WriteSession(ResourceAccess access, NbdExport export) throws IOException {
+  private WriteSession(ResourceAccess access, NbdExport export, WriterFence fence) {
     this.access = access;
-    this.resourceId = export.resourceId();
-    this.fence =
-        openSession(
-            access,
-            resourceId,
-            WriterFence.newBuilder().setAttachment(export.attachment()).build());
+    this.export = export;
+    this.fence = fence;
+  }
+
+  /**
+   * Opens a session, which fences the delayed writes of every earlier one. It replaces only a
+   * session that was current while {@code client} was connected, so a handshake that the client has
+   * abandoned cannot fence its next connection.
+   */
+  static WriteSession open(
+      ResourceAccess access, NbdExport export, Deadline deadline, ClientCheck client)
+      throws IOException {
+    while (true) {
+      WriterFence expected =
+          VolumeReader.readFence(access, export, deadline).toBuilder()
+              .setAttachment(export.attachment())
+              .build();
+      client.checkConnected();
+      try {
+        return new WriteSession(
+            access, export, access.openSession(export.resourceId(), expected, deadline));
+      } catch (AccessException e) {
+        if (deadline.isExpired()
+            || (e.getReason() != FailureReason.FENCED && !isOutcomeUnknown(e))) {
+          throw e;
+        }
+      }
+    }
   }
 
   boolean hasEnded() {
     return ended;
   }
 
-  /** Waits for a renewal in progress and returns the fence, or throws if the session has ended. */
-  WriterFence awaitFence() throws AccessException {
-    fenceLock.lock();
+  /** Asks storage, because the client may have used another gateway since the last write. */
+  boolean isCurrent(Deadline deadline) throws IOException {
     try {
-      if (ended) {
-        throw new AccessException(
-            FailureReason.FENCED,
-            "session %d of attachment %d has ended"
-                .formatted(fence.getSession(), fence.getAttachment()));
+      long earlierSession = awaitFence(deadline).getSession();
+      long storedSession = VolumeReader.readFence(access, export, deadline).getSession();
+      // A renewal may overlap the read.
+      if (storedSession < earlierSession || storedSession > awaitFence(deadline).getSession()) {
+        ended = true;
       }
-      return fence;
-    } finally {
-      fenceLock.unlock();
+    } catch (AccessException e) {
+      if (!ended) {
+        throw e;
+      }
+    }
+    return !ended;
+  }
+
+  /** Waits for a renewal in progress and returns the fence, or throws if the session has ended. */
+  WriterFence awaitFence(Deadline deadline) throws AccessException {
+    while (awaitRenewal(deadline)) {
+      synchronized (this) {
+        if (ended) {
+          throw new AccessException(
+              FailureReason.FENCED,
+              "session %d of attachment %d has ended"
+                  .formatted(fence.getSession(), fence.getAttachment()));
+        }
+        if (renewal.getCount() == 0) {
+          return fence;
+        }
+      }
+    }
+    throw new AccessException(
+        FailureReason.UNAVAILABLE, "timed out while a write with an unknown outcome was fenced");
+  }
+
+  /**
+   * Commits a batch. If this throws, the batch cannot apply after any later I/O of the session, and
+   * only an unknown outcome means that it may have been applied.
+   */
+  void writeBatch(List<BlockWrite> writes, Deadline deadline) throws IOException {
+    try (InFlightBatches.Batch batch = batches.addBatch(writes)) {
+      try {
+        sendBatch(writes, deadline);
+      } catch (AccessException e) {
+        if (!isOutcomeUnknown(e) || !batch.tryStartRepetition() || !tryRepeat(writes, deadline)) {
+          throw e;
+        }
+      }
     }
   }
 
-  /** Commits a batch. If this throws, the batch cannot apply later or the session has ended. */
-  void writeBatch(List<BlockWrite> writes) throws IOException {
-    while (true) {
-      WriterFence usedFence = awaitFence();
+  /** Storage may have evicted the receipt of the first attempt, so this is a new write. */
+  private boolean tryRepeat(List<BlockWrite> writes, Deadline deadline) throws IOException {
+    while (!deadline.isExpired()) {
       try {
-        access.write(resourceId, usedFence, output -> BlockWrite.writeBatch(writes, output));
+        sendBatch(writes, deadline);
+        return true;
+      } catch (AccessException e) {
+        if (!isOutcomeUnknown(e)) {
+          break;
+        }
+      }
+    }
+    return false;
+  }
+
+  private void sendBatch(List<BlockWrite> writes, Deadline deadline) throws IOException {
+    while (true) {
+      WriterFence usedFence = awaitFence(deadline);
+      try {
+        access.write(
+            export.resourceId(),
+            usedFence,
+            output -> BlockWrite.writeBatch(writes, output),
+            deadline);
         return;
       } catch (AccessException e) {
         switch (e.getReason()) {
-          case FENCED, NOT_FOUND -> endUnlessRenewed(usedFence, e);
-          case INVALID, UNAVAILABLE -> throw e;
+          case FENCED, NOT_FOUND -> {
+            // A replay is safe only if this session's own renewal fenced the write.
+            if (awaitFence(deadline).equals(usedFence)) {
+              ended = true;
+              throw e;
+            }
+          }
+          case INVALID, UNAVAILABLE, NO_SPACE -> throw e;
           case UNKNOWN_OUTCOME -> {
-            renewFence(usedFence);
+            renewFence(usedFence, deadline);
             throw e;
           }
         }
       } catch (IOException | RuntimeException e) {
-        renewFence(usedFence);
+        renewFence(usedFence, deadline);
         throw e;
       }
     }
   }
 
-  /** Returns only if this session's own renewal fenced the write, which makes a replay safe. */
-  private void endUnlessRenewed(WriterFence usedFence, AccessException refusal)
-      throws AccessException {
-    fenceLock.lock();
-    try {
-      if (fence.equals(usedFence)) {
-        ended = true;
-        throw refusal;
+  /** The renewal has a hold timeout of its own, and continues after {@code deadline}. */
+  private void renewFence(WriterFence usedFence, Deadline deadline) {
+    synchronized (this) {
+      if (!ended && renewal.getCount() == 0 && fence.equals(usedFence)) {
+        renewal = new CountDownLatch(1);
+        Thread.ofVirtual().name("nbd-renewal").start(() -> runRenewal(usedFence));
       }
-    } finally {
-      fenceLock.unlock();
     }
+    var _ = awaitRenewal(deadline);
   }
 
-  private void renewFence(WriterFence usedFence) throws IOException {
-    fenceLock.lock();
+  private void runRenewal(WriterFence usedFence) {
+    WriterFence renewedFence = usedFence;
     try {
-      if (!ended && fence.equals(usedFence)) {
-        WriterFence renewedFence = openSession(access, resourceId, usedFence);
+      renewedFence =
+          access.openSession(
+              export.resourceId(), usedFence, Deadline.after(access.getHoldTimeout()));
+    } catch (IOException e) {
+      logger.warn("cannot renew the session of {}: {}", export, e.toString());
+    } finally {
+      synchronized (this) {
         if (renewedFence.getSession() == usedFence.getSession() + 1) {
           fence = renewedFence;
+        } else {
+          ended = true;
         }
+        renewal.countDown();
       }
-    } finally {
-      if (fence.equals(usedFence)) {
-        ended = true;
-      }
-      fenceLock.unlock();
     }
   }
 
-  private static WriterFence openSession(
-      ResourceAccess access, String resourceId, WriterFence condition) throws IOException {
-    return access
-        .updateAttributes(resourceId, WriteRequest.Operation.OPEN_SESSION, condition)
-        .getFence();
+  /** Returns false on a timeout. */
+  private boolean awaitRenewal(Deadline deadline) {
+    CountDownLatch latest;
+    synchronized (this) {
+      latest = renewal;
+    }
+    return Uninterruptibles.awaitUninterruptibly(
+        latest, deadline.computeCallTimeout(access.getHoldTimeout()));
+  }
+
+  private static boolean isOutcomeUnknown(AccessException failure) {
+    return failure.getReason() == FailureReason.UNKNOWN_OUTCOME;
   }
 }

@@ -10,6 +10,7 @@ import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.runtime.time.Deadline;
+import dev.mover.storage.spi.ReadOrigin;
 import dev.mover.volume.BlockRead;
 import dev.mover.volume.ByteStrings;
 import dev.mover.volume.Extent;
@@ -48,8 +49,12 @@ final class ReplicaReader {
             case EXTENTS -> Extent.MAX_LIST_MEMORY_BYTES;
           };
     }
+    // A gateway that stops receiving holds the memory until its call times out.
     MemoryAccount account =
-        MemoryBudget.PROCESS.getAccount(MemoryPool.VOLUME_READS, files.getDirectory().toString());
+        MemoryBudget.PROCESS.getAccount(
+            MemoryPool.VOLUME_READS,
+            ReadOrigin.GATEWAY_ID.orElse(""),
+            files.getDirectory().toString());
     try (MemoryReservation _ =
         account.reserve(
             Math.min(sizeBytes, account.getMaxReservationBytes()),

@@ -93,16 +93,29 @@ abstract class AbstractNbdTest {
   }
 
   Socket connectLegacyClient(String exportName) throws IOException {
+    Socket socket = startLegacyHandshake(exportName);
+    assertThat(ByteBuffer.wrap(socket.getInputStream().readNBytes(10 + 124)).getLong())
+        .isEqualTo(SIZE_BYTES);
+    return socket;
+  }
+
+  /** Returns before the reply to NBD_OPT_EXPORT_NAME. */
+  Socket startLegacyHandshake(String exportName) throws IOException {
     Socket tcpSocket = closer.register(openSocket());
     tcpSocket.getInputStream().skipNBytes(18);
     new DataOutputStream(tcpSocket.getOutputStream()).writeInt(FLAG_FIXED_NEWSTYLE);
     Socket socket = negotiateTransport(tcpSocket);
+    socket.setTcpNoDelay(true);
     DataOutputStream output = new DataOutputStream(socket.getOutputStream());
     writeOption(output, OPT_EXPORT_NAME, exportName.getBytes(UTF_8));
-    assertThat(ByteBuffer.wrap(socket.getInputStream().readNBytes(10 + 124)).getLong())
-        .isEqualTo(SIZE_BYTES);
-    socket.setTcpNoDelay(true);
     return socket;
+  }
+
+  /** Reads a simple reply without a payload. */
+  static int readError(Socket socket) throws IOException {
+    ByteBuffer reply = ByteBuffer.wrap(socket.getInputStream().readNBytes(16));
+    assertThat(reply.getInt()).isEqualTo(NbdProtocol.SIMPLE_REPLY_MAGIC);
+    return reply.getInt();
   }
 
   static void writeOption(DataOutputStream output, int option, byte[] data) throws IOException {

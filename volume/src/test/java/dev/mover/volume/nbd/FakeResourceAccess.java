@@ -1,12 +1,10 @@
 package dev.mover.volume.nbd;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
-import dev.mover.protocol.Attributes;
-import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.WriterFence;
 import dev.mover.protocol.routing.FailureReason;
+import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.AccessException;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.PreparedWrite;
@@ -15,11 +13,13 @@ import dev.mover.volume.TestVolume;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** One real replica behind the fencing rules of a namespace, with delays and lost replies. */
 final class FakeResourceAccess implements ResourceAccess {
@@ -31,10 +31,28 @@ final class FakeResourceAccess implements ResourceAccess {
     final CompletableFuture<Boolean> release = new CompletableFuture<>();
   }
 
+  /** Holds one call before it reaches the namespace. */
+  static final class HeldCall {
+    final CompletableFuture<Void> arrival = new CompletableFuture<>();
+    final CompletableFuture<Void> release = new CompletableFuture<>();
+  }
+
   /** Reads of this namespace wait for {@link #namespaceRecovery}. */
   static final String UNAVAILABLE_NAMESPACE = "u";
 
   final CompletableFuture<Void> namespaceRecovery = new CompletableFuture<>();
+
+  final Queue<HeldCall> fenceReadHolds = new ConcurrentLinkedQueue<>();
+  final Queue<HeldCall> sessionHolds = new ConcurrentLinkedQueue<>();
+
+  /** The number of reads whose response ends early. */
+  final AtomicInteger brokenResponseCount = new AtomicInteger();
+
+  volatile Duration holdTimeout = Duration.ofMinutes(2);
+  volatile boolean isFull;
+
+  /** Each call waits for its whole timeout, and fails. */
+  volatile boolean hasOutage;
 
   private final TestVolume volume;
   private final Queue<HeldWrite> holds = new ConcurrentLinkedQueue<>();
@@ -71,8 +89,14 @@ final class FakeResourceAccess implements ResourceAccess {
   }
 
   @Override
-  public ByteString write(String resourceId, WriterFence fence, RequestBody body)
+  public Duration getHoldTimeout() {
+    return holdTimeout;
+  }
+
+  @Override
+  public ByteString write(String resourceId, WriterFence fence, RequestBody body, Deadline deadline)
       throws IOException {
+    holdDuringOutage(deadline, FailureReason.UNKNOWN_OUTCOME);
     PreparedWrite prepared = volume.prepareWrite(TestVolume.encodeBody(body));
     HeldWrite hold = holds.poll();
     if (hold != null) {
@@ -85,19 +109,53 @@ final class FakeResourceAccess implements ResourceAccess {
   }
 
   @Override
-  public synchronized Attributes updateAttributes(
-      String resourceId, WriteRequest.Operation operation, WriterFence fence) throws IOException {
-    assertThat(operation).isEqualTo(WriteRequest.Operation.OPEN_SESSION);
-    checkFence(
-        fence.getSession() == 0
-            ? fence.getAttachment() == current.getAttachment()
-            : fence.equals(current));
-    current = current.toBuilder().setSession(current.getSession() + 1).build();
-    return Attributes.newBuilder().setFence(current).build();
+  public WriterFence openSession(String resourceId, WriterFence expected, Deadline deadline)
+      throws IOException {
+    awaitRelease(sessionHolds);
+    holdDuringOutage(deadline, FailureReason.UNAVAILABLE);
+    return commitSession(expected);
   }
 
   @Override
-  public InputStream read(String resourceId, long attachment, RequestBody body) throws IOException {
+  public WriterFence readFence(
+      String resourceId, long attachment, RequestBody smallRead, Deadline deadline)
+      throws IOException {
+    awaitRelease(fenceReadHolds);
+    holdDuringOutage(deadline, FailureReason.UNAVAILABLE);
+    synchronized (this) {
+      checkFence(attachment == 0 || attachment == current.getAttachment());
+      return current;
+    }
+  }
+
+  private static void awaitRelease(Queue<HeldCall> calls) {
+    HeldCall call = calls.poll();
+    if (call != null) {
+      call.arrival.complete(null);
+      call.release.join();
+    }
+  }
+
+  private void holdDuringOutage(Deadline deadline, FailureReason reason) throws AccessException {
+    if (hasOutage) {
+      Uninterruptibles.sleepUninterruptibly(deadline.computeCallTimeout(holdTimeout));
+      throw new AccessException(reason, "injected outage");
+    }
+  }
+
+  private synchronized WriterFence commitSession(WriterFence expected) throws IOException {
+    checkFence(expected.equals(current));
+    current = current.toBuilder().setSession(current.getSession() + 1).build();
+    return current;
+  }
+
+  @Override
+  public InputStream read(String resourceId, long attachment, RequestBody body, Deadline deadline)
+      throws IOException {
+    holdDuringOutage(deadline, FailureReason.UNAVAILABLE);
+    if (brokenResponseCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
+      return InputStream.nullInputStream();
+    }
     if (findCachedNamespace(resourceId).equals(UNAVAILABLE_NAMESPACE)) {
       namespaceRecovery.join();
     }
@@ -117,7 +175,14 @@ final class FakeResourceAccess implements ResourceAccess {
   private synchronized ByteString commitWrite(WriterFence fence, PreparedWrite prepared)
       throws IOException {
     checkFence(fence.equals(current));
-    volume.commitWrites(List.of(prepared));
+    if (isFull && prepared.needsSpace()) {
+      throw new AccessException(FailureReason.NO_SPACE, "injected lack of space");
+    }
+    try {
+      volume.commitWrites(List.of(prepared));
+    } catch (CorruptCopyException e) {
+      throw new AccessException(FailureReason.UNAVAILABLE, e.toString());
+    }
     return ByteString.EMPTY;
   }
 

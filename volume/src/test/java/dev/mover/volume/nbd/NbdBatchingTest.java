@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.mover.runtime.concurrent.ParallelTasks;
+import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.AccessException;
 import dev.mover.volume.TestVolume;
 import java.io.IOException;
@@ -72,7 +73,7 @@ class NbdBatchingTest extends AbstractNbdTest {
 
   @Test
   void clientsThatReceiveNoRepliesDelayNoOtherWrite() throws IOException {
-    WriteBatcher batcher = new WriteBatcher(new WriteSession(access, exports.get(EXPORT_NAME)));
+    WriteBatcher batcher = createBatcher();
     NbdReply reply =
         NbdReply.ofSuccess(new NbdRequest(0, NbdProtocol.CMD_WRITE, 0, 0, CHUNK_BYTES));
 
@@ -83,7 +84,11 @@ class NbdBatchingTest extends AbstractNbdTest {
           () -> {
             var _ =
                 batcher
-                    .submitWrite(TestVolume.createWrite(0, CHUNK_BYTES, 1), replies, () -> false)
+                    .submitWrite(
+                        TestVolume.createWrite(0, CHUNK_BYTES, 1),
+                        startHold(),
+                        replies,
+                        () -> false)
                     .thenRun(() -> replies.sendReply(reply, null, () -> {}));
           });
 
@@ -120,6 +125,48 @@ class NbdBatchingTest extends AbstractNbdTest {
     assertThatThrownBy(results.getLast()::join).hasCauseInstanceOf(AccessException.class);
   }
 
+  @Test
+  void damagedChunkFailsOnlyTheWriteThatNeedsIt() throws IOException {
+    fillChunks();
+    try (RandomAccessFile data =
+        new RandomAccessFile(directory.resolve("replica/data").toFile(), "rw")) {
+      data.seek((REQUEST_COUNT - 1L) * CHUNK_BYTES);
+      data.write(0);
+    }
+    WriteBatcher batcher = createBatcher();
+    ReplyQueue replies =
+        new ReplyQueue(new NbdTransport(closer.register(new BlockingSocket()), null));
+    List<CompletableFuture<Void>> results = new ArrayList<>();
+
+    access.runWhileBlocked(
+        () -> {
+          for (long index = 0; index < REQUEST_COUNT; index++) {
+            results.add(
+                batcher.submitWrite(
+                    TestVolume.createWrite(index * CHUNK_BYTES + 1, 1, 99),
+                    startHold(),
+                    replies,
+                    () -> false));
+          }
+        });
+
+    for (int index = 0; index < REQUEST_COUNT - 1; index++) {
+      results.get(index).join();
+      assertThat(volume.read((long) index * CHUNK_BYTES + 1, 1)).containsOnly(99);
+    }
+    assertThatThrownBy(results.getLast()::join).hasCauseInstanceOf(AccessException.class);
+  }
+
+  private WriteBatcher createBatcher() throws IOException {
+    return new WriteBatcher(
+        WriteSession.open(access, exports.get(EXPORT_NAME), Deadline.NONE, () -> {}));
+  }
+
+  private HoldClock.Hold startHold() {
+    return new HoldClock(access.getHoldTimeout(), System::nanoTime)
+        .startHold(HoldClock.Kind.WRITE, System.nanoTime());
+  }
+
   private void fillChunks() throws IOException {
     for (int index = 0; index < REQUEST_COUNT; index++) {
       volume.write(TestVolume.createWrite((long) index * CHUNK_BYTES, CHUNK_BYTES, index + 1));
@@ -134,7 +181,8 @@ class NbdBatchingTest extends AbstractNbdTest {
     access.runWhileBlocked(
         () -> {
           for (int index = 0; index < REQUEST_COUNT; index++) {
-            results.add(batcher.submitRead((long) index * CHUNK_BYTES, CHUNK_BYTES - index));
+            results.add(
+                batcher.submitRead((long) index * CHUNK_BYTES, CHUNK_BYTES - index, startHold()));
           }
         });
     return results;

@@ -70,10 +70,11 @@ class NbdClientsTest extends AbstractNbdTest {
     assertThat(RawImages.importImage(image, uri, TlsTrust.SYSTEM, progressBytes::set))
         .isEqualTo(DATA_BYTES);
     assertThat(progressBytes).hasValue(SIZE_BYTES);
-    assertThat(RawImages.exportImage(uri, TlsTrust.SYSTEM, copy, progressBytes::set))
+    assertThat(RawImages.exportImage(uri, TlsTrust.SYSTEM, copy, progressBytes::set, () -> {}))
         .isEqualTo(DATA_BYTES);
     assertSameImage(copy, image);
-    assertThatThrownBy(() -> RawImages.exportImage(uri, TlsTrust.SYSTEM, image, progressBytes::set))
+    assertThatThrownBy(
+            () -> RawImages.exportImage(uri, TlsTrust.SYSTEM, image, progressBytes::set, () -> {}))
         .isInstanceOf(FileAlreadyExistsException.class);
   }
 

@@ -3,16 +3,16 @@ package dev.mover.volume.nbd;
 import static dev.mover.volume.TestVolume.createBytes;
 import static dev.mover.volume.nbd.NbdProtocol.CMD_WRITE;
 import static dev.mover.volume.nbd.NbdProtocol.EIO;
-import static dev.mover.volume.nbd.NbdProtocol.SIMPLE_REPLY_MAGIC;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mover.storage.spi.AccessException;
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -23,7 +23,7 @@ import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NbdFencingTest extends AbstractNbdTest {
   private static final byte[] OLD_DATA = createBytes(16, 1);
@@ -40,11 +40,103 @@ class NbdFencingTest extends AbstractNbdTest {
   }
 
   @Test
-  @ExpectedToFail(value = "stale-attachment-accepts-flush", withExceptions = AssertionError.class)
   void staleAttachmentCannotFlush() throws IOException {
     NbdClient client = connectClient(server);
     access.attachAgain();
     assertThatThrownBy(client::flush).isInstanceOf(IOException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abandonedHandshakeFencesNoLaterConnection(boolean hasReadFence) throws Exception {
+    FakeResourceAccess.HeldCall hold = new FakeResourceAccess.HeldCall();
+    (hasReadFence ? access.sessionHolds : access.fenceReadHolds).add(hold);
+    try (Socket abandoned = startLegacyHandshake(EXPORT_NAME)) {
+      hold.arrival.get();
+      abandoned.shutdownOutput();
+      NbdClient client = connectClient(otherServer);
+
+      hold.release.complete(null);
+
+      assertThat(abandoned.getInputStream().read()).isEqualTo(-1);
+      client.write(0, NEW_DATA);
+    }
+  }
+
+  @Test
+  void heldHandshakeOfAConnectedClientFencesTheSessionThatOvertookIt() throws Exception {
+    FakeResourceAccess.HeldCall hold = new FakeResourceAccess.HeldCall();
+    access.sessionHolds.add(hold);
+    Socket socket = startLegacyHandshake(EXPORT_NAME);
+    hold.arrival.get();
+    NbdClient overtaking = connectClient(otherServer);
+
+    hold.release.complete(null);
+
+    socket.getInputStream().skipNBytes(10 + 124);
+    sendRequest(socket.getOutputStream(), CMD_WRITE, 0, 16, NEW_DATA);
+    assertThat(readError(socket)).isZero();
+    assertThatThrownBy(() -> overtaking.write(0, OLD_DATA)).isInstanceOf(IOException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeWithoutAReceiptIsRepeatedUntilTheHoldTimeout(boolean wasApplied) throws Exception {
+    Socket socket = connectLegacyClient();
+    FakeResourceAccess.HeldWrite unknown = sendHeldWrite(socket, OLD_DATA);
+    if (wasApplied) {
+      var _ = unknown.arrival.get().call();
+    }
+
+    unknown.release.complete(false);
+
+    assertThat(readError(socket)).isZero();
+    assertThatThrownBy(unknown.arrival.get()::call).isInstanceOf(AccessException.class);
+    assertThat(volume.read(0, 16)).isEqualTo(OLD_DATA);
+  }
+
+  @Test
+  void repeatedWritePrecedesALaterOverlappingOne() throws Exception {
+    Socket socket = connectLegacyClient();
+    FakeResourceAccess.HeldWrite unknown = sendHeldWrite(socket, OLD_DATA);
+    FakeResourceAccess.HeldWrite repetition = access.holdNextWrite();
+    unknown.release.complete(false);
+    repetition.arrival.get();
+    FakeResourceAccess.HeldWrite later = access.holdNextWrite();
+    later.release.complete(true);
+
+    sendRequest(socket.getOutputStream(), CMD_WRITE, 0, 16, NEW_DATA);
+
+    assertThatThrownBy(() -> later.arrival.get(300, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+    repetition.release.complete(true);
+    assertThat(List.of(readError(socket), readError(socket))).containsOnly(0);
+    assertThat(volume.read(0, 16)).isEqualTo(NEW_DATA);
+  }
+
+  @Test
+  void writesBeforeADisconnectRequestApplyAlthoughTheClientReadsNoReply() throws Exception {
+    int writeCount = 600;
+    Socket socket = connectLegacyClient();
+    FakeResourceAccess.HeldWrite hold = sendHeldWrite(socket, NEW_DATA);
+    ByteArrayOutputStream requests = new ByteArrayOutputStream();
+    for (int index = 1; index < writeCount; index++) {
+      sendRequest(requests, CMD_WRITE, index * 16L, 16, NEW_DATA);
+    }
+    sendRequest(requests, NbdProtocol.CMD_DISC, 0, 0, new byte[0]);
+
+    // No reply is unread at the close, which would discard the client's unsent bytes.
+    access.runWhileBlocked(
+        () ->
+            assertThatCode(
+                    () -> {
+                      requests.writeTo(socket.getOutputStream());
+                      socket.close();
+                    })
+                .doesNotThrowAnyException());
+    hold.release.complete(true);
+
+    assertThat(connectClient(server).read(0, writeCount * 16)).containsOnly(2);
   }
 
   @Test
@@ -207,11 +299,5 @@ class NbdFencingTest extends AbstractNbdTest {
     sendRequest(socket.getOutputStream(), CMD_WRITE, 0, data.length, data);
     hold.arrival.get();
     return hold;
-  }
-
-  private static int readError(Socket socket) throws IOException {
-    ByteBuffer reply = ByteBuffer.wrap(socket.getInputStream().readNBytes(16));
-    assertThat(reply.getInt()).isEqualTo(SIMPLE_REPLY_MAGIC);
-    return reply.getInt();
   }
 }

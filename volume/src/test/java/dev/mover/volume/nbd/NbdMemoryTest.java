@@ -6,6 +6,7 @@ import static dev.mover.volume.nbd.NbdProtocol.CMD_WRITE;
 import static dev.mover.volume.nbd.NbdProtocol.MAX_PAYLOAD_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.runtime.time.Conditions;
@@ -18,10 +19,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stopped clients and namespaces hold up no other volume of the gateway. */
 class NbdMemoryTest extends AbstractNbdTest {
@@ -122,30 +127,52 @@ class NbdMemoryTest extends AbstractNbdTest {
     assertThat(server.getRefusalCount(RefusalReason.STALLED)).isPositive();
   }
 
-  @Test
-  void slowReadersOfLongRepliesAreDisconnectedWhenOthersWait() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void slowReadersOfLongRepliesYieldTheirMemoryWhenOthersWait(boolean isOverwritten)
+      throws IOException {
+    volume.write(TestVolume.createWrite(MAX_PAYLOAD_BYTES - 1, 1, 1));
+    CountDownLatch replyStarts = new CountDownLatch(3);
+    CountDownLatch resumption = new CountDownLatch(1);
+    List<FutureTask<Integer>> lastBytes = new ArrayList<>();
     for (int index = 0; index < 3; index++) {
       exports.put("reader" + index, new NbdExport("i" + index, 0, SIZE_BYTES, true));
       Socket client = connectLegacyClient("reader" + index);
       client.setReceiveBufferSize(64 << 10);
       sendRequest(client.getOutputStream(), CMD_READ, 0, MAX_PAYLOAD_BYTES, new byte[0]);
-      Thread.startVirtualThread(() -> receiveSlowly(client));
+      lastBytes.add(new FutureTask<>(() -> receiveLastByte(client, replyStarts, resumption)));
+      Thread.startVirtualThread(lastBytes.getLast());
     }
     waitUntil(() -> budget.getUsedBytes(MemoryPool.NBD_PAYLOADS) >= 2L * MAX_PAYLOAD_BYTES);
 
     transferLongestPayload("i");
 
-    assertThat(server.getRefusalCount(RefusalReason.STALLED)).isPositive();
+    Uninterruptibles.awaitUninterruptibly(replyStarts);
+    if (isOverwritten) {
+      volume.write(TestVolume.createWrite(MAX_PAYLOAD_BYTES - 1, 1, 2));
+    }
+    resumption.countDown();
+    List<Integer> results = lastBytes.stream().map(Futures::getUnchecked).toList();
+    assertThat(results).isSubsetOf(1, isOverwritten ? -1 : 1).contains(isOverwritten ? -1 : 1);
   }
 
-  private static void receiveSlowly(Socket client) {
-    try {
-      while (client.getInputStream().readNBytes(64 << 10).length > 0) {
-        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+  /** Returns -1 if the server disconnects. */
+  private static int receiveLastByte(
+      Socket client, CountDownLatch replyStarts, CountDownLatch resumption) throws IOException {
+    assertThat(readError(client)).isZero();
+    replyStarts.countDown();
+    for (int remainingBytes = MAX_PAYLOAD_BYTES - 1; remainingBytes > 0; ) {
+      int count = client.getInputStream().readNBytes(Math.min(remainingBytes, 64 << 10)).length;
+      if (count == 0) {
+        break;
       }
-    } catch (IOException expected) {
-      // Either side closes the connection.
+      remainingBytes -= count;
+      // The socket buffers hold less than the last quarter.
+      Duration delay =
+          remainingBytes > MAX_PAYLOAD_BYTES / 4 ? Duration.ofMillis(50) : Duration.ofMinutes(1);
+      var _ = Uninterruptibles.awaitUninterruptibly(resumption, delay);
     }
+    return client.getInputStream().read();
   }
 
   @Test

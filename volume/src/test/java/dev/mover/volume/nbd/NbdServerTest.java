@@ -40,6 +40,7 @@ import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NbdServerTest extends AbstractNbdTest {
   @Test
@@ -90,6 +91,50 @@ class NbdServerTest extends AbstractNbdTest {
 
     assertThat(server.getRefusalCount(RefusalReason.PROTOCOL_ERROR)).isEqualTo(1);
     assertThat(server.getRefusalCount(RefusalReason.OPEN_FAILED)).isEqualTo(1);
+  }
+
+  @Test
+  void refusesInfoAndAReadOnlyConnectionForAStaleAttachment() throws IOException {
+    exports.put("stale", new NbdExport("id", 1, SIZE_BYTES, true));
+    access.attachAgain();
+    Socket socket = closer.register(openSocket());
+    DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    output.writeInt(FLAG_FIXED_NEWSTYLE);
+
+    writeOption(
+        output,
+        NbdProtocol.OPT_INFO,
+        ByteBuffer.allocate(11).putInt(5).put(EXPORT_NAME.getBytes(UTF_8)).array());
+
+    input.skipNBytes(18 + 12);
+    assertThat(input.readInt()).isEqualTo(NbdProtocol.REP_ERR_UNKNOWN);
+    assertThatThrownBy(() -> NbdClient.connect(getUri(server, "stale")))
+        .hasMessageContaining("not current");
+  }
+
+  @Test
+  void reportsAFullNamespaceAsNoSpace() throws IOException {
+    NbdClient client = connectClient(server);
+    access.isFull = true;
+
+    assertErrorReply(() -> client.write(0, createBytes(1, 1)), ENOSPC);
+
+    client.trim(0, 4096);
+  }
+
+  @Test
+  @ExpectedToFail(value = "no-hole-reserves-nothing", withExceptions = AssertionError.class)
+  void writeSucceedsInAFullNamespaceAfterZeroingWithoutAHole() throws IOException {
+    Socket socket = connectLegacyClient();
+    new NbdRequest(NbdProtocol.CMD_FLAG_NO_HOLE, CMD_WRITE_ZEROES, 0, 0, 4096)
+        .writeTo(new DataOutputStream(socket.getOutputStream()));
+    assertThat(readError(socket)).isZero();
+    access.isFull = true;
+
+    sendRequest(socket.getOutputStream(), CMD_WRITE, 0, 4096, createBytes(4096, 1));
+
+    assertThat(readError(socket)).isZero();
   }
 
   @Test

@@ -175,7 +175,7 @@ record RepositoryRecovery(
         case INVALID ->
             HttpError.refused(
                 "the objects cannot be saved, so the old copy is kept: " + e.getMessage());
-        case FENCED, UNAVAILABLE, UNKNOWN_OUTCOME -> e;
+        case FENCED, UNAVAILABLE, NO_SPACE, UNKNOWN_OUTCOME -> e;
       };
     }
   }

@@ -11,6 +11,7 @@ import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.Route;
+import dev.mover.protocol.WriterFence;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.GroupClient;
@@ -46,7 +47,8 @@ final class CopyInspector {
       try {
         response = inspectCopy(resource.getId(), location, includeReplicas);
       } catch (RpcException e) {
-        copies.add(new CopyView(route.getNamespace(), route.getEpoch(), "UNKNOWN", 0, List.of()));
+        copies.add(
+            new CopyView(route.getNamespace(), route.getEpoch(), "UNKNOWN", 0, 0, List.of()));
         continue;
       }
       CopyRecord copy = response.getRecord();
@@ -66,10 +68,17 @@ final class CopyInspector {
                 route.getEpoch(),
                 copy.getState().name(),
                 copy.getVersion(),
+                getContentVersion(copy),
                 replicas));
       }
     }
     return ResourceView.from(resource, closed, copies.reversed());
+  }
+
+  /** An attach and a new session each raise the version and one number of the fence by 1. */
+  private static long getContentVersion(CopyRecord copy) {
+    WriterFence fence = copy.getAttributes().getFence();
+    return copy.getVersion() - fence.getAttachment() - fence.getSession();
   }
 
   private InspectResponse inspectCopy(

@@ -22,7 +22,12 @@ public record ResourceView(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<CopyView> copies) {
 
   record CopyView(
-      String namespace, long epoch, String state, long version, List<ReplicaView> replicas) {}
+      String namespace,
+      long epoch,
+      String state,
+      long version,
+      long contentVersion,
+      List<ReplicaView> replicas) {}
 
   record ReplicaView(
       String node, String path, ReplicaReport.Condition condition, long sizeBytes, String detail) {

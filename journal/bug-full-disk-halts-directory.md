@@ -16,5 +16,4 @@ A leader that waits for its database hands over. A failed fsync still halts.
 Without the handover the test fails, since no write is acknowledged. Without the database's wait it fails only because the warning is missing: with 2
 MiB free the member did not halt within two minutes, so the test does not reproduce the halt.
 
-**Cost.** One statvfs call per commit; not measured. A request in progress on a leader that starts to wait can time out. Still open: the member halts
-if the disk fills during a flush or a compaction, or if a compaction exceeds the free space.
+**Cost.** One statvfs call per commit; not measured. A request in progress on a leader that starts to wait can time out. A disk that fills during a flush was [fixed later](bug-disk-fills-during-flush.md).

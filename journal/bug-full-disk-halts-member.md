@@ -17,5 +17,4 @@ member now fails its proposals, and asks its peers before it serves a request.
 **Tests.** `DiskSpaceLimitTest.memberWhoseLogCannotGrowWaitsForSpace` and `writesReachTheSuccessorOfALeaderWhoseLogCannotGrow`.
 `memberWhoseLogCannotGrowWaitsForSpace` fails without the retry: the member halts.
 
-**Cost.** A waiting member neither votes nor acknowledges, and its shutdown ends at the timeout. Still open: a replica's flush halts if another
-program fills the disk between the check of the space and the flush.
+**Cost.** A waiting member neither votes nor acknowledges, and its shutdown ends at the timeout. A disk that fills during a flush was [fixed later](bug-disk-fills-during-flush.md).

@@ -79,6 +79,10 @@ public final class DirectoryMethods {
   public static final RpcMethod<RebuildRequest, RebuildReport> REBUILD =
       new RpcMethod<>("directory.rebuild", RebuildRequest.parser(), RebuildReport.parser());
 
+  /** Fails unless the member has the disk space to apply its log. Version 0.3.0 adds it. */
+  static final RpcMethod<Empty, Empty> CHECK_SPACE =
+      new RpcMethod<>("directory.checkSpace", Empty.parser(), Empty.parser());
+
   /** Streams a member's checkpoint that includes the given log index. */
   static final RpcMethod<Int64Value, DirectoryCheckpoint> FETCH_CHECKPOINT =
       new RpcMethod<>(

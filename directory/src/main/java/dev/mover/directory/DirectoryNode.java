@@ -1,6 +1,7 @@
 package dev.mover.directory;
 
 import com.google.common.base.Ticker;
+import com.google.protobuf.Empty;
 import dev.mover.protocol.DirectoryResults;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.NodeHeartbeat;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 
 /** One member of the directory. */
 public final class DirectoryNode implements Closeable {
@@ -56,7 +58,7 @@ public final class DirectoryNode implements Closeable {
             SPACE_INTERVAL,
             () -> {
               if (store.isAwaitingSpace()) {
-                handOverLeadership(nodeId, log);
+                handOverLeadership(nodeId, log, peer -> hasSpace(client, peer));
               }
             });
   }
@@ -79,6 +81,12 @@ public final class DirectoryNode implements Closeable {
       server.register(
           DirectoryMethods.EXCHANGE_POSITIONS,
           request -> witness.exchangePositions(request, log, store));
+      server.register(
+          DirectoryMethods.CHECK_SPACE,
+          request -> {
+            store.checkSpace();
+            return request;
+          });
       NodeMetrics.registerMethod(server, _ -> {});
       return new DirectoryNode(config.id(), store, log, service, witness, client);
     } catch (IOException | RuntimeException e) {
@@ -110,13 +118,19 @@ public final class DirectoryNode implements Closeable {
     }
   }
 
-  /**
-   * A leader that cannot apply its log serves nothing. Members do not report their space, so the
-   * successor is random, and hands over in turn if it is full too.
-   */
-  static void handOverLeadership(String nodeId, ReplicatedLog<?> log) throws IOException {
+  /** A leader that cannot apply its log serves nothing, so it hands over to a voter with space. */
+  static void handOverLeadership(
+      String nodeId, ReplicatedLog<?> log, Predicate<NodeAddress> hasSpace) throws IOException {
     LogStatus status = log.getStatus();
-    List<String> peerIds = status.voterIds().stream().filter(id -> !id.equals(nodeId)).toList();
+    List<String> peerIds =
+        status.members().stream()
+            .filter(
+                peer ->
+                    !peer.getNodeId().equals(nodeId)
+                        && status.voterIds().contains(peer.getNodeId()))
+            .filter(hasSpace)
+            .map(NodeAddress::getNodeId)
+            .toList();
     if (peerIds.isEmpty()) {
       return;
     }
@@ -127,6 +141,21 @@ public final class DirectoryNode implements Closeable {
       if (e.getStatus() != RpcException.Status.NOT_LEADER) {
         throw e;
       }
+    }
+  }
+
+  /** An older member does not tell. */
+  private static boolean hasSpace(RpcClient client, NodeAddress peer) {
+    try {
+      var _ =
+          client.call(
+              peer.getAddress(),
+              DirectoryMethods.CHECK_SPACE,
+              Empty.getDefaultInstance(),
+              SPACE_INTERVAL);
+      return true;
+    } catch (RpcException e) {
+      return e.isUnregisteredMethod();
     }
   }
 

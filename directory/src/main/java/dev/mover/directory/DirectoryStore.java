@@ -1,5 +1,6 @@
 package dev.mover.directory;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.mover.directory.RocksDatabase.Transaction;
 import dev.mover.protocol.ChangePosition;
@@ -15,14 +16,19 @@ import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.server.RpcExchange;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.runtime.file.FullDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
@@ -39,9 +45,13 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The database is the subdirectory {@code state-N} with the highest N. A new or transferred one
  * is completed under {@code temporary} and then renamed, so a crash leaves the old or the new one.
+ *
+ * <p>After ENOSPC in a flush or a compaction, RocksDB refuses writes. The database is then
+ * reopened, and the batches since the last checkpoint are applied again.
  */
 final class DirectoryStore implements ReplicatedStateMachine<DirectoryResults>, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(DirectoryStore.class);
+  private static final Duration REOPEN_DELAY = Duration.ofMillis(200);
   private static final String STATE_PREFIX = "state-";
 
   @FunctionalInterface
@@ -50,11 +60,21 @@ final class DirectoryStore implements ReplicatedStateMachine<DirectoryResults>, 
   }
 
   @FunctionalInterface
+  private interface DatabaseWrite<T> {
+    T run() throws IOException;
+  }
+
+  @FunctionalInterface
   private interface TransactionFunction<T> {
     T apply(Transaction transaction) throws IOException;
   }
 
+  /** A serialized {@link DirectoryBatch}, and the position that it leads to. */
+  private record AppliedBatch(ByteString content, AppliedPosition position) {}
+
   private final Path root;
+  private final Queue<AppliedBatch> unflushedBatches = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger spaceWaiterCount = new AtomicInteger();
   private final Path temporaryDirectory;
   private final RpcClient client;
   private final WatchedValue revision = new WatchedValue();
@@ -94,13 +114,16 @@ final class DirectoryStore implements ReplicatedStateMachine<DirectoryResults>, 
     return initialized;
   }
 
-  boolean isAwaitingSpace() throws IOException {
-    databaseLock.readLock().lock();
-    try {
-      return getOpenDatabase().isAwaitingSpace();
-    } finally {
-      databaseLock.readLock().unlock();
+  boolean isAwaitingSpace() {
+    return spaceWaiterCount.get() > 0;
+  }
+
+  /** Throws unless this member has the disk space to apply its log. */
+  void checkSpace() throws IOException {
+    if (isAwaitingSpace()) {
+      throw new RpcException(RpcException.Status.UNAVAILABLE, "the database waits for disk space");
     }
+    useDatabase(RocksDatabase::checkSpace);
   }
 
   WatchedValue getRevision() {
@@ -124,7 +147,7 @@ final class DirectoryStore implements ReplicatedStateMachine<DirectoryResults>, 
       return DirectoryResults.getDefaultInstance();
     }
     List<DirectoryCommand> commands = DirectoryBatch.parseFrom(command).getCommandsList();
-    DirectoryResults results = applyCommands(commands, deliveredPosition);
+    DirectoryResults results = applyBatch(commands, new AppliedBatch(command, deliveredPosition));
     if (commands.stream().anyMatch(DirectoryCommands::changesCoordinatorWork)) {
       workIndex.setValue(index);
     }
@@ -135,10 +158,15 @@ final class DirectoryStore implements ReplicatedStateMachine<DirectoryResults>, 
   public Checkpoint beginCheckpoint(long index) throws IOException {
     AppliedPosition position = new AppliedPosition(index, 0);
     if (position.isAfter(storedPosition)) {
-      applyCommands(List.of(), position);
+      var _ = applyBatch(List.of(), new AppliedBatch(ByteString.EMPTY, position));
     }
     return () -> {
-      useDatabase(RocksDatabase::flush);
+      var _ =
+          retryAfterFullDisk(
+              () -> {
+                useDatabase(RocksDatabase::flush);
+                return unflushedBatches.removeIf(batch -> !batch.position().isAfter(position));
+              });
       durableIndex = Math.max(durableIndex, index);
     };
   }
@@ -188,19 +216,73 @@ final class DirectoryStore implements ReplicatedStateMachine<DirectoryResults>, 
     replaceDatabase(null);
   }
 
-  private DirectoryResults applyCommands(List<DirectoryCommand> commands, AppliedPosition position)
+  private DirectoryResults applyBatch(List<DirectoryCommand> commands, AppliedBatch batch)
       throws IOException {
-    return runTransaction(
-        transaction -> {
-          DirectoryStateMachine stateMachine = new DirectoryStateMachine(transaction);
-          DirectoryResults.Builder results = DirectoryResults.newBuilder();
-          commands.forEach(command -> results.addResults(stateMachine.apply(command)));
-          position.writeTo(transaction);
-          ChangePosition changePosition = stateMachine.getPosition();
+    return retryAfterFullDisk(
+        () ->
+            runTransaction(
+                transaction -> {
+                  DirectoryResults results = applyCommands(transaction, commands, batch.position());
+                  ChangePosition changePosition =
+                      new DirectoryStateMachine(transaction).getPosition();
+                  transaction.commit();
+                  unflushedBatches.add(batch);
+                  publishPosition(batch.position(), changePosition);
+                  return results;
+                }));
+  }
+
+  private static DirectoryResults applyCommands(
+      Transaction transaction, List<DirectoryCommand> commands, AppliedPosition position) {
+    DirectoryStateMachine stateMachine = new DirectoryStateMachine(transaction);
+    DirectoryResults.Builder results = DirectoryResults.newBuilder();
+    commands.forEach(command -> results.addResults(stateMachine.apply(command)));
+    position.writeTo(transaction);
+    return results.build();
+  }
+
+  /** {@code write} has no effect if it fails, and holds no lock when it does. */
+  private <T> T retryAfterFullDisk(DatabaseWrite<T> write) throws IOException {
+    while (true) {
+      try {
+        return write.run();
+      } catch (IOException e) {
+        if (!FullDisk.isNoSpaceError(e)) {
+          throw e;
+        }
+        LOG.warn("The database is reopened once it has disk space: {}", e.getMessage());
+      }
+      Uninterruptibles.sleepUninterruptibly(REOPEN_DELAY);
+      // Reads continue until there is space, and then wait so that none sees an earlier state.
+      useDatabase(RocksDatabase::awaitSpace);
+      databaseLock.writeLock().lock();
+      try {
+        Path path = getOpenDatabase().getPath();
+        FullDisk.retryWrite(path, () -> reopenDatabase(path), spaceWaiterCount);
+      } finally {
+        databaseLock.writeLock().unlock();
+      }
+    }
+  }
+
+  /** The caller holds the write lock. */
+  private void reopenDatabase(Path path) throws IOException {
+    if (database != null) {
+      database.close();
+      database = null;
+    }
+    RocksDatabase opened = new RocksDatabase(path, false, spaceWaiterCount);
+    database = opened;
+    for (AppliedBatch batch : unflushedBatches) {
+      try (Transaction transaction = opened.beginTransaction()) {
+        if (batch.position().isAfter(AppliedPosition.readFrom(transaction))) {
+          List<DirectoryCommand> commands =
+              DirectoryBatch.parseFrom(batch.content()).getCommandsList();
+          var _ = applyCommands(transaction, commands, batch.position());
           transaction.commit();
-          publishPosition(position, changePosition);
-          return results.build();
-        });
+        }
+      }
+    }
   }
 
   private void publishPosition(AppliedPosition position, ChangePosition changePosition) {
@@ -245,7 +327,8 @@ final class DirectoryStore implements ReplicatedStateMachine<DirectoryResults>, 
   }
 
   private void openDatabase() throws IOException {
-    RocksDatabase opened = new RocksDatabase(root.resolve(STATE_PREFIX + generation), false);
+    RocksDatabase opened =
+        new RocksDatabase(root.resolve(STATE_PREFIX + generation), false, spaceWaiterCount);
     AppliedPosition position;
     ChangePosition changePosition;
     try (Transaction transaction = opened.beginTransaction()) {
@@ -286,6 +369,7 @@ final class DirectoryStore implements ReplicatedStateMachine<DirectoryResults>, 
         database.close();
       }
       database = replacement;
+      unflushedBatches.clear();
       damaged = false;
     } finally {
       databaseLock.writeLock().unlock();

@@ -3,6 +3,7 @@ package dev.mover.directory;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.mover.protocol.directory.KeyValueStore;
+import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.file.FileSystemUsage;
 import dev.mover.runtime.file.FullDisk;
 import java.io.Closeable;
@@ -55,7 +56,7 @@ final class RocksDatabase implements Closeable {
 
   @FunctionalInterface
   private interface DatabaseWrite {
-    void run() throws RocksDBException;
+    void run() throws IOException, RocksDBException;
   }
 
   private final LRUCache blockCache = new LRUCache(BLOCK_CACHE_BYTES);
@@ -64,10 +65,17 @@ final class RocksDatabase implements Closeable {
   private final Options options;
   private final Path path;
   private final RocksDB database;
-  private final AtomicInteger spaceWaiterCount = new AtomicInteger();
+  private final AtomicInteger spaceWaiterCount;
   private volatile @Nullable String corruption;
 
   RocksDatabase(Path path, boolean createIfMissing) throws IOException {
+    this(path, createIfMissing, new AtomicInteger());
+  }
+
+  /** {@code spaceWaiterCount} counts the flushes and commits that wait for disk space. */
+  RocksDatabase(Path path, boolean createIfMissing, AtomicInteger spaceWaiterCount)
+      throws IOException {
+    this.spaceWaiterCount = spaceWaiterCount;
     this.path = path;
     options =
         new Options()
@@ -89,6 +97,10 @@ final class RocksDatabase implements Closeable {
     }
   }
 
+  Path getPath() {
+    return path;
+  }
+
   Transaction beginTransaction() {
     return new Transaction();
   }
@@ -96,13 +108,12 @@ final class RocksDatabase implements Closeable {
   /** Makes every committed transaction durable. Waits while the disk is full. */
   void flush() throws IOException {
     try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
-      writeWhenSpaceSuffices(() -> database.flush(flushOptions));
+      writeWhenSpaceSuffices(
+          () -> {
+            Failpoints.reach("directory.flushDatabase");
+            database.flush(flushOptions);
+          });
     }
-  }
-
-  /** Returns whether a flush or a commit is waiting for disk space. */
-  boolean isAwaitingSpace() {
-    return spaceWaiterCount.get() > 0;
   }
 
   /** Creates a consistent copy at {@code target}, with hard links to the table files. */
@@ -137,10 +148,10 @@ final class RocksDatabase implements Closeable {
 
   /**
    * Waits until the memtables fit on the disk, since any write can start their flush. RocksDB does
-   * not reliably resume after ENOSPC, so that failure remains fatal.
+   * not reliably resume after ENOSPC, so the caller must then reopen the database.
    */
   private void writeWhenSpaceSuffices(DatabaseWrite write) throws IOException {
-    FullDisk.retryWrite(path, this::checkSpace, spaceWaiterCount);
+    awaitSpace();
     try {
       write.run();
     } catch (RocksDBException e) {
@@ -148,7 +159,13 @@ final class RocksDatabase implements Closeable {
     }
   }
 
-  private void checkSpace() throws IOException {
+  /** Waits until the memtables fit on the disk. */
+  void awaitSpace() throws IOException {
+    FullDisk.retryWrite(path, this::checkSpace, spaceWaiterCount);
+  }
+
+  /** Throws unless the memtables fit on the disk. */
+  void checkSpace() throws IOException {
     long requiredBytes;
     try {
       requiredBytes = database.getLongProperty("rocksdb.cur-size-all-mem-tables") + MIN_FREE_BYTES;

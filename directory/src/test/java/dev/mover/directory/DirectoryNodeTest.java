@@ -3,20 +3,33 @@ package dev.mover.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import dev.mover.protocol.NodeAddress;
 import dev.mover.replication.LogStatus;
 import dev.mover.replication.ReplicatedLog;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class DirectoryNodeTest {
   /** Such a member's status never says that it leads, because it cannot apply its log. */
   @Test
   void memberThatWasFullBeforeItsElectionHandsOver() throws IOException {
+    assertThat(handOverLeadership(/* peerHasSpace= */ true)).containsExactly("b");
+  }
+
+  @Test
+  void leaderDoesNotHandOverToAFullMember() throws IOException {
+    assertThat(handOverLeadership(/* peerHasSpace= */ false)).isEmpty();
+  }
+
+  private static List<Object> handOverLeadership(boolean peerHasSpace) throws IOException {
+    List<NodeAddress> members =
+        Stream.of("a", "b").map(id -> NodeAddress.newBuilder().setNodeId(id).build()).toList();
     LogStatus status =
-        new LogStatus(true, false, 2, List.of(), Set.of("a", "b"), 1, 5, 9, 1, "", 3, 2, 2);
+        new LogStatus(true, false, 2, members, Set.of("a", "b"), 1, 5, 9, 1, "", 3, 2, 2);
     List<Object> successorIds = new ArrayList<>();
     ReplicatedLog<?> log =
         Reflection.newProxy(
@@ -27,9 +40,7 @@ class DirectoryNodeTest {
               }
               return status;
             });
-
-    DirectoryNode.handOverLeadership("a", log);
-
-    assertThat(successorIds).containsExactly("b");
+    DirectoryNode.handOverLeadership("a", log, _ -> peerHasSpace);
+    return successorIds;
   }
 }

@@ -6,6 +6,7 @@ import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.replica.ReplicaFault;
 import dev.mover.protocol.replica.ReplicaState;
 import dev.mover.runtime.failure.Fatal;
+import dev.mover.runtime.file.FullDisk;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -116,9 +117,14 @@ final class ReplicaStateHolder {
   /**
    * Like {@link #handleApplyFailure}, but halts if an fsync may have failed, which Java reports as
    * a plain {@link IOException}. The page cache then no longer says what is on disk. A repository's
-   * failed fsync has halted the node already, so its EIO comes from another call.
+   * failed fsync has halted the node already, so its EIO comes from another call. So does ENOSPC
+   * for any replica: it is no corruption, and the log is redone once there is space.
    */
   ReplicaUnavailableException handleFlushFailure(Exception failure) {
+    if (FullDisk.isNoSpaceError(Throwables.getRootCause(failure))) {
+      LOG.warn("Cannot flush the replica at {}: {}", getPath(), failure.getMessage());
+      return markUnavailable(ReplicaFault.Kind.INCOMPLETE, "its node ran out of disk space");
+    }
     boolean isRepositoryDeviceError =
         state.record().getSpec().getKind() == ResourceKind.REPOSITORY
             && DeviceErrors.isDeviceError(failure);

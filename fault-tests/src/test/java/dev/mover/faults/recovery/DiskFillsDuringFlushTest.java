@@ -1,0 +1,76 @@
+package dev.mover.faults.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.mover.faults.injection.FaultCluster;
+import dev.mover.faults.injection.NodeFailpoints.Action;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Another program fills a disk between a member's check of its space and the flush. */
+final class DiskFillsDuringFlushTest extends RecoveryTestBase {
+  @BeforeEach
+  void requireMounts(@TempDir Path mountPoint) {
+    assumeTrue(SmallFileSystem.isSupported(mountPoint), "requires root and Linux 6.6 or later");
+  }
+
+  @Test
+  void directoryMemberReopensItsDatabase() throws IOException {
+    TestGroup directory = new TestGroup(cluster, FaultCluster.DIRECTORY_GROUP);
+    String nodeId = directory.awaitFollower();
+    try (SmallFileSystem fileSystem = new SmallFileSystem(cluster, nodeId)) {
+      directory.startMembers();
+      try (WriteLoad load = new WriteLoad(createClients(directory))) {
+        load.completeWrites();
+        fillDiskAt("directory.flushDatabase", nodeId, fileSystem, "database is reopened");
+        load.completeWrites();
+
+        // A member discards an entry only after its database has flushed it.
+        directory.awaitTruncation();
+        assertThat(readLog(nodeId)).doesNotContain("Halting");
+        directory.electLeader(nodeId);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void storageMemberRepairsTheReplica(TestResource.Kind kind) throws IOException {
+    String nodeId = source.awaitFollower();
+    try (SmallFileSystem fileSystem = new SmallFileSystem(cluster, nodeId)) {
+      source.startMembers();
+      TestResource resource = createResource(kind, source, 4096);
+      source.awaitTruncation();
+      cluster.getFailpoints(nodeId).setAction("storage.flush", Action.BLOCK);
+      resource.writeData(64 << 10);
+
+      fillDiskAt("storage.flush", nodeId, fileSystem, "Cannot flush the replica");
+
+      resource.completeWrite();
+      awaitCompleteReplicas(resource, source);
+      source.awaitTruncation();
+      assertThat(readLog(nodeId)).doesNotContain("Halting");
+    }
+  }
+
+  /** Keeps the disk full from {@code failpoint} until the node logs {@code message}. */
+  private void fillDiskAt(
+      String failpoint, String nodeId, SmallFileSystem fileSystem, String message)
+      throws IOException {
+    cluster.getFailpoints(nodeId).setAction(failpoint, Action.BLOCK);
+    awaitFailpoint(nodeId, failpoint);
+    fileSystem.exhaustSpace();
+    cluster.getFailpoints(nodeId).clearAction(failpoint);
+    waitUntil(
+        nodeId + " logs '" + message + "'",
+        () -> readLog(nodeId).contains(message) || !cluster.isRunning(nodeId));
+    assertThat(readLog(nodeId)).doesNotContain("Halting");
+    fileSystem.releaseSpace();
+  }
+}

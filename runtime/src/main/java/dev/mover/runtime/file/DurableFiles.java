@@ -98,9 +98,11 @@ public final class DurableFiles {
     FileSystemSync groupSync =
         GROUP_SYNCS_BY_DEVICE.computeIfAbsent(
             getDevice(directory), _ -> new FileSystemSync(directory));
-    if (!groupSync.awaitSync()
-        || !FileSystemSync.isSupported(
-            System.getProperty("os.version"), Files.getFileStore(directory).type())) {
+    new StartupSync(
+            DurableFiles::syncFile, groupSync::startExclusiveRound, StartupSync.SYNCFS_DELAY)
+        .syncTree(directory);
+    if (!FileSystemSync.isSupported(
+        System.getProperty("os.version"), Files.getFileStore(directory).type())) {
       groupSync.disable();
     }
   }

@@ -8,6 +8,9 @@ import dev.mover.runtime.failure.ThreadFailures;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +22,8 @@ import org.slf4j.LoggerFactory;
  * {@code syncfs}, which replaces several fsyncs for each of them.
  *
  * <p>{@code syncfs} reports a failed writeback once, possibly before the file's owner asks. After
- * the first failure every caller is therefore sent back to fsync, which reports errors per file.
+ * the first failure every caller is therefore sent back to fsync, which reports errors per file. So
+ * is a caller whose round is slow, since that also writes the data of other programs.
  */
 final class FileSystemSync {
   private static final Logger LOG = LoggerFactory.getLogger(FileSystemSync.class);
@@ -35,21 +39,37 @@ final class FileSystemSync {
    */
   private static final long ROUND_INTERVAL_NANOS = Duration.ofMillis(125).toNanos();
 
+  private static final Duration ROUND_TIMEOUT = Duration.ofSeconds(3);
+
   private final RateLimiter fsyncLimiter = RateLimiter.create(MAX_FSYNCS_PER_SECOND);
   private final GroupSyncPolicy policy =
       new GroupSyncPolicy(GroupSyncPolicy::readDirtyBytes, System.nanoTime());
 
   private final Path directory;
-  private final int descriptor;
+  private final BooleanSupplier syncfs;
+  private final Duration roundTimeout;
+  private volatile boolean isOverdue;
   private @Nullable CompletableFuture<Boolean> nextRound;
   private boolean isRunning;
   private volatile boolean isDisabled;
 
   /** Errors are reported from now on, so construct it before writing below {@code directory}. */
   FileSystemSync(Path directory) {
+    this(directory, createSyncfsCall(directory), ROUND_TIMEOUT);
+  }
+
+  /** {@code syncfs} returns whether it has succeeded. */
+  FileSystemSync(Path directory, BooleanSupplier syncfs, Duration roundTimeout) {
     this.directory = directory.toAbsolutePath();
-    descriptor = SystemCalls.open(directory, SystemCalls.O_RDONLY);
-    isDisabled = descriptor < 0;
+    this.syncfs = syncfs;
+    this.roundTimeout = roundTimeout;
+  }
+
+  private static BooleanSupplier createSyncfsCall(Path directory) {
+    int descriptor = SystemCalls.open(directory, SystemCalls.O_RDONLY);
+    // Without a journal, ext4 writes the last metadata after syncfs has flushed the device's
+    // cache. The fsync flushes the cache again.
+    return () -> SystemCalls.syncfs(descriptor) == 0 && SystemCalls.fsync(descriptor) == 0;
   }
 
   /**
@@ -67,7 +87,26 @@ final class FileSystemSync {
    * Returns true once everything written before the call is durable, or false if that is unknown.
    */
   boolean awaitSync() {
-    return !isDisabled && joinNextRound().join();
+    if (isDisabled || isOverdue) {
+      return false;
+    }
+    CompletableFuture<Boolean> round = joinNextRound();
+    try {
+      return Boolean.TRUE.equals(Uninterruptibles.getUninterruptibly(round, roundTimeout));
+    } catch (TimeoutException | ExecutionException _) {
+      isOverdue = true;
+      var _ = round.thenRun(() -> isOverdue = false);
+      return false;
+    }
+  }
+
+  /**
+   * Starts a round, whose result says whether everything written before the call is durable. Other
+   * callers use fsync until it ends.
+   */
+  CompletableFuture<Boolean> startExclusiveRound() {
+    isOverdue = true;
+    return joinNextRound().whenComplete((_, _) -> isOverdue = false);
   }
 
   /** Counts {@code pathCount} paths to flush, and returns whether they should share a round. */
@@ -106,10 +145,7 @@ final class FileSystemSync {
 
   private void runRounds() {
     for (CompletableFuture<Boolean> round = awaitRound(); round != null; round = awaitRound()) {
-      // Without a journal, ext4 writes the last metadata after syncfs has flushed the device's
-      // cache. The fsync flushes the cache again.
-      if (!isDisabled
-          && (SystemCalls.syncfs(descriptor) != 0 || SystemCalls.fsync(descriptor) != 0)) {
+      if (!isDisabled && !syncfs.getAsBoolean()) {
         LOG.warn("syncfs failed for {}; files are now synced one at a time", directory);
         isDisabled = true;
       }

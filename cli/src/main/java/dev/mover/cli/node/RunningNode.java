@@ -12,6 +12,7 @@ import dev.mover.rpc.ClusterSecret;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.server.RpcServer;
 import dev.mover.runtime.config.DataDirectory;
+import dev.mover.runtime.config.JournalCheck;
 import dev.mover.runtime.config.NodeConfig;
 import dev.mover.runtime.config.SecurityChecks;
 import dev.mover.runtime.file.SecretFiles;
@@ -47,6 +48,7 @@ public final class RunningNode implements Closeable {
     RunningNode node = new RunningNode(config);
     try {
       node.components.register(DataDirectory.open(config));
+      JournalCheck.requireJournal(config);
       node.components.register(node.startRole());
     } catch (IOException | RuntimeException e) {
       try (node) {

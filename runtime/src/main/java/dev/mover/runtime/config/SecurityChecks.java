@@ -35,7 +35,7 @@ public final class SecurityChecks {
   }
 
   /** Names other than localhost are not resolved, since their addresses can change later. */
-  private static boolean isLoopback(String address) {
+  static boolean isLoopback(String address) {
     String host = Addresses.parse(address).getHost();
     return InetAddresses.isInetAddress(host)
         ? InetAddresses.forString(host).isLoopbackAddress()

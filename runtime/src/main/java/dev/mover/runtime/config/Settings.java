@@ -68,6 +68,12 @@ public final class Settings {
 
   // Storage
 
+  public static final Setting<Boolean> STORAGE_ALLOW_UNJOURNALED =
+      define(
+          "storage.allowUnjournaled",
+          "false",
+          SettingParsers::parseBoolean,
+          "Whether a storage or directory node with a non-loopback address may use ext4 without a journal, where a power loss damages fsynced files.");
   public static final Setting<Long> STORAGE_RESERVED_SPACE =
       define(
           "storage.reservedSpace",

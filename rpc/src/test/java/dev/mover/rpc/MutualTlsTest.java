@@ -13,6 +13,9 @@ import dev.mover.runtime.tls.TlsDirectory;
 import dev.mover.runtime.tls.TlsTrust;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -27,6 +30,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class MutualTlsTest extends RpcFixture {
@@ -51,6 +55,32 @@ class MutualTlsTest extends RpcFixture {
       byte[] body = new byte[sizeBytes];
       new Random(sizeBytes).nextBytes(body);
       assertThat(echoBody(server.getAddress(), body)).isEqualTo(body);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("tls-handshakes-starve-server: every call starts another handshake")
+  void handshakesWithASilentServerBackOff() throws IOException {
+    int callCount = 8;
+    try (ServerSocket silent = new ServerSocket(0, callCount, InetAddress.getLoopbackAddress())) {
+      for (int index = 0; index < callCount; index++) {
+        assertThatThrownBy(
+                () ->
+                    client.call(
+                        "127.0.0.1:" + silent.getLocalPort(),
+                        ECHO,
+                        REQUEST,
+                        Duration.ofMillis(200)))
+            .isInstanceOf(RpcException.class);
+      }
+      silent.setSoTimeout(1000);
+      assertThatThrownBy(
+              () -> {
+                for (int index = 0; index < 3; index++) {
+                  silent.accept().close();
+                }
+              })
+          .isInstanceOf(SocketTimeoutException.class);
     }
   }
 

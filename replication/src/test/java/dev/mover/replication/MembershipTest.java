@@ -18,9 +18,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -183,6 +186,48 @@ class MembershipTest {
       group.waitForVoters(
           Stream.concat(group.getOtherMembers(old).stream(), Stream.of(group.spare)).toList());
       assertThat(group.spare.getLog().getStatus().configuredReplicaCount()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void newDataIsHeldBackWhileTheReplacementFetchesItsBacklog() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      TestNode leader = group.waitForLeader();
+      TestNode old = group.getOtherMembers(leader).getFirst();
+      // The new member fetches one item per check, and the first poll finds a backlog of 8 s.
+      Queue<String> backlog = new ConcurrentLinkedQueue<>();
+      AtomicInteger checkCount = new AtomicInteger();
+      group.spare.start(
+          state ->
+              state.missingData =
+                  () -> {
+                    backlog.poll();
+                    if (checkCount.incrementAndGet() == 2) {
+                      IntStream.range(0, 80).forEach(index -> backlog.add("item-" + index));
+                    }
+                    return List.copyOf(backlog);
+                  });
+      group.addSpare(old.id);
+      group.waitUntil("the leader holds back commands", () -> checkCount.get() > 2);
+
+      assertThatThrownBy(
+              () ->
+                  leader
+                      .getLog()
+                      .proposeHeldBy(List.of(leader.id, old.id), ByteString.copyFromUtf8("late")))
+          .hasMessageContaining("the voters are now");
+    }
+  }
+
+  @Test
+  void dataThatEveryVoterLacksDoesNotBlockAPromotion() throws IOException {
+    try (TestGroup group = TestGroup.start(directory, 2, Map.of())) {
+      group.members.forEach(member -> member.getState().missingData = () -> List.of("copy"));
+      var _ = startWithMissingData(group.spare);
+
+      group.addSpare("");
+
+      group.waitForVoters(group.getRunningNodes());
     }
   }
 

@@ -29,8 +29,11 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
  * So no command lands between the check and the change.
  */
 final class DataHandover {
-  /** Bounds how long one change holds commands back. */
+  /** Bounds how long one change holds commands back while its successor fetches nothing. */
   private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Bounds how long one change holds commands back. */
+  private static final Duration MAX_BARRIER_DURATION = Duration.ofSeconds(20);
 
   private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -47,6 +50,9 @@ final class DataHandover {
 
   /** By disk id, the items that a member lacked at an earlier check and may still lack. */
   private final Map<String, Set<String>> awaitedItems = new ConcurrentHashMap<>();
+
+  /** The disk ids of the members that were still fetching when their last change gave up. */
+  private final Set<String> progressingDiskIds = ConcurrentHashMap.newKeySet();
 
   DataHandover(MemberContext context) {
     this.context = context;
@@ -72,25 +78,43 @@ final class DataHandover {
 
   /**
    * Returns whether {@code successor} has fetched all that it lacked at an earlier call, so that
-   * only recent items remain and {@link #commitChange} is likely to succeed.
+   * only recent items remain and {@link #commitChange} is likely to succeed. A change that gave up
+   * on a progressing successor is repeated at once, so that the commands cannot outrun its fetches.
    */
-  boolean isNearlyComplete(Member successor) throws IOException {
-    Set<String> missing = new HashSet<>(fetchMissingItems(successor));
+  boolean isNearlyComplete(Member successor, Set<String> lostItems) throws IOException {
+    if (progressingDiskIds.remove(successor.getDiskId())) {
+      return true;
+    }
+    Set<String> missing = new HashSet<>(fetchAwaitedItems(successor, lostItems));
     Set<String> awaited = awaitedItems.computeIfAbsent(successor.getDiskId(), _ -> missing);
     awaited.retainAll(missing);
     return awaitedItems.remove(successor.getDiskId(), Set.of());
   }
 
-  /** Runs {@code change} once each of {@code successors} holds all data, or throws. */
-  void commitChange(List<Member> successors, Commit<?> change) throws IOException {
+  /**
+   * Runs {@code change} once each of {@code successors} holds all data but {@code lostItems}, or
+   * throws.
+   */
+  void commitChange(List<Member> successors, Set<String> lostItems, Commit<?> change)
+      throws IOException {
     barrier.writeLock().lock();
     try {
       Stopwatch sinceStart = Stopwatch.createStarted();
       for (Member successor : successors) {
-        for (List<String> missing = fetchMissingItems(successor);
+        Stopwatch sinceProgress = Stopwatch.createStarted();
+        List<String> previous = List.of();
+        for (List<String> missing = fetchAwaitedItems(successor, lostItems);
             !missing.isEmpty();
-            missing = fetchMissingItems(successor)) {
-          if (sinceStart.elapsed().compareTo(BARRIER_TIMEOUT) > 0) {
+            missing = fetchAwaitedItems(successor, lostItems)) {
+          if (!Set.copyOf(missing).containsAll(previous)) {
+            sinceProgress.reset().start();
+          }
+          previous = missing;
+          boolean isProgressing = sinceProgress.elapsed().compareTo(BARRIER_TIMEOUT) <= 0;
+          if (!isProgressing || sinceStart.elapsed().compareTo(MAX_BARRIER_DURATION) > 0) {
+            if (isProgressing) {
+              progressingDiskIds.add(successor.getDiskId());
+            }
             throw new RpcException(
                 Status.INVALID,
                 "node %s still lacks data, such as %s; try again when it is repaired"
@@ -104,6 +128,31 @@ final class DataHandover {
     } finally {
       barrier.writeLock().unlock();
     }
+  }
+
+  /**
+   * Returns the items that every one of {@code voters} lacks, so that no learner can fetch them.
+   */
+  Set<String> findLostItems(List<Member> voters) {
+    try {
+      Set<String> lostItems = new HashSet<>(fetchMissingItems(voters.getFirst()));
+      for (Member voter : Iterables.skip(voters, 1)) {
+        if (!lostItems.isEmpty()) {
+          lostItems.retainAll(new HashSet<>(fetchMissingItems(voter)));
+        }
+      }
+      return lostItems;
+    } catch (IOException _) {
+      return Set.of(); // A voter that does not answer may have everything.
+    }
+  }
+
+  private List<String> fetchAwaitedItems(Member target, Set<String> lostItems) throws IOException {
+    List<String> missing = fetchMissingItems(target);
+    // A full list may omit items that can be fetched.
+    return missing.size() >= GroupMethods.MAX_MISSING_ITEM_COUNT
+        ? missing
+        : missing.stream().filter(item -> !lostItems.contains(item)).toList();
   }
 
   private List<String> fetchMissingItems(Member target) throws IOException {

@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -169,7 +170,12 @@ final class MembershipManager {
         continue;
       }
       boolean awaitsData = listsMissingData(candidate);
-      if (awaitsData && !handover.isNearlyComplete(candidate)) {
+      // A voter that is removed may hold the last intact part of an item that is complete nowhere.
+      Set<String> lostItems =
+          awaitsData && target.isEmpty()
+              ? handover.findLostItems(membership.getVotersList())
+              : Set.of();
+      if (awaitsData && !handover.isNearlyComplete(candidate, lostItems)) {
         continue;
       }
       if (target.isPresent()) {
@@ -177,6 +183,7 @@ final class MembershipManager {
       }
       handover.commitChange(
           awaitsData ? List.of(candidate) : List.of(),
+          lostItems,
           () -> {
             if (target.isPresent()) {
               commitChange(target.get(), MembershipChangeMode.REMOVE_MEMBER);
@@ -276,6 +283,7 @@ final class MembershipManager {
     prepareRemoval(target);
     handover.commitChange(
         successors,
+        Set.of(),
         () -> {
           commitChange(target, MembershipChangeMode.REMOVE_MEMBER);
           return target;

@@ -10,6 +10,9 @@ import dev.mover.rpc.RpcMethod;
 
 /** The administrative calls that every storage and directory node serves. All are idempotent. */
 public final class GroupMethods {
+  /** The most items in a response to {@link #LIST_MISSING_DATA}. */
+  public static final int MAX_MISSING_ITEM_COUNT = 1000;
+
   /** Returns the local view of any member. */
   public static final RpcMethod<Empty, GroupStatus> GET_STATUS =
       new RpcMethod<>("group.getStatus", Empty.parser(), GroupStatus.parser());

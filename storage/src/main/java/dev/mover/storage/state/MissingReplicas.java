@@ -2,6 +2,7 @@ package dev.mover.storage.state;
 
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.rpc.service.GroupMethods;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaSet;
@@ -13,7 +14,6 @@ import java.util.concurrent.ConcurrentSkipListSet;
 
 /** Finds the current and verified copies of which this member has no complete replica. */
 final class MissingReplicas {
-  private static final int MAX_LISTED_COUNT = 1000;
   private static final int CONCURRENCY = 4;
 
   private final ReplicaSet replicas;
@@ -33,7 +33,7 @@ final class MissingReplicas {
             ids.add(Copies.formatId(replica.getId()));
           }
         });
-    return ids.stream().limit(MAX_LISTED_COUNT).toList();
+    return ids.stream().limit(GroupMethods.MAX_MISSING_ITEM_COUNT).toList();
   }
 
   private static boolean isRequired(CopyRecord record) {

@@ -159,7 +159,7 @@ public final class DirectoryStateMachine {
       case RESERVE_NAME -> resources.reserveName(command);
       case COMMIT_CREATE -> resources.commitCreate(command.getCommitCreate().getResourceId());
       case ABORT_CREATE -> resources.abortCreate(command.getAbortCreate().getResourceId());
-      case SET_CLOSED -> resources.setClosed(command.getSetClosed(), command.getTimeMillis());
+      case SET_CLOSED -> resources.setClosed(command);
       case BEGIN_RENAME -> renames.beginRename(command);
       case COMMIT_RENAME -> renames.commitRename(command);
       case BEGIN_MOVE -> moves.beginMove(command, /* isRecovery= */ false);

@@ -11,6 +11,7 @@ import dev.mover.protocol.DirectoryCommand.RecordDeleted;
 import dev.mover.protocol.DirectoryCommand.RecordDiverged;
 import dev.mover.protocol.DirectoryCommand.ReserveName;
 import dev.mover.protocol.DirectoryCommand.SetClosed;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.ResourceRecord.State;
@@ -113,10 +114,16 @@ final class ResourceTransitions {
     }
   }
 
-  void setClosed(SetClosed update, long timeMillis) throws GuardException {
+  void setClosed(DirectoryCommand command) throws GuardException {
+    SetClosed update = command.getSetClosed();
     ResourceRecord resource = requireResource(update.getResourceId());
     if (Resources.isLive(resource) && update.getVersion() >= resource.getClosedVersion()) {
-      tables.putResource(Resources.applyClosedHint(resource, update, timeMillis));
+      ResourceRecord.Builder updated =
+          Resources.applyClosedHint(resource, update, command.getTimeMillis());
+      if (update.getPrecedesPurge() && command.getFeatureLevel() >= FeatureLevel.RELEASE_0_3) {
+        updated.setRevision(tables.appendChange(resource.getId()));
+      }
+      tables.putResource(updated);
     }
   }
 

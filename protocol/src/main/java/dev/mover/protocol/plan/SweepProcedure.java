@@ -8,6 +8,8 @@ import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.InspectResponse;
+import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.Route;
 import dev.mover.protocol.SweptCopy;
@@ -69,6 +71,7 @@ public final class SweepProcedure {
   private long revisitAtMillis = Long.MAX_VALUE;
   private ResourceRecord resource;
   private @Nullable Step previousStep;
+  private boolean isPurgeAnnounced;
   private String previousFailure = "";
   private @Nullable CopyState initialState;
 
@@ -121,7 +124,7 @@ public final class SweepProcedure {
           revisitAtMillis = Math.min(revisitAtMillis, findEligibilityMillis(route, nowMillis));
         }
         case Plan.Run(List<Step> steps) -> {
-          Step step = steps.getFirst();
+          Step step = findPurgeAnnouncement(steps.getFirst()).orElse(steps.getFirst());
           if (step.equals(previousStep)) {
             keepCopy(route, previousFailure, nowMillis);
           } else if (dryRun && !isAllowedInDryRun(route, step)) {
@@ -136,6 +139,24 @@ public final class SweepProcedure {
       initialState = null;
     }
     return Optional.empty();
+  }
+
+  /** Returns the step that must precede {@code step}, so that the feed cannot miss a deletion. */
+  private Optional<Step> findPurgeAnnouncement(Step step) {
+    if (dryRun
+        || isPurgeAnnounced
+        || resource.getSpec().getKind() != ResourceKind.REPOSITORY
+        || !(step instanceof Step.Execute(_, NamespaceCommand command) && command.hasPurge())) {
+      return Optional.empty();
+    }
+    DirectoryCommand.Builder announcement = DirectoryCommand.newBuilder();
+    announcement
+        .getSetClosedBuilder()
+        .setResourceId(resource.getId())
+        .setClosed(true)
+        .setVersion(command.getPurge().getVersion())
+        .setPrecedesPurge(true);
+    return Optional.of(new Step.UpdateDirectory(announcement.build()));
   }
 
   public void acceptReply(Step step, Reply reply) {
@@ -220,6 +241,8 @@ public final class SweepProcedure {
   }
 
   private void acceptDirectoryResult(DirectoryCommand command, DirectoryResult result) {
+    isPurgeAnnounced |=
+        command.getSetClosed().getPrecedesPurge() && result.getRejection().isEmpty();
     previousFailure = result.getRejection();
     if (result.hasResource()) {
       resource = result.getResource();

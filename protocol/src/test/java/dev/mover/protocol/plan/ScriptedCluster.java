@@ -225,7 +225,11 @@ final class ScriptedCluster {
           new Reply.InspectReply(inspectCopy(namespace, id.getEpoch()));
       case Step.UpdateDirectory(DirectoryCommand command) ->
           new Reply.DirectoryReply(
-              directory.apply(command.toBuilder().setTimeMillis(nowMillis).build()));
+              directory.apply(
+                  command.toBuilder()
+                      .setTimeMillis(nowMillis)
+                      .setFeatureLevel(featureLevel)
+                      .build()));
     };
   }
 

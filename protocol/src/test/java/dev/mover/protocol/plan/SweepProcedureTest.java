@@ -162,7 +162,7 @@ final class SweepProcedureTest {
     closeResource();
     expireRetention();
     SweepProcedure sweep = createSweep();
-    assertThat(cluster.runSweep(sweep, 1)).containsExactly("READ");
+    assertThat(cluster.runSweep(sweep, 2)).containsExactly("READ", "SET_CLOSED");
     cluster.writeFirstCopy(false);
     assertThat(cluster.runSweep(sweep)).containsExactly("PURGE", "SET_CLOSED");
     assertThat(cluster.getCopy("ns-1", 1).getState()).isEqualTo(CopyState.ACTIVE);
@@ -170,10 +170,24 @@ final class SweepProcedureTest {
   }
 
   @Test
+  void theChangeStreamNamesARepositoryBeforeItsPurge() {
+    closeResource();
+    expireRetention();
+    long revision = cluster.getResource().getRevision();
+
+    SweepProcedure sweep = createSweep();
+    while (!cluster.getCopy("ns-1", 1).getPurged()) {
+      assertThat(cluster.runSweep(sweep, 1)).hasSize(1);
+    }
+
+    assertThat(cluster.getResource().getRevision()).isGreaterThan(revision);
+  }
+
+  @Test
   void releasesTheNameAfterAPurgeThatACrashLeftUnrecorded() {
     closeResource();
     expireRetention();
-    assertThat(cluster.runSweep(createSweep(), 2)).endsWith("PURGE");
+    assertThat(cluster.runSweep(createSweep(), 3)).endsWith("PURGE");
     assertThat(cluster.getResource().getClosed()).isTrue();
     assertThat(runSweep().isNameReleased()).isTrue();
   }

@@ -215,6 +215,35 @@ final class LiveImportTest extends ImportTestBase {
   }
 
   @Test
+  void sharedHooksStillFindTheirChains() throws Exception {
+    createRepository("work");
+    runScript(
+        directory,
+        """
+        mkdir -p shared/pre-receive.d shared/reference-transaction.d
+        for name in pre-receive reference-transaction; do
+          printf '#!/bin/bash -eu\\nfor hook in $(find "$0.d" -type f); do $hook; done\\n' >shared/$name
+          printf '#!/bin/sh\\necho ran %s >&2; ! grep forbidden\\n' $name >shared/$name.d/policy
+        done
+        for name in source other second; do git clone --bare work $name.git; git -C $name.git config core.hooksPath ../shared; done
+        chmod -R +x shared; mv shared/pre-receive dispatch; ln -s ../dispatch shared/pre-receive
+        """);
+    String command = "repo import %s/%s.git --name live/chained-%2$s --finalize";
+    runner.assertFailure(command.formatted(directory, "source"), 1, "'find -H'");
+    runScript(directory, "mv dispatch shared/pre-receive");
+
+    runner.runJson(command.formatted(directory, "source"));
+    runner.runJson(command.formatted(directory, "second"));
+
+    assertThat(runPush("HEAD:refs/heads/allowed")).contains("has moved to", "status=1");
+    assertThat(runScript(directory, "grep -c Inserted shared/pre-receive")).isEqualTo("1\n");
+    String push = "git -C work push ../other.git HEAD:refs/heads/";
+    assertThat(runScript(directory, push + "allowed"))
+        .contains("ran pre-receive", "ran reference-transaction");
+    assertThat(runScript(directory, "! " + push + "forbidden")).contains("hook declined");
+  }
+
+  @Test
   void documentedCommandRestoresTheModesOfASharedSource() throws Exception {
     runScript(
         createRepository("work"),

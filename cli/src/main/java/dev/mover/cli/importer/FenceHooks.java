@@ -1,5 +1,6 @@
 package dev.mover.cli.importer;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableList;
@@ -12,6 +13,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
@@ -103,14 +105,48 @@ final class FenceHooks {
     if (DurableFiles.exists(hook) && hasHeader(hook)) {
       return;
     }
+    String fenceScript =
+        Resources.toString(Resources.getResource(FenceHooks.class, "fence-hook.sh"), ISO_8859_1);
+    Path temporaryFile = hookDirectory.resolve(".mover-hook.tmp");
+    Files.deleteIfExists(temporaryFile);
+    if (Files.isRegularFile(hook) && Files.isExecutable(hook) && Files.isReadable(hook)) {
+      String script = Files.readString(hook, ISO_8859_1);
+      if (InlineFence.containsFence(script)) {
+        return;
+      }
+      if (hasSubdirectory(hookDirectory)) {
+        if (InlineFence.isShellScript(script) && !Files.isSymbolicLink(hook)) {
+          replaceScript(hook, InlineFence.insertFence(script, fenceScript), temporaryFile);
+          return;
+        }
+        if (InlineFence.callsFindWithoutLinks(script)) {
+          throw new IOException(
+              "cannot block writes: %s calls find, and would see the directories beside it as symbolic links; make it call 'find -H' and repeat the command"
+                  .formatted(hook));
+        }
+      }
+    }
     if (DurableFiles.exists(hook, LinkOption.NOFOLLOW_LINKS)) {
       preserveOriginal(hookDirectory, name);
     }
-    Path temporaryFile = hookDirectory.resolve(".mover-hook.tmp");
-    Files.write(
-        temporaryFile,
-        Resources.toByteArray(Resources.getResource(FenceHooks.class, "fence-hook.sh")));
+    Files.writeString(temporaryFile, fenceScript, ISO_8859_1);
     Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString("rwxr-xr-x"));
+    DurableFiles.syncAndRename(temporaryFile, hook);
+  }
+
+  private static boolean hasSubdirectory(Path hookDirectory) throws IOException {
+    return MoreFiles.listFiles(hookDirectory).stream()
+        .filter(entry -> !entry.endsWith(PARENT_MIRROR_DIRECTORY))
+        .anyMatch(entry -> Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS));
+  }
+
+  /** The copy keeps the mode and, where that is permitted, the owner. */
+  private static void replaceScript(Path hook, String script, Path temporaryFile)
+      throws IOException {
+    Files.copy(hook, temporaryFile, StandardCopyOption.COPY_ATTRIBUTES);
+    Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString("rw-------"));
+    Files.writeString(temporaryFile, script, ISO_8859_1);
+    Files.setPosixFilePermissions(temporaryFile, Files.getPosixFilePermissions(hook));
     DurableFiles.syncAndRename(temporaryFile, hook);
   }
 

@@ -95,6 +95,22 @@ class RouterTest {
   }
 
   @Test
+  void writeAfterARecoveryNamesNoVersionOfTheLostCopy() throws IOException {
+    cluster.source.setReplies(replyWith(Status.OK, 100));
+    sendWrite();
+    cluster.advanceRoute(RESOURCE_ID, DESTINATION);
+    cluster.destination.versionReply = replyWith(Status.RECEIPT_EVICTED, 10);
+    cluster.destination.setReplies(replyWith(Status.OK, 11));
+
+    sendWrite();
+    sendWrite();
+
+    assertThat(cluster.destination.writes)
+        .extracting(WriteRequest::getKnownVersion)
+        .containsExactly(10L, 11L);
+  }
+
+  @Test
   void followsAMoveBackToTheFirstNamespace() throws IOException {
     Route returned = Route.newBuilder().setNamespace("ns-1").setEpoch(3).build();
     cluster.source.setReplies(replyWith(Status.MOVED, SEALED), replyWith(Status.OK, 8));

@@ -3,6 +3,7 @@ package dev.mover.gateway.routing;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.mover.protocol.routing.ReplayProcedure;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.concurrent.ConcurrentMap;
 
 /**
@@ -10,6 +11,7 @@ import java.util.concurrent.ConcurrentMap;
  *
  * <p>An unanswered write can be replayed only while storage keeps every receipt above the version
  * that it names. An old version is therefore not used, and the write first asks for a current one.
+ * Neither is the version of an earlier copy, because a recovery may have lowered it.
  */
 final class KnownVersions {
   private static final int MAX_ENTRY_COUNT = 200_000;
@@ -17,7 +19,10 @@ final class KnownVersions {
   /** Storage keeps a receipt for a minute, which must also cover the time that a write is held. */
   private static final long MAX_AGE_NANOS = Duration.ofSeconds(30).toNanos();
 
-  private record Entry(long version, long timeNanos) {}
+  private record Entry(long epoch, long version, long timeNanos) {}
+
+  private static final Comparator<Entry> ENTRY_ORDER =
+      Comparator.comparingLong(Entry::epoch).thenComparingLong(Entry::version);
 
   private final ConcurrentMap<String, Entry> entries =
       Caffeine.newBuilder()
@@ -26,18 +31,20 @@ final class KnownVersions {
           .<String, Entry>build()
           .asMap();
 
-  /** Returns {@link ReplayProcedure#NO_VERSION} if no version is recent. */
-  long getVersion(String resourceId, long nowNanos) {
+  /**
+   * Returns {@link ReplayProcedure#NO_VERSION} if no version of {@code epoch} or later is recent.
+   */
+  long getVersion(String resourceId, long epoch, long nowNanos) {
     Entry entry = entries.get(resourceId);
-    return entry == null || nowNanos - entry.timeNanos() > MAX_AGE_NANOS
+    return entry == null || entry.epoch() < epoch || nowNanos - entry.timeNanos() > MAX_AGE_NANOS
         ? ReplayProcedure.NO_VERSION
         : entry.version();
   }
 
-  void recordVersion(String resourceId, long version, long nowNanos) {
+  void recordVersion(String resourceId, long epoch, long version, long nowNanos) {
     entries.merge(
         resourceId,
-        new Entry(version, nowNanos),
-        (previous, latest) -> previous.version() > version ? previous : latest);
+        new Entry(epoch, version, nowNanos),
+        (previous, latest) -> ENTRY_ORDER.compare(previous, latest) > 0 ? previous : latest);
   }
 }

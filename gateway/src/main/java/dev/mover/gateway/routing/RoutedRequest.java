@@ -334,7 +334,8 @@ final class RoutedRequest {
     return context.namespaces().getClient(procedure.getRoute().getNamespace());
   }
 
-  private CopyId getCopyId() {
+  /** Returns the copy of the latest attempt. */
+  CopyId getCopyId() {
     return CopyId.newBuilder()
         .setResourceId(resourceId)
         .setEpoch(procedure.getRoute().getEpoch())

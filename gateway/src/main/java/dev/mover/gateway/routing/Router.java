@@ -5,6 +5,7 @@ import dev.mover.gateway.routing.AttemptSender.Answer;
 import dev.mover.gateway.routing.AttemptSender.Attempt;
 import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.Attributes;
+import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.ImportCondition;
 import dev.mover.protocol.ReadRequest;
@@ -215,10 +216,11 @@ public final class Router implements ResourceAccess {
     ByteString.Output body = ByteString.newOutput();
     smallRead.writeTo(body);
     HoldTimer timer = createTimer(Duration.ZERO);
+    RoutedRequest routed = createRead(requestClass, resourceId, timer);
     try (Answer answer =
-        createRead(requestClass, resourceId, timer)
-            .sendUntilAnswered(createMultiplexedReadSender(request, body.toByteString(), timer))) {
-      recordVersion(resourceId, answer.response());
+        routed.sendUntilAnswered(
+            createMultiplexedReadSender(request, body.toByteString(), timer))) {
+      recordVersion(routed.getCopyId(), answer.response());
       return answer.response().getRecord().getAttributes();
     }
   }
@@ -241,15 +243,18 @@ public final class Router implements ResourceAccess {
     return commitWrite(resource.getId(), request, output -> {}).getRecord();
   }
 
-  /** Records the pending name of {@code resource} in its current copy. */
-  public void writePendingName(ResourceRecord resource) throws IOException {
+  /**
+   * Records the pending name of {@code resource} in its current copy, and returns that copy's
+   * epoch.
+   */
+  public long writePendingName(ResourceRecord resource) throws IOException {
     WriteRequest.Builder request =
         WriteRequest.newBuilder()
             .setOperation(WriteRequest.Operation.RENAME)
             .setExpectedName(ANY_NAME)
             .setNewName(resource.getPendingName())
             .setNameVersion(resource.getNameVersion());
-    var _ = commitWrite(resource.getId(), request, output -> {});
+    return commitWrite(resource.getId(), request, output -> {}).getRecord().getId().getEpoch();
   }
 
   private static WriteRequest.Builder createWriteRequest(ResourceRoute resource) {
@@ -288,7 +293,7 @@ public final class Router implements ResourceAccess {
       throws IOException {
     RoutedRequest routed = createRead(requestClass, resourceId, createTimer(Duration.ZERO));
     Answer answer = routed.sendUntilAnswered(sender);
-    recordVersion(resourceId, answer.response());
+    recordVersion(routed.getCopyId(), answer.response());
     return new ResponseStream(Objects.requireNonNull(answer.call()), routed);
   }
 
@@ -308,7 +313,7 @@ public final class Router implements ResourceAccess {
         .handle(
             (answer, failure) -> {
               if (failure == null) {
-                recordVersion(resource.getId(), answer.response());
+                recordVersion(routed.getCopyId(), answer.response());
                 return Optional.ofNullable(answer.body());
               }
               // A live node computed for the whole hold timeout, which does not limit a stream.
@@ -378,7 +383,11 @@ public final class Router implements ResourceAccess {
       this.resourceId = resourceId;
       this.request = request.setRequestId(generateRequestId());
       timer = createTimer(transferAllowance);
-      long knownVersion = knownVersions.getVersion(resourceId, startNanos);
+      long knownVersion =
+          knownVersions.getVersion(
+              resourceId,
+              context.routes().findCachedRoute(resourceId).map(Route::getEpoch).orElse(0L),
+              startNanos);
       routed =
           new RoutedRequest(
               context, requestClass, resourceId, /* isWrite= */ true, knownVersion, timer);
@@ -440,7 +449,7 @@ public final class Router implements ResourceAccess {
     }
 
     AccessResponse acceptAnswer(Answer answer) {
-      recordVersion(resourceId, answer.response());
+      recordVersion(routed.getCopyId(), answer.response());
       return answer.response();
     }
 
@@ -458,8 +467,12 @@ public final class Router implements ResourceAccess {
     }
   }
 
-  private void recordVersion(String resourceId, AccessResponse response) {
-    knownVersions.recordVersion(resourceId, response.getRecord().getVersion(), System.nanoTime());
+  private void recordVersion(CopyId copy, AccessResponse response) {
+    knownVersions.recordVersion(
+        copy.getResourceId(),
+        copy.getEpoch(),
+        response.getRecord().getVersion(),
+        System.nanoTime());
   }
 
   /** Counts up from a random 128-bit value. */

@@ -11,13 +11,13 @@ class KnownVersionsTest {
 
   @Test
   void versionExpiresUnlessStorageReportsItAgain() {
-    assertThat(versions.getVersion("id", 0)).isEqualTo(NO_VERSION);
+    assertThat(versions.getVersion("id", 1, 0)).isEqualTo(NO_VERSION);
 
-    versions.recordVersion("id", 7, 0);
-    versions.recordVersion("id", 7, SECONDS.toNanos(20));
-    versions.recordVersion("id", 6, SECONDS.toNanos(40));
+    versions.recordVersion("id", 1, 7, 0);
+    versions.recordVersion("id", 1, 7, SECONDS.toNanos(20));
+    versions.recordVersion("id", 1, 6, SECONDS.toNanos(40));
 
-    assertThat(versions.getVersion("id", SECONDS.toNanos(45))).isEqualTo(7);
-    assertThat(versions.getVersion("id", SECONDS.toNanos(55))).isEqualTo(NO_VERSION);
+    assertThat(versions.getVersion("id", 1, SECONDS.toNanos(45))).isEqualTo(7);
+    assertThat(versions.getVersion("id", 1, SECONDS.toNanos(55))).isEqualTo(NO_VERSION);
   }
 }

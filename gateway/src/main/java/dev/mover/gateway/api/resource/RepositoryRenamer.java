@@ -105,12 +105,13 @@ public record RepositoryRenamer(DirectoryClient directory, Router router) {
 
   @CanIgnoreReturnValue
   private ResourceRecord finishRename(ResourceRecord resource) throws IOException {
-    router.writePendingName(resource);
+    long epoch = router.writePendingName(resource);
     DirectoryCommand.Builder commit = DirectoryCommand.newBuilder();
     commit
         .getCommitRenameBuilder()
         .setResourceId(resource.getId())
-        .setNameVersion(resource.getNameVersion());
+        .setNameVersion(resource.getNameVersion())
+        .setEpoch(epoch);
     return DirectoryCalls.executeOrThrow(directory, commit).getResource();
   }
 

@@ -13,6 +13,7 @@ no overlapping batch was in flight with it, and makes later overlapping ones wai
 
 **What remains.** A write fails early if its receipt was evicted for memory and it also overlapped another write in flight. Repeating it could
 show its data, the other's, and its data again. Sending overlapping batches one at a time would close that, but would let one held batch delay the others.
+`NbdHoldTest.overlappingWriteWithoutAReceiptSucceeds` is expected to fail.
 
 **Tests.** `ReceiptEvictorTest`; in `NbdFencingTest`, `writeWithoutAReceiptIsRepeatedUntilTheHoldTimeout` and `repeatedWritePrecedesALaterOverlappingOne`. The original case passes.
 

@@ -10,6 +10,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NbdHoldTest extends AbstractNbdTest {
   private static final int REQUEST_COUNT = 256;
@@ -51,6 +52,21 @@ class NbdHoldTest extends AbstractNbdTest {
 
     assertThat(volume.read(0, 1)).containsOnly(0);
     renewal.release.complete(null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "eio-before-hold-timeout", withExceptions = AssertionError.class)
+  void overlappingWriteWithoutAReceiptSucceeds() throws Exception {
+    Socket socket = connectLegacyClient();
+    FakeResourceAccess.HeldWrite unknown = access.holdNextWrite();
+    sendRequest(socket.getOutputStream(), NbdProtocol.CMD_WRITE, 0, 2, createBytes(2, 1));
+    unknown.arrival.get();
+    sendRequest(socket.getOutputStream(), NbdProtocol.CMD_WRITE, 1, 2, createBytes(2, 2));
+    assertThat(readError(socket)).isZero();
+
+    unknown.release.complete(false);
+
+    assertThat(readError(socket)).isZero();
   }
 
   @Test

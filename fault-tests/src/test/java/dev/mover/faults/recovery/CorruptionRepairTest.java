@@ -270,8 +270,11 @@ final class CorruptionRepairTest extends RecoveryTestBase {
   @Test
   void replicaThatAStateTransferSkippedIsFetchedAfterARestart() throws IOException {
     String nodeId = source.awaitFollower();
-    cluster.killNode(nodeId);
     TestResource volume = createResource(Kind.VOLUME, source, 4096);
+    awaitCompleteReplicas(volume, source);
+    source.awaitTruncation();
+    cluster.killNode(nodeId);
+    ((TestVolume) volume).overwriteFirstExtent();
     source.awaitTruncation(nodeId);
     List<Path> replicas = new ArrayList<>();
     for (String peerId : source.getPeerIds(nodeId)) {

@@ -11,6 +11,6 @@
 **Not fixed.** The volume mixes two versions and is refused. Keeping the older version would need a second replica during each restore, for which a member may have no space.
 The runbook says how to import its image.
 
-**Test.** `MembershipTest.dataThatEveryVoterLacksDoesNotBlockAPromotion`.
+**Test.** `MembershipTest.dataThatEveryVoterLacksDoesNotBlockAPromotion`. The script of this name shows the unreadable volume.
 
 **Cost.** One more call to a voter for each check of a learner.

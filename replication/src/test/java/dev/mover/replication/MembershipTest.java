@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MembershipTest {
   @TempDir Path directory;
@@ -206,6 +207,33 @@ class MembershipTest {
                       IntStream.range(0, 80).forEach(index -> backlog.add("item-" + index));
                     }
                     return List.copyOf(backlog);
+                  });
+      group.addSpare(old.id);
+      group.waitUntil("the leader holds back commands", () -> checkCount.get() > 2);
+
+      assertThatThrownBy(
+              () ->
+                  leader
+                      .getLog()
+                      .proposeHeldBy(List.of(leader.id, old.id), ByteString.copyFromUtf8("late")))
+          .hasMessageContaining("the voters are now");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("replace-outrun-by-inbound-moves: a long fetch counts as no progress")
+  void newDataIsHeldBackWhileTheReplacementFetchesALargeItem() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      TestNode leader = group.waitForLeader();
+      TestNode old = group.getOtherMembers(leader).getFirst();
+      // The polls are at least 100 ms apart, so the large item takes 10 s.
+      AtomicInteger checkCount = new AtomicInteger();
+      group.spare.start(
+          state ->
+              state.missingData =
+                  () -> {
+                    int count = checkCount.incrementAndGet();
+                    return count >= 2 && count < 100 ? List.of("large") : List.of();
                   });
       group.addSpare(old.id);
       group.waitUntil("the leader holds back commands", () -> checkCount.get() > 2);

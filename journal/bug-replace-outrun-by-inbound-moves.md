@@ -10,4 +10,5 @@ only the moves that were already waiting land. A member that makes no progress s
 
 **Test.** `MembershipTest.newDataIsHeldBackWhileTheReplacementFetchesItsBacklog`. It was not reproduced with real moves.
 
-**Cost.** Inbound moves wait up to 20 s at a time near the end of a replacement. Copies that each take over 5 s to fetch are not helped, and the replacement then ends with the drain.
+**Cost.** Inbound moves wait up to 20 s at a time near the end of a replacement. Copies that each take over 5 s to fetch are not helped, and the replacement then ends with the drain:
+such a fetch looks like a copy that cannot be repaired, for which a longer hold would stop every move. `MembershipTest.newDataIsHeldBackWhileTheReplacementFetchesALargeItem` is expected to fail.

@@ -125,12 +125,19 @@ final class PieceRelay {
     restoreStarted.countDown();
   }
 
-  /** Records that a peer resumes, and waits until the local restore has reported its files. */
-  void awaitResumption() {
+  /** Releases the peers that wait for a restore which has ended before its first piece. */
+  void recordRestoreEnd() {
+    restoreStarted.countDown();
+  }
+
+  /**
+   * Records that a peer resumes, and waits until the local restore has reported its files or ended.
+   * Returns false after {@link #RESTORE_START_TIMEOUT}.
+   */
+  boolean awaitResumption() {
     origins.markResumed();
-    var _ =
-        Uninterruptibles.awaitUninterruptibly(
-            restoreStarted, RESTORE_START_TIMEOUT.minusNanos(System.nanoTime() - creationNanos));
+    return Uninterruptibles.awaitUninterruptibly(
+        restoreStarted, RESTORE_START_TIMEOUT.minusNanos(System.nanoTime() - creationNanos));
   }
 
   private void markIfStoredBefore(Piece piece) {

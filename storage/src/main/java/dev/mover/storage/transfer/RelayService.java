@@ -118,6 +118,7 @@ public final class RelayService {
             restore.run(relay);
           } finally {
             relay.getChecks().setRestoring(false);
+            relay.recordRestoreEnd();
           }
         });
   }
@@ -168,7 +169,7 @@ public final class RelayService {
   private static PieceContent findPiece(PieceRelay relay, Piece piece, RelayPieceRequest request)
       throws RpcException {
     if (request.getIsResumed()) {
-      relay.awaitResumption();
+      var _ = relay.awaitResumption();
     }
     if (request.getStoredOnly()) {
       return relay

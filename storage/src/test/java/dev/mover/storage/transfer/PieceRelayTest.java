@@ -209,6 +209,22 @@ class PieceRelayTest {
   }
 
   @Test
+  void peersDoNotWaitForARestoreThatFailedBeforeItsFirstPiece() throws IOException {
+    startNodes(LARGE_HEAP_BYTES);
+    List<PieceRelay> usedRelays = new ArrayList<>();
+    RelayService.RelayAction failingRestore =
+        relay -> {
+          usedRelays.add(relay);
+          throw new IOException("injected failure");
+        };
+
+    assertThatThrownBy(() -> receivers.getFirst().relays.runRestore(createPlan(), failingRestore))
+        .hasMessage("injected failure");
+
+    assertThat(usedRelays.getFirst().awaitResumption()).isTrue();
+  }
+
+  @Test
   void failedRelayIsBypassedWithoutResendingFinishedPieces() throws IOException {
     startNodes(LARGE_HEAP_BYTES);
     ParallelTasks.runAll(receivers, 3, receiver -> receiver.restorePieces(PIECES.subList(0, 30)));

@@ -72,6 +72,9 @@ final class VolumeRestore {
     }
     // Pieces are aligned, so that receivers that lack different groups still request equal ones.
     BitSet groups = findDifferentGroups();
+    if (!files.findSumPages().isEmpty()) {
+      source.reportResumption(piece -> canSupply(piece, delta.getVersion(), groups));
+    }
     PieceWindow.fetchAll(
         groups.stream().map(group -> group - group % PIECE_GROUPS).distinct().iterator(),
         (long) groups.cardinality() * GROUP_CHUNKS * CHUNK_BYTES,
@@ -83,6 +86,21 @@ final class VolumeRestore {
                         .boxed()
                         .toList()),
                 delta));
+  }
+
+  /** The other groups were equal to the source's at {@code comparedVersion} or a later one. */
+  private static boolean canSupply(Piece piece, long comparedVersion, BitSet differentGroups) {
+    try {
+      return piece.minimumVersion() <= comparedVersion
+          && ChunkRange.decodeAll(SnapshotRequest.parseFrom(piece.request()).getRanges()).stream()
+              .allMatch(
+                  range ->
+                      differentGroups
+                          .get(range.getFirstGroup(), range.getLastGroup() + 1)
+                          .isEmpty());
+    } catch (IOException e) {
+      return false; // The source refuses the malformed request.
+    }
   }
 
   /** Fetches a delta, and applies its zeroed ranges and any content that it carries. */

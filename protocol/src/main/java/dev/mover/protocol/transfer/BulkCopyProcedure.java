@@ -9,7 +9,10 @@ import java.util.stream.Collectors;
 
 /**
  * Repeats a {@link BulkCopyAttempt} with each member of the source as the primary until one
- * succeeds. Corruption ends the move only if every primary showed it. Not thread-safe.
+ * succeeds. Not thread-safe.
+ *
+ * <p>Corruption ends the move only if every primary showed it twice. The first attempts make the
+ * members find their damage. In the second, a member that has yet to repair it fails transiently.
  */
 public final class BulkCopyProcedure {
   private final List<String> senders;
@@ -53,11 +56,11 @@ public final class BulkCopyProcedure {
     }
     failures.add(failure);
     Collections.rotate(senders, -1);
-    if (failures.size() == senders.size()) {
+    boolean isAlwaysCorrupt =
+        failures.stream().allMatch(each -> each.kind() == Kind.CORRUPT_SOURCE);
+    if (failures.size() >= senders.size() * (isAlwaysCorrupt ? 2 : 1)) {
       failCopy(
-          failures.stream().allMatch(each -> each.kind() == Kind.CORRUPT_SOURCE)
-              ? Kind.PERMANENT
-              : Kind.TRANSIENT,
+          isAlwaysCorrupt ? Kind.PERMANENT : Kind.TRANSIENT,
           failures.stream()
               .map(TransferFailure::message)
               .distinct()

@@ -22,6 +22,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
@@ -61,6 +62,7 @@ public final class Replica {
 
   private final WriteGate writeGate = new WriteGate();
   private volatile @Nullable CopyRecord pendingActivation;
+  private volatile @Nullable ReplicaFault unrepairedFault;
   private volatile long lastUseNanos;
   private volatile long lastChangeNanos;
 
@@ -132,6 +134,16 @@ public final class Replica {
   /** Returns whether the replica has a fault that a repair should remove. */
   public boolean needsRepair() {
     return getState().needsRepair(hasDirectory());
+  }
+
+  /** Returns whether the replica needs a repair, and none has failed for its current fault. */
+  public boolean isRepairPending() {
+    return needsRepair() && !Objects.equals(getState().fault(), unrepairedFault);
+  }
+
+  /** Follows a repair that has tried every source for the current fault. */
+  public void recordFailedRepair() {
+    unrepairedFault = getState().fault();
   }
 
   /** Returns true if the file system cannot tell. */

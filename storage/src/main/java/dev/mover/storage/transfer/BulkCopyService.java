@@ -76,6 +76,7 @@ final class BulkCopyService implements TransferRound.BulkCopier {
         OpenSnapshotRequest.newBuilder()
             .setCopy(Copies.getPredecessorId(replica.getRecord()))
             .setMinimumVersion(source.getVersion())
+            .setAwaitsRepair(true)
             .setAcceptsInline(Files.notExists(replica.getPath()));
     BandwidthLimit limit = move.getBandwidthLimit();
     long inlineBytes = Math.min(source.getSizeBytes(), SnapshotSource.PIECE_BYTES);

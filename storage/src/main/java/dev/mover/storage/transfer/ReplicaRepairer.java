@@ -202,6 +202,7 @@ public final class ReplicaRepairer {
         costNanos += isCostly ? System.nanoTime() - startNanos : 0;
       }
       if (isRetryDue) {
+        replica.recordFailedRepair();
         retryNanos.put(
             replica,
             System.nanoTime() + Math.min(RETRY_DELAY_FACTOR * costNanos, MAX_RETRY_DELAY_NANOS));

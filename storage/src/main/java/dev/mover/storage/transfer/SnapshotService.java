@@ -172,6 +172,9 @@ public final class SnapshotService {
     } catch (ReplicaUnavailableException e) {
       throw new RpcException(RpcException.Status.UNAVAILABLE, String.valueOf(e.getMessage()), e);
     }
+    if (request.getAwaitsRepair() && replica.isRepairPending()) {
+      throw new RpcException(RpcException.Status.UNAVAILABLE, "the replica is being repaired");
+    }
     return replica.getFault().filter(ReplicaFault::isCorruption).isPresent()
         ? OpenSnapshotResponse.Status.DAMAGED
         : OpenSnapshotResponse.Status.NO_REPLICA;

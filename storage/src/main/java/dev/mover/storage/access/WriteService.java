@@ -19,7 +19,6 @@ import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.file.FullDisk;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
-import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.storage.GroupSpaceMonitor;
 import dev.mover.storage.WriteCredentials;
 import dev.mover.storage.payload.PayloadReplicator;
@@ -204,8 +203,13 @@ public final class WriteService {
     InputStream body = write.getDeadline().openBody();
     try (files;
         ReplicaHandle handle = replica.acquireHandle();
-        PreparedWrite content = prepareContent(handle, body, files, write.getDeadline());
-        MemoryReservation _ = reserveMemory(replica, content)) {
+        WriteMemory memory =
+            new WriteMemory(
+                MemoryBudget.PROCESS.getAccount(
+                    MemoryPool.PREPARED_WRITES, replica.getId().getResourceId()));
+        PreparedWrite content =
+            prepareContent(handle, memory.wrapBody(body), files, write.getDeadline())) {
+      memory.reserveForCommit(content.getMaxBodyBytes());
       return commitContent(replica, queue, write, content);
     } catch (InsufficientSpaceException _) {
       long sizeBytes = files.getChargedBytes() + ByteStreams.exhaust(body);
@@ -277,19 +281,6 @@ public final class WriteService {
       // Another program or a quota can exhaust the space between two measurements.
       throw FullDisk.isNoSpaceError(e) ? new InsufficientSpaceException(e.toString()) : e;
     }
-  }
-
-  /** Does not wait, because the write already occupies the memory. Its gateway holds it instead. */
-  private static MemoryReservation reserveMemory(Replica replica, PreparedWrite content)
-      throws RetryableException {
-    MemoryReservation reservation =
-        MemoryBudget.PROCESS
-            .getAccount(MemoryPool.PREPARED_WRITES, replica.getId().getResourceId())
-            .tryReserve(content.getMaxBodyBytes());
-    if (reservation == null) {
-      throw new RetryableException("the storage node is overloaded");
-    }
-    return reservation;
   }
 
   private static AccessResponse commitWrite(Replica replica, WriteQueue queue, PendingWrite write)

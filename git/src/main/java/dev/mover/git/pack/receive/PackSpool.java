@@ -55,9 +55,14 @@ final class PackSpool extends BulkOutputStream {
     return whole.asClientInput(sizeBytes);
   }
 
-  /** Shares the buffer, so the spool must not be modified afterwards. */
+  /**
+   * May share the buffer, so the spool must not be modified afterwards. The result keeps no unused
+   * capacity, because the memory budget counts only its size.
+   */
   ByteString getMemoryContent() {
-    return UnsafeByteOperations.unsafeWrap(buffer, 0, (int) sizeBytes);
+    return sizeBytes == buffer.length
+        ? UnsafeByteOperations.unsafeWrap(buffer)
+        : ByteString.copyFrom(buffer, 0, (int) sizeBytes);
   }
 
   /** Removes and returns the last {@code length} bytes; later writes must replace them. */
@@ -83,6 +88,7 @@ final class PackSpool extends BulkOutputStream {
       path = temporaryStorage.allocateTemporaryPath();
       file = new RandomAccessFile(path.toFile(), "rw");
       file.write(buffer, 0, (int) sizeBytes);
+      buffer = new byte[0];
     }
     return path;
   }
@@ -93,7 +99,7 @@ final class PackSpool extends BulkOutputStream {
     PackLimits.checkLimit("pack size in bytes", newSizeBytes, PackLimits.MAX_PACK_BYTES);
     if (newSizeBytes > MAX_MEMORY_BYTES) {
       spillToFile();
-    } else if (newSizeBytes > buffer.length) {
+    } else if (isInMemory() && newSizeBytes > buffer.length) {
       buffer = Arrays.copyOf(buffer, (int) Math.min(2 * newSizeBytes, MAX_MEMORY_BYTES));
     }
     writeAt(sizeBytes, bytes, offset, length);

@@ -58,6 +58,9 @@ public final class ReplicaLayout {
    */
   private final Map<Path, CheckedFiles> checkedFiles = new ConcurrentHashMap<>();
 
+  /** The replicas that a failed rename has left under the name of their last check. */
+  private final Set<CopyId> unrenamedIds = ConcurrentHashMap.newKeySet();
+
   public ReplicaLayout(Path dataDirectory) throws IOException {
     copiesDirectory = dataDirectory.resolve("copies");
     quarantineDirectory = dataDirectory.resolve("quarantine");
@@ -83,6 +86,12 @@ public final class ReplicaLayout {
 
   /** Returns where the replica is, or where it would be created. */
   public Path locateReplica(CopyId id) {
+    if (unrenamedIds.contains(id)) {
+      if (!Files.notExists(getRecheckPath(id), LinkOption.NOFOLLOW_LINKS)) {
+        return getRecheckPath(id);
+      }
+      unrenamedIds.remove(id);
+    }
     Path quarantined = quarantineDirectory.resolve(Copies.formatId(id));
     return Files.notExists(quarantined, LinkOption.NOFOLLOW_LINKS)
         ? copiesDirectory.resolve(Copies.formatId(id))
@@ -145,21 +154,29 @@ public final class ReplicaLayout {
     if (Files.notExists(path, LinkOption.NOFOLLOW_LINKS)) {
       return true;
     }
-    Path recheckedPath = quarantineDirectory.resolve(Copies.formatId(id) + RECHECK_SUFFIX);
+    Path recheckedPath = getRecheckPath(id);
     Files.move(path, recheckedPath, StandardCopyOption.ATOMIC_MOVE);
-    boolean isDeleted = false;
+    boolean isTrashed = false;
     try {
       Failpoints.reach("storage.compareStamp");
       CheckedFiles files = CheckedFiles.listFiles(recheckedPath);
-      isDeleted = condition.holdsFor(recheckedPath);
-      if (isDeleted) {
+      if (condition.holdsFor(recheckedPath)) {
         checkedFiles.put(getTrashPath(id), files);
+        Files.move(recheckedPath, getTrashPath(id), StandardCopyOption.ATOMIC_MOVE);
+        isTrashed = true;
       }
-      return isDeleted;
+      return isTrashed;
     } finally {
-      Files.move(
-          recheckedPath, isDeleted ? getTrashPath(id) : path, StandardCopyOption.ATOMIC_MOVE);
+      if (!isTrashed) {
+        checkedFiles.remove(getTrashPath(id));
+        unrenamedIds.add(id);
+        Files.move(recheckedPath, path, StandardCopyOption.ATOMIC_MOVE);
+      }
     }
+  }
+
+  private Path getRecheckPath(CopyId id) {
+    return quarantineDirectory.resolve(Copies.formatId(id) + RECHECK_SUFFIX);
   }
 
   /**

@@ -102,6 +102,39 @@ final class BackupRestoreTest extends ImportTestBase {
   }
 
   @Test
+  void keepsTheExportsThatANewClusterHasNotYetRestored() throws Exception {
+    Path started = importRepository("started");
+    Path unstarted = importRepository("unstarted");
+    exportAll("--prefix " + prefix);
+    // The exports get ids and names that this cluster has never had.
+    runScript(
+        backup.resolve(prefix),
+        """
+        digit=1
+        for name in started unstarted; do
+          mv $name.git old-$name.git
+          sed -i -E "s|/$name|/old-$name|; s|(.id.:.)[0-9a-f]{32}|\\1$(printf %032d $digit)|" old-$name.git/mover-export.json
+          digit=2
+        done
+        """);
+    runner.runJson("repo create " + prefix + "old-started");
+
+    for (int runIndex = 0; runIndex < 2; runIndex++) {
+      assertThat(runner.runCommand("repo export --prune --to " + backup).exitStatus()).isOne();
+      assertExportMatches("old-started", started);
+      assertExportMatches("old-unstarted", unstarted);
+    }
+
+    runner.runJson(
+        "repo import %s --name %sold-started"
+            .formatted(backup.resolve(prefix + "old-started.git"), prefix));
+    pushCommit(started, "old-started");
+    exportAll("--prune");
+    assertExportMatches("old-started", started);
+    assertExportMatches("old-unstarted", unstarted);
+  }
+
+  @Test
   void exportsARepositoryThatOnlyTheListingCallsDeleted() throws Exception {
     Path source = importRepository("restored");
     exportAll("");

@@ -151,8 +151,7 @@ final class RepositoryExportCommands {
         if (exportsAll) {
           PendingExports changed = PendingExports.read(client, output, this::printWarning);
           repositories = selectRepositories(client, filter);
-          results.addAll(
-              exporter.exportAll(repositories, full ? PendingExports.ALL : changed, prune));
+          results.addAll(exporter.exportAll(repositories, changed, full, prune));
           changed.save(output, results);
         } else {
           results.addAll(exporter.exportSelected(repositories));

@@ -4,13 +4,16 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import dev.mover.cli.output.ErrorMessages;
 import dev.mover.protocol.directory.ResourceNames;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,7 +26,8 @@ import java.util.stream.Collectors;
 /**
  * Gives each export the current name of its repository. Only the export of a deleted repository, or
  * a second one of the same repository, enters the archive, where a restore does not look. Names are
- * compared without case, as a restore compares them.
+ * compared without case, as a restore compares them. One of {@link ForeignExports} enters it only
+ * for a repository with refs.
  */
 final class ExportReconciler {
   /** Followed by its id, the name of an export that waits for its own, as in an exchange. */
@@ -35,7 +39,15 @@ final class ExportReconciler {
     List<RepositoryIdentity> listRepositories() throws IOException;
   }
 
+  /** Tells whether a repository has a ref other than those of an unfinished import. */
+  @FunctionalInterface
+  interface RefCheck {
+    boolean hasRefs(RepositoryIdentity repository) throws IOException;
+  }
+
   private final ExportDirectory output;
+  private final RefCheck refCheck;
+  private final Set<String> foreignIds = new HashSet<>();
   private final Consumer<String> warnings;
   private final List<ExportResult> results = new ArrayList<>();
   private final Set<String> renamedIds = new HashSet<>();
@@ -47,7 +59,8 @@ final class ExportReconciler {
   private final SetMultimap<String, String> misnamedIdsByName = HashMultimap.create();
   private Map<String, RepositoryIdentity> repositoriesById = Map.of();
 
-  ExportReconciler(ExportDirectory output, Consumer<String> warnings) {
+  ExportReconciler(ExportDirectory output, RefCheck refCheck, Consumer<String> warnings) {
+    this.refCheck = refCheck;
     this.output = output;
     this.warnings = warnings;
   }
@@ -57,9 +70,13 @@ final class ExportReconciler {
    *
    * @param repositories all, or those that are about to be exported
    * @param lister confirms a deletion, because one listing can miss a repository that is renamed
+   * @param isSameCluster the feed shows that this cluster served the previous run
    */
   List<ExportResult> reconcileExports(
-      List<RepositoryIdentity> repositories, RepositoryLister lister, boolean archivesObsolete)
+      List<RepositoryIdentity> repositories,
+      RepositoryLister lister,
+      boolean archivesObsolete,
+      boolean isSameCluster)
       throws IOException {
     List<RepositoryIdentity> exports =
         output.listExports(failure -> warnings.accept(ErrorMessages.describe(failure)));
@@ -67,14 +84,29 @@ final class ExportReconciler {
         Maps.uniqueIndex(repositories, RepositoryIdentity::id);
     repositoriesById = firstListing;
     Set<String> requiredNames = collectNames(repositories);
-    if (exports.stream()
-        .anyMatch(
-            export ->
-                !firstListing.containsKey(export.id())
-                    && (archivesObsolete || requiredNames.contains(normalizeName(export))))) {
+    ForeignExports stored = ForeignExports.readFrom(output.getForeignExportsFile());
+    Set<String> exportIds =
+        exports.stream().map(RepositoryIdentity::id).collect(Collectors.toSet());
+    Set<String> ownIds = Sets.difference(exportIds, stored.ids());
+    boolean mayBeOtherCluster =
+        !isSameCluster && !ownIds.isEmpty() && Collections.disjoint(ownIds, firstListing.keySet());
+    if (mayBeOtherCluster
+        || exports.stream()
+            .anyMatch(
+                export ->
+                    !firstListing.containsKey(export.id())
+                        && (archivesObsolete || requiredNames.contains(normalizeName(export))))) {
       repositoriesById = Maps.uniqueIndex(lister.listRepositories(), RepositoryIdentity::id);
     }
-    Set<String> liveNames = collectNames(repositoriesById.values());
+    foreignIds.addAll(stored.ids());
+    if (mayBeOtherCluster && Collections.disjoint(ownIds, repositoriesById.keySet())) {
+      foreignIds.addAll(ownIds);
+    }
+    foreignIds.removeAll(repositoriesById.keySet());
+    stored.replaceIds(output.getForeignExportsFile(), foreignIds);
+    Map<String, RepositoryIdentity> ownersByName = new HashMap<>();
+    repositoriesById.values().forEach(owner -> ownersByName.put(normalizeName(owner), owner));
+    Set<String> liveNames = ownersByName.keySet();
     for (Collection<RepositoryIdentity> sameRepository :
         Multimaps.index(exports, RepositoryIdentity::id).asMap().values()) {
       RepositoryIdentity export = selectLatestExport(sameRepository);
@@ -89,7 +121,8 @@ final class ExportReconciler {
         } else {
           if (owner == null) {
             for (RepositoryIdentity obsolete : sameRepository) {
-              results.add(reconcileObsoleteExport(obsolete, liveNames, archivesObsolete));
+              results.add(
+                  reconcileObsoleteExport(obsolete, ownersByName, requiredNames, archivesObsolete));
             }
           }
           continue;
@@ -105,7 +138,8 @@ final class ExportReconciler {
           }
         }
         if (current == null && !firstListing.containsKey(export.id())) {
-          results.add(reconcileObsoleteExport(export, liveNames, archivesObsolete));
+          results.add(
+              reconcileObsoleteExport(export, ownersByName, requiredNames, archivesObsolete));
         } else if (current != null && !current.equals(export)) {
           misnamedExports.put(export.id(), export);
           misnamedIdsByName.put(normalizeName(export), export.id());
@@ -147,14 +181,34 @@ final class ExportReconciler {
   }
 
   private ExportResult reconcileObsoleteExport(
-      RepositoryIdentity export, Set<String> liveNames, boolean archivesObsolete) {
-    boolean isNameTaken = liveNames.contains(normalizeName(export));
-    if (!isNameTaken && !archivesObsolete) {
-      return ExportResult.create(export, output.getPath(export), ExportResult.Status.OBSOLETE);
+      RepositoryIdentity export,
+      Map<String, RepositoryIdentity> ownersByName,
+      Set<String> requiredNames,
+      boolean archivesObsolete) {
+    RepositoryIdentity owner = ownersByName.get(normalizeName(export));
+    boolean isForeign = foreignIds.contains(export.id());
+    Path path = output.getPath(export);
+    ExportResult obsolete = ExportResult.create(export, path, ExportResult.Status.OBSOLETE);
+    if (owner == null && (!archivesObsolete || isForeign)) {
+      if (archivesObsolete) {
+        warnings.accept(
+            "%s is not pruned, because it may be another cluster's export that is not yet restored; restore it, or move it out of the directory"
+                .formatted(path));
+      }
+      return obsolete;
+    }
+    if (owner != null && isForeign) {
+      try {
+        requireRestored(export, owner);
+      } catch (IOException e) {
+        return requiredNames.contains(normalizeName(owner))
+            ? ExportResult.createFailure(owner, output.getPath(owner), e)
+            : obsolete;
+      }
     }
     try {
       ExportResult result = output.archiveExport(export);
-      if (isNameTaken) {
+      if (owner != null) {
         warnings.accept(
             "%s now names another repository; the previous export is kept in %s"
                 .formatted(export.name(), result.path()));
@@ -162,6 +216,17 @@ final class ExportReconciler {
       return result;
     } catch (IOException e) {
       return ExportResult.createFailure(export, output.getPath(export), e);
+    }
+  }
+
+  /** An import creates an empty repository, and then writes all its refs at once. */
+  private void requireRestored(RepositoryIdentity export, RepositoryIdentity owner)
+      throws IOException {
+    Path path = output.getPath(export);
+    if (!refCheck.hasRefs(owner) && !output.openTarget(path).readSnapshot().refs().isEmpty()) {
+      throw new IOException(
+          "it has no refs, as during an unfinished restore, so the earlier export in %s is kept; finish the restore, or move that export out of the directory"
+              .formatted(path));
     }
   }
 

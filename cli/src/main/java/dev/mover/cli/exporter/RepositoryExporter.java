@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.api.ApiException;
 import dev.mover.cli.exporter.ExportResult.Status;
+import dev.mover.git.wire.ImportRequest;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.storage.spi.InvalidRequestException;
 import java.io.IOException;
@@ -81,13 +82,20 @@ public final class RepositoryExporter {
 
   /**
    * Exports {@code repositories}, which must be all, and returns a result for each obsolete export
-   * too. Sends no request for an existing export that is not {@code pending}.
+   * too. Sends no request for an existing export that is not {@code pending}, unless {@code
+   * comparesAll}.
    */
   public List<ExportResult> exportAll(
-      List<RepositoryIdentity> repositories, PendingExports pending, boolean archivesObsolete)
+      List<RepositoryIdentity> repositories,
+      PendingExports pending,
+      boolean comparesAll,
+      boolean archivesObsolete)
       throws IOException {
     return exportReconciled(
-        repositories, pending, reconcileExports(repositories, archivesObsolete));
+        repositories,
+        comparesAll ? PendingExports.ALL : pending,
+        reconcileExports(
+            repositories, archivesObsolete, /* isSameCluster= */ !pending.includesAll()));
   }
 
   /**
@@ -98,7 +106,9 @@ public final class RepositoryExporter {
     List<ExportResult> failures =
         repositories.stream().allMatch(this::hasExport)
             ? List.of()
-            : reconcileExports(repositories, /* archivesObsolete= */ false).stream()
+            : reconcileExports(
+                    repositories, /* archivesObsolete= */ false, /* isSameCluster= */ false)
+                .stream()
                 .filter(result -> result.status() == Status.FAILED)
                 .toList();
     return exportReconciled(repositories, PendingExports.ALL, failures);
@@ -124,11 +134,15 @@ public final class RepositoryExporter {
   }
 
   private List<ExportResult> reconcileExports(
-      List<RepositoryIdentity> repositories, boolean archivesObsolete) throws IOException {
-    ExportReconciler reconciler = new ExportReconciler(output, warnings);
+      List<RepositoryIdentity> repositories, boolean archivesObsolete, boolean isSameCluster)
+      throws IOException {
+    ExportReconciler reconciler = new ExportReconciler(output, this::hasRefs, warnings);
     List<ExportResult> results =
         reconciler.reconcileExports(
-            repositories, () -> listRepositories(client, Map.of()), archivesObsolete);
+            repositories,
+            () -> listRepositories(client, Map.of()),
+            archivesObsolete,
+            isSameCluster);
     renamedIds.addAll(reconciler.getRenamedIds());
     List<RepositoryIdentity> additional = reconciler.getAdditionalRepositories();
     return additional.isEmpty()
@@ -158,6 +172,12 @@ public final class RepositoryExporter {
                     repository,
                     pending.includes(repository) || renamedIds.contains(repository.id()))));
     return results;
+  }
+
+  private boolean hasRefs(RepositoryIdentity repository) throws IOException {
+    return new FetchClient(client, repository)
+        .listRefs().refs().keySet().stream()
+            .anyMatch(name -> !name.startsWith(ImportRequest.CHECKPOINT_PREFIX));
   }
 
   private boolean hasExport(RepositoryIdentity repository) {

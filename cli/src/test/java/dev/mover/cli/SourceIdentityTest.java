@@ -213,6 +213,19 @@ final class SourceIdentityTest extends ImportTestBase {
   }
 
   @Test
+  void finalizedSourceOfADeletedRepositoryFailsOnlyIfItHasChanged() throws Exception {
+    runner.runJson(command + " --finalize");
+    runner.runJson("repo delete " + name);
+
+    assertThat(runner.runJson(command + " --finalize").at("/0/status").asText())
+        .isEqualTo("FINALIZED");
+    runner.runJson(command + " --dry-run");
+
+    runGit(source, "-c core.hooksPath=/dev/null symbolic-ref HEAD refs/heads/release");
+    runner.assertFailure(command + " --finalize", 1, "is deleted in mover");
+  }
+
+  @Test
   void createsNoSecondDestinationForAFinalizedSource() throws Exception {
     runner.runJson(command + " --finalize");
 

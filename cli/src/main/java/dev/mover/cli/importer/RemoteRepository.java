@@ -67,6 +67,14 @@ final class RemoteRepository {
         && existing.path("name").asText().equals(name);
   }
 
+  /** Returns whether this name belongs to the repository {@code resourceId}, which is deleted. */
+  boolean isDeleted(String resourceId) throws IOException {
+    JsonNode existing = findResource("/repositories/show");
+    return existing != null
+        && existing.path("id").asText().equals(resourceId)
+        && existing.path("closed").asBoolean();
+  }
+
   /** Returns the id of the repository. */
   String createIfAbsent(@Nullable String namespace, LeaderVersionCheck versionCheck)
       throws IOException {

@@ -10,7 +10,9 @@ import dev.mover.protocol.plan.ImportPlanner;
 import dev.mover.protocol.plan.ImportPlanner.Baseline;
 import dev.mover.protocol.plan.ImportPlanner.Decision;
 import dev.mover.protocol.plan.ImportPlanner.Update;
+import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +65,17 @@ final class RepositoryImport {
     Path commonDirectory = SourceRepository.findCommonDirectory(gitDirectory);
     ImportOptions.FinalStep finalStep = options.finalStep();
     boolean isSecondary = isSecondaryWorkTree(commonDirectory);
+    SourceFence.Destination deleted = isSecondary ? null : findDeletedDestination(commonDirectory);
+    if (deleted != null) {
+      DurableFiles.replace(getDeletionMarker(deleted), new byte[0]);
+      if (finalStep != null) {
+        try (SourceFence fence = new SourceFence(commonDirectory)) {
+          fence.completeRefusal();
+        }
+      }
+      warnings.accept("it was deleted in mover after the final step");
+      return new Outcome(Status.FINALIZED, deleted.resourceId());
+    }
     String movedId = isSecondary ? null : findMovedId(commonDirectory);
     String resourceId =
         movedId != null ? movedId : remote.createIfAbsent(options.namespace(), versionCheck);
@@ -79,6 +92,9 @@ final class RepositoryImport {
         return new Outcome(Status.FINALIZED, resourceId);
       }
       SourceFence.Destination move = SourceFence.findDestination(commonDirectory);
+      if (move != null) {
+        Files.deleteIfExists(getDeletionMarker(move));
+      }
       if (move == null || !move.resourceId().equals(resourceId)) {
         requireNotMoved(commonDirectory);
         boolean isChanged = updateDestination(writer);
@@ -106,6 +122,42 @@ final class RepositoryImport {
         && SourceRepository.isLinkedWorkTree(gitDirectory)
         && !SourceFence.wasFinalizedAs(commonDirectory, name)
         && !remote.hasId(move.resourceId());
+  }
+
+  /**
+   * Returns null unless the source is finalized and its destination is deleted. Throws if the
+   * source has changed since its last import. Without the marker of an earlier run, a purged
+   * destination cannot be told from a lost one, or from one in another cluster.
+   */
+  private SourceFence.@Nullable Destination findDeletedDestination(Path commonDirectory)
+      throws IOException {
+    SourceFence.Destination move = SourceFence.findDestination(commonDirectory);
+    if (move == null || !SourceFence.wasFinalizedAs(commonDirectory, name)) {
+      return null;
+    }
+    String id = move.resourceId();
+    RemoteRepository destination = remote.hasId(id) ? remote : names.findRepository(id);
+    if (destination == null && !DurableFiles.exists(getDeletionMarker(move))) {
+      throw new IOException(
+          "the source has already moved to %s (id %s), which this cluster does not have; if that was deleted and purged, leave the source out or delete it, and otherwise make it writable as docs/migration.md describes"
+              .formatted(move.url(), id));
+    }
+    if (destination != null && !destination.isDeleted(id)) {
+      return null;
+    }
+    BaselineFile.Content stored = BaselineFile.readContent(options.stateDirectory(), id);
+    try (SourceRepository source = SourceRepository.open(gitDirectory)) {
+      if (!SourceFence.wereVerified(commonDirectory, source.refs())
+          && (stored == null || !stored.baseline().common().equals(source.refs().toValueMap()))) {
+        throw new IOException(
+            "the source changed after its verification, but its repository is deleted in mover; run 'repo restore' and repeat the command, or leave the source out");
+      }
+    }
+    return move;
+  }
+
+  private Path getDeletionMarker(SourceFence.Destination move) {
+    return options.stateDirectory().resolve(move.resourceId() + ".deleted");
   }
 
   /**
@@ -174,7 +226,11 @@ final class RepositoryImport {
    */
   boolean checkPendingUpdates(SourceRepository source) throws IOException {
     Path commonDirectory = SourceRepository.findCommonDirectory(gitDirectory);
-    String movedId = isSecondaryWorkTree(commonDirectory) ? null : findMovedId(commonDirectory);
+    boolean isSecondary = isSecondaryWorkTree(commonDirectory);
+    if (!isSecondary && findDeletedDestination(commonDirectory) != null) {
+      return false;
+    }
+    String movedId = isSecondary ? null : findMovedId(commonDirectory);
     String resourceId = movedId != null ? movedId : remote.findId();
     if (resourceId == null) {
       return true;

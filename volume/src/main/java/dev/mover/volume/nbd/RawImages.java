@@ -8,6 +8,7 @@ import dev.mover.volume.BulkTasks;
 import dev.mover.volume.Extent;
 import dev.mover.volume.VolumeGeometry;
 import dev.mover.volume.file.SparseFile;
+import dev.mover.volume.store.ReplicaImages;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.FileAlreadyExistsException;
@@ -54,7 +55,7 @@ public final class RawImages {
     if (!Files.isRegularFile(image)) {
       throw new IOException("image " + image + " does not exist or is not a regular file");
     }
-    return Math.ceilDiv(Files.size(image), VolumeGeometry.SECTOR_BYTES)
+    return Math.ceilDiv(ReplicaImages.getUnpaddedSizeBytes(image), VolumeGeometry.SECTOR_BYTES)
         * VolumeGeometry.SECTOR_BYTES;
   }
 
@@ -74,7 +75,7 @@ public final class RawImages {
             "image %s needs %d bytes, but the volume has %d"
                 .formatted(image, requiredBytes, volumeBytes));
       }
-      long imageBytes = file.getSizeBytes();
+      long imageBytes = Math.min(file.getSizeBytes(), requiredBytes);
       if (imageBytes < requiredBytes) {
         client.writeZeroes(imageBytes, requiredBytes - imageBytes);
       }

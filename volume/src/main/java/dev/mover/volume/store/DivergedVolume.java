@@ -119,15 +119,18 @@ record DivergedVolume(Path directory, VolumeGeometry geometry, ChunkHasher chunk
       fields.writeLong(0);
       return;
     }
-    long chunkCount = Math.ceilDiv(Files.size(file), CHUNK_BYTES);
-    long sizeBytes =
-        chunkCount > geometry.getChunkCount() ? chunkCount * CHUNK_BYTES : geometry.sizeBytes();
-    fields.writeLong(sizeBytes);
     boolean hasHashes = DurableFiles.exists(directory.resolve(VolumeFiles.HASH_FILE));
     try (SparseFile input = openFile(VolumeFiles.DATA_FILE);
         SparseFile hashes = hasHashes ? openFile(VolumeFiles.HASH_FILE) : null) {
+      Image image = new Image(input, hashes == null ? null : createOverlay(hashes));
+      long chunkCount = Math.ceilDiv(Files.size(file), CHUNK_BYTES);
+      long sizeBytes =
+          chunkCount > geometry.getChunkCount() || hasModifiedPadding(image)
+              ? Math.max(chunkCount, geometry.getChunkCount()) * CHUNK_BYTES
+              : geometry.sizeBytes();
+      fields.writeLong(sizeBytes);
       readNonZeroGroups(
-          new Image(input, hashes == null ? null : createOverlay(hashes)),
+          image,
           (offset, data) -> {
             int length = (int) Math.min(data.length, sizeBytes - offset);
             fields.writeLong(offset);
@@ -136,6 +139,19 @@ record DivergedVolume(Path directory, VolumeGeometry geometry, ChunkHasher chunk
           });
     }
     fields.writeLong(-1);
+  }
+
+  /** Returns whether a byte between the end of the volume and that of its last chunk is not 0. */
+  private boolean hasModifiedPadding(Image image) throws IOException {
+    int offset = (int) (geometry.sizeBytes() % GROUP_BYTES);
+    return offset % CHUNK_BYTES != 0
+        && !Arrays.equals(
+            image.readGroup(geometry.sizeBytes() - offset),
+            offset,
+            GROUP_BYTES,
+            ZERO_GROUP,
+            offset,
+            GROUP_BYTES);
   }
 
   private void listModifiedRanges(Image data, SparseFile hashes, EntryConsumer consumer)

@@ -6,6 +6,7 @@ import dev.mover.protocol.CopyState;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.replica.ReplicaFault;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.storage.replica.Replica;
@@ -47,9 +48,15 @@ public final class InspectionService {
     boolean precedesDeletion =
         (state == CopyState.QUARANTINED || state == CopyState.DIVERGED)
             && request.getDepth() != InspectRequest.Depth.LOCATION;
-    return precedesDeletion
-        ? createStampedReport(replica, request.getDepth()).report()
-        : createReport(replica, request.getDepth(), request.getSkipsStructure());
+    if (!precedesDeletion) {
+      return createReport(replica, request.getDepth(), request.getSkipsStructure());
+    }
+    ReplicaReport report = createStampedReport(replica, request.getDepth()).report();
+    // If every member lacks the last changes, as after a full disk, no repair ever ends.
+    return report.getCondition() == ReplicaReport.Condition.UNREACHABLE
+            && replica.getFault().filter(fault -> !fault.isCorruption()).isPresent()
+        ? reportFlushedVersion(replica, report)
+        : report;
   }
 
   /** Returns the last report about an old copy, if a change since then would alter its stamp. */
@@ -78,14 +85,19 @@ public final class InspectionService {
       return checked;
     }
     // It awaits a repair, but the other members may have unlinked their replicas.
+    return new StampedReport(reportFlushedVersion(replica, checked.report()), checked.stamp());
+  }
+
+  /** A replica that is unmodified at its own version holds nothing to lose. */
+  private static ReplicaReport reportFlushedVersion(Replica replica, ReplicaReport failed)
+      throws IOException {
     replica.getRewriter().verifyFlushedVersion();
     boolean isCorrupt = replica.getState().isCorrupt();
-    return new StampedReport(
-        checked.report().toBuilder()
-            .setCondition(
-                isCorrupt ? ReplicaReport.Condition.MODIFIED : ReplicaReport.Condition.MISSING)
-            .build(),
-        checked.stamp());
+    return failed.toBuilder()
+        .setCondition(
+            isCorrupt ? ReplicaReport.Condition.MODIFIED : ReplicaReport.Condition.MISSING)
+        .setDetail(replica.getFault().map(ReplicaFault::detail).orElse(failed.getDetail()))
+        .build();
   }
 
   private StampedReport createStampedReport(Replica replica, InspectRequest.Depth depth)

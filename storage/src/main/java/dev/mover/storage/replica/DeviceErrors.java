@@ -37,6 +37,17 @@ public final class DeviceErrors {
     return isDeviceError(failure) || streamLocalCauses(failure).anyMatch(DeviceErrors::isPathError);
   }
 
+  /** Returns whether the node lacked space, descriptors or memory, which says nothing of a file. */
+  static boolean isNodeError(Throwable failure) {
+    return streamLocalCauses(failure)
+        .anyMatch(
+            cause ->
+                (cause.getClass() == IOException.class
+                        || cause instanceof FileSystemException
+                        || cause instanceof FileNotFoundException)
+                    && NODE_ERROR.matcher(String.valueOf(cause.getMessage())).find());
+  }
+
   private static boolean isPathError(Throwable cause) {
     String message = String.valueOf(cause.getMessage());
     return (cause instanceof FileSystemException || cause instanceof FileNotFoundException)

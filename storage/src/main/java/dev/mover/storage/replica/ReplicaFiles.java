@@ -1,5 +1,6 @@
 package dev.mover.storage.replica;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.io.MoreFiles;
 import dev.mover.protocol.Change;
@@ -115,7 +116,13 @@ final class ReplicaFiles {
             ReplicaFault.Kind.INCOMPLETE, "it has not been copied to this node");
       }
     } catch (IOException | RuntimeException e) {
-      throw state.handleFlushFailure(e);
+      // An old copy is not redone from the log, so it gets no fault, and its next use opens it.
+      // A plain IOException may be that of an fsync.
+      throw replica.getRecord().hasSuccessor()
+              && DeviceErrors.isNodeError(e)
+              && Throwables.getRootCause(e).getClass() != IOException.class
+          ? state.createUnavailable(e.toString())
+          : state.handleFlushFailure(e);
     }
     setStore(openStore);
     return openStore;

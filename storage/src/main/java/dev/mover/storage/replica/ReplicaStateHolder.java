@@ -104,6 +104,11 @@ final class ReplicaStateHolder {
     if (failure instanceof ReplicaUnavailableException unavailable) {
       return unavailable;
     }
+    if (DeviceErrors.isNodeError(failure)) {
+      // Corruption would make an old copy DIVERGED.
+      LOG.warn("Cannot update the replica at {}: {}", getPath(), failure.toString());
+      return markUnavailable(ReplicaFault.Kind.INCOMPLETE, failure.toString());
+    }
     if (failure instanceof RuntimeException && state.isUsable()) {
       LOG.error("Cannot update the replica at {}", getPath(), failure);
     }

@@ -26,7 +26,8 @@ public final class FakeResourceStore implements ResourceStore {
   long heapBytes;
   long sizeBytes;
   int maintenanceCount;
-  volatile Runnable applyHook = () -> {};
+  public volatile Runnable openHook = () -> {};
+  public volatile Runnable applyHook = () -> {};
   volatile Runnable flushHook = () -> {};
 
   public CopyStore storeVersion(long version) {
@@ -46,6 +47,7 @@ public final class FakeResourceStore implements ResourceStore {
 
   @Override
   public Optional<CopyStore> open(Path directory, ResourceSpec spec) {
+    openHook.run();
     return storedVersion < 0 ? Optional.empty() : Optional.of(new FakeCopyStore(storedVersion));
   }
 

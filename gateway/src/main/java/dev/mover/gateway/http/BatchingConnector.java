@@ -39,6 +39,11 @@ final class BatchingConnector extends ServerConnector {
     this.memory = new ConnectionMemory(budget, this);
   }
 
+  /** See {@link ConnectionMemory#enforceLimit}. */
+  void enforceMemoryLimit() {
+    memory.enforceLimit();
+  }
+
   @Override
   protected SocketChannelEndPoint newEndPoint(
       SocketChannel channel, ManagedSelector selector, SelectionKey key) {

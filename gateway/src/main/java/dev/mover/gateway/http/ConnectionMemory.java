@@ -39,7 +39,14 @@ final class ConnectionMemory {
 
   void addUsage(long byteCount) {
     budget.addUsage(POOL, byteCount);
-    if (byteCount > 0 && isOverLimit() && evictionLock.tryLock()) {
+    if (byteCount > 0) {
+      enforceLimit();
+    }
+  }
+
+  /** Also needed without a new connection, since the limit falls when another pool waits. */
+  void enforceLimit() {
+    if (isOverLimit() && evictionLock.tryLock()) {
       try {
         evictConnections();
       } finally {

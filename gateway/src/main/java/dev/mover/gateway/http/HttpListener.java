@@ -45,11 +45,17 @@ public final class HttpListener implements Closeable {
   private final ServerConnector connector;
   private final PeriodicTask limitCheck;
 
-  private HttpListener(Server server, ServerConnector connector, ConnectionLimit limit) {
+  private HttpListener(Server server, BatchingConnector connector, ConnectionLimit limit) {
     this.server = server;
     this.connector = connector;
     limitCheck =
-        PeriodicTask.start("http-limit-check", LIMIT_CHECK_INTERVAL, limit::updateIdleTimeouts);
+        PeriodicTask.start(
+            "http-limit-check",
+            LIMIT_CHECK_INTERVAL,
+            () -> {
+              limit.updateIdleTimeouts();
+              connector.enforceMemoryLimit();
+            });
   }
 
   /**
@@ -74,7 +80,7 @@ public final class HttpListener implements Closeable {
     configuration.setHeaderCacheSize(0);
 
     GracefulHandler requests = new GracefulHandler(new ServiceDispatcher(services));
-    ServerConnector connector =
+    BatchingConnector connector =
         new BatchingConnector(
             server,
             selectorCount,

@@ -4,13 +4,18 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
+import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.runtime.time.Conditions;
+import dev.mover.runtime.time.Deadline;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -104,6 +109,36 @@ final class ConnectionMemoryTest {
     endPoint.onIdleExpired(new TimeoutException());
 
     awaitConnectionCount(0);
+  }
+
+  @Test
+  void idleConnectionsYieldToAWaitingNbdRequest() throws Exception {
+    HttpListener listener =
+        HttpListener.start(
+            HostAndPort.fromParts("127.0.0.1", 0),
+            null,
+            List.of(new HealthService(() -> true)),
+            budget);
+    try {
+      // Each retains about 28 KiB, so together they nearly fill the pool.
+      for (int index = 0; index < CONNECTION_COUNT; index++) {
+        Socket socket =
+            closer.register(new Socket(InetAddress.getLoopbackAddress(), listener.getPort()));
+        socket
+            .getOutputStream()
+            .write((HEALTH_HEAD + "a:b\r\n".repeat(140) + "\r\n").getBytes(US_ASCII));
+        assertThat(readStatusLine(socket)).isEqualTo("HTTP/1.1 200 OK");
+      }
+      MemoryAccount account = budget.getAccount(MemoryPool.NBD_PAYLOADS);
+
+      try (MemoryReservation _ =
+          account.reserve(account.getMaxReservationBytes(), Deadline.after(TIMEOUT))) {
+        assertThat(budget.getUsedBytes(MemoryPool.HTTP_CONNECTIONS)).isPositive();
+      }
+    } finally {
+      closer.close();
+      listener.close();
+    }
   }
 
   @Test

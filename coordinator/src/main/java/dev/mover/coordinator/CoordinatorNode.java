@@ -84,7 +84,7 @@ public final class CoordinatorNode implements Closeable {
   public void close() {
     dispatcher.close();
     moves.close();
-    tasks.forEach(PeriodicTask::close);
+    PeriodicTask.closeAll(tasks);
     cluster.topology().close();
   }
 

@@ -7,6 +7,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,10 +80,25 @@ public final class PeriodicTask implements Closeable {
   /** Stops the schedule and waits up to five seconds for a run in progress. */
   @Override
   public void close() {
-    closed = true;
-    wakeups.release();
-    if (!Thread.currentThread().equals(thread)) {
-      Uninterruptibles.joinUninterruptibly(thread, CLOSE_TIMEOUT);
+    closeAll(List.of(this));
+  }
+
+  /** Like {@link #close} for each of {@code tasks}, which share the five seconds. */
+  public static void closeAll(List<PeriodicTask> tasks) {
+    closeAll(tasks, CLOSE_TIMEOUT);
+  }
+
+  static void closeAll(List<PeriodicTask> tasks, Duration timeout) {
+    for (PeriodicTask task : tasks) {
+      task.closed = true;
+      task.wakeups.release();
+    }
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    for (PeriodicTask task : tasks) {
+      if (!Thread.currentThread().equals(task.thread)) {
+        Uninterruptibles.joinUninterruptibly(
+            task.thread, Duration.ofNanos(deadlineNanos - System.nanoTime()));
+      }
     }
   }
 

@@ -11,6 +11,6 @@ raised that version, but only in its memory.
 **Fix.** Storage reads a body to its end before it commits, so an attempt that fails before then was not applied, and its replay may take the current
 version. For a long validation, the reports of progress carry the raised version, and the gateway replays with it.
 
-**Tests.** `RouterTest`. No test covers the storage node's side of the report.
+**Tests.** `RouterTest`. `WriteDeadlineTest.reportOfProgressCarriesTheKnownVersion` fails if the report lacks the version; no test covers the leader's raising of it.
 
 **Cost.** One more field in a report of progress, which older builds ignore.

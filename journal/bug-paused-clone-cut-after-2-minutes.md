@@ -8,6 +8,6 @@
 
 **Fix.** Reads, also those that another member forwards, have an inactivity timeout of 6 minutes, so the gateway's limit decides.
 
-**Test.** None in the suite, since it takes more than 2 minutes of waiting; the original reproduction was run again.
+**Test.** `ReadServiceTest.responseOutlastsTheFiveMinutesThatAGatewayWaitsForAClient` reads the timeout of a served call, and fails without the fix. Only the original reproduction waits for it; that was run again.
 
 **Cost.** A read whose gateway is frozen keeps its memory, and defers an old copy's deletion, for 4 minutes longer.

@@ -8,6 +8,6 @@
 
 **Fix.** A response keeps [one copy or a slice](bug-slow-shallow-clones-block-pushes.md), only while that object is sent. A wait for the pool sends keepalives, and so notices a disconnected client.
 
-**Test.** `FetchMemoryTest`, for the memory. The keepalives of this wait have no test.
+**Test.** `FetchMemoryTest`, for the memory. Without the keepalives, its `keepaliveEndsAWaitForResponseMemoryAfterADisconnect` never leaves the wait.
 
 **Cost.** As for the other fix.

@@ -9,7 +9,7 @@ the same test.
 
 **Fix.** A namespace whose leader reports feature level 1 needs no backup. A removal is refused while a ready member reports no incarnation.
 
-**Tests.** `BackupServiceTest`. The refusal of a removal has no test.
+**Tests.** `BackupServiceTest`. `NamespaceRemovalGuardTest` fails without the refusal of a removal.
 The original script waited for feature level 2; it passes once it also accepts level 3.
 
 **Cost.** None.

@@ -23,12 +23,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -159,6 +161,29 @@ class FetchMemoryTest {
           .runScript("git clone -q --bare " + repository.url + " clone; git -C clone fsck");
     } finally {
       budget.addUsage(MemoryPool.RESPONSE_OBJECTS, -otherBytes);
+    }
+  }
+
+  @Test
+  @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void keepaliveEndsAWaitForResponseMemoryAfterADisconnect() throws IOException {
+    RequestBody request = pushDeltaWithUnreachableBase(new byte[9 << 20], 1 << 20);
+    ByteArrayOutputStream client =
+        new ByteArrayOutputStream() {
+          @Override
+          public void flush() throws IOException {
+            if (budget.getWaiterCount(MemoryPool.RESPONSE_OBJECTS) > 0) {
+              throw new IOException("disconnected");
+            }
+          }
+        };
+    long poolBytes = budget.getMaxBytes(MemoryPool.RESPONSE_OBJECTS);
+    budget.addUsage(MemoryPool.RESPONSE_OBJECTS, poolBytes);
+    try {
+      assertThatThrownBy(() -> repository.store.read(TestRepository.openBody(request), client))
+          .hasStackTraceContaining("disconnected");
+    } finally {
+      budget.addUsage(MemoryPool.RESPONSE_OBJECTS, -poolBytes);
     }
   }
 

@@ -194,7 +194,7 @@ public final class ReadService {
   }
 
   /** Sends the response with the first byte of its body, so that a read can still be refused. */
-  private static final class ResponseBody<R extends MessageLite> extends BulkOutputStream {
+  static final class ResponseBody<R extends MessageLite> extends BulkOutputStream {
     private final R response;
     private final RpcExchange<R> exchange;
     private final OutputStream body;

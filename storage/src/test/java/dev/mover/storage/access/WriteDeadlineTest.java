@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 
 /** Runs a write whose steps take the given times on a simulated clock. */
 final class WriteDeadlineTest {
+  private static final long KNOWN_VERSION = 7;
   private static final WriteRequest STREAMED =
       WriteRequest.newBuilder().setTimeoutMillis(20_000).setAcceptsProgress(true).build();
 
@@ -31,6 +32,12 @@ final class WriteDeadlineTest {
     assertThat(messages).hasSize(31);
     assertThat(messages.get(29).getWorkMillis()).isEqualTo(60_000);
     assertThat(messages.getLast().getStatus()).isEqualTo(AccessResponse.Status.OK);
+  }
+
+  @Test
+  void reportOfProgressCarriesTheKnownVersion() throws IOException {
+    assertThat(sendWrite(STREAMED, 0, List.of(2000)).getFirst().getKnownVersion())
+        .isEqualTo(KNOWN_VERSION);
   }
 
   @Test
@@ -67,6 +74,7 @@ final class WriteDeadlineTest {
           (received, exchange) -> {
             AtomicLong clock = new AtomicLong(Duration.ofMillis(queuedMillis).toNanos());
             WriteDeadline deadline = new WriteDeadline(received, exchange, 0, clock::get);
+            deadline.setKnownVersion(KNOWN_VERSION);
             var _ = ByteString.readFrom(deadline.openBody());
             AccessResponse.Status status = runSteps(deadline, clock, stepMillis);
             deadline.respond(AccessResponse.newBuilder().setStatus(status).build());

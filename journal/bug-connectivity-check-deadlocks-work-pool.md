@@ -10,7 +10,7 @@ had it.
 
 **Fix.** Walks take turns in the earlier pool `connectivity_checks`. A semaphore was rejected as a second limiter.
 
-**Test.** `FetchMemoryTest.connectivityCheckWaitsWhileOtherChecksHoldTheirShare` now names that pool. It was not run against the
-former pool, and no test in the suite has a repository of that size. Both original cases pass.
+**Test.** `FetchMemoryTest.connectivityCheckWaitsWhileOtherChecksHoldTheirShare` now names that pool. It fails with the
+former pool. No test in the suite has a repository of that size. Both original cases pass.
 
 **Cost.** Walks share a tenth of the heap, so fewer run at once. A walk that needs more runs alone, and is charged only that much.

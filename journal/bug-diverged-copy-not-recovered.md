@@ -8,4 +8,7 @@
 
 **Fix.** Not yet made. The bulk copy should accept a damaged old copy, since it verifies the sealed digest. A repair must not, because it overwrites its replica.
 
+**Failed attempt.** A field of the snapshot request let a bulk copy open an old copy whose store is damaged but usable. Every member still answered that it is damaged; the cause was not established.
+The store may count as unusable, or fail to open its snapshot.
+
 **Test.** `DivergedRecoveryTest`, which is expected to fail.

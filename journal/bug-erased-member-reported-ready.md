@@ -11,4 +11,5 @@ a replica. No alert fired, and creates were accepted.
 
 **Test.** `RedundancyCountTest`.
 
-**Cost.** While an erased member fetches its copies, its namespace receives no create or move, as when it lacks a member.
+**Cost.** None. The former disk of an erased member stays a voter until the promotion, so it still counts as a replica, like
+a member that is down; the alert for a member that is not ready covers it.

@@ -12,4 +12,4 @@ after the copy, so it cannot mistake a running rename. `audit` reports the repos
 
 **Test.** `LaggingSurvivorTest.sweepRepeatsARenameThatTheDirectoryLost`.
 
-**Cost.** None. If the directory has lost several renames of one repository, its version of the name stays behind, and the sweep can undo the next renames until it has caught up.
+**Cost.** None. The first fix left [a gap](bug-rename-ignored-after-lost-renames.md).

@@ -14,6 +14,7 @@ import dev.mover.runtime.concurrent.PeriodicTask;
 import dev.mover.runtime.config.NodeConfig;
 import java.io.Closeable;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,7 +37,10 @@ public final class WitnessClient implements GroupWitness, Closeable {
   private final RpcClient client;
   private final WitnessStore store;
   private final Set<String> busyAddresses = ConcurrentHashMap.newKeySet();
-  private final Set<String> answeredGroupIds = ConcurrentHashMap.newKeySet();
+
+  /** The group of the latest request that each address has answered. */
+  private final Map<String, String> groupIdsByAddress = new ConcurrentHashMap<>();
+
   private final Map<String, WitnessResponse> responsesByAddress = new ConcurrentHashMap<>();
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private final PeriodicTask exchangeTask;
@@ -58,7 +62,8 @@ public final class WitnessClient implements GroupWitness, Closeable {
 
   @Override
   public Observation getObservation(String groupId) {
-    boolean isComplete = answeredGroupIds.contains(groupId);
+    boolean isComplete =
+        hasMajority(config.directoryAddresses(), groupId) || hasMajority(memberAddresses, groupId);
     return new Observation(
         responsesByAddress.values().stream()
             .flatMap(response -> response.getGroupPositionsList().stream())
@@ -77,6 +82,12 @@ public final class WitnessClient implements GroupWitness, Closeable {
   @Override
   public void close() {
     stopObserving();
+  }
+
+  /** The members do not share what they have witnessed, and one may have been down or erased. */
+  private boolean hasMajority(Collection<String> addresses, String groupId) {
+    return addresses.stream().map(groupIdsByAddress::get).filter(groupId::equals).count() * 2
+        > addresses.size();
   }
 
   private void startExchanges() {
@@ -101,7 +112,7 @@ public final class WitnessClient implements GroupWitness, Closeable {
         memberAddresses = Set.copyOf(response.getMemberAddressesList());
       }
       responsesByAddress.put(address, response);
-      answeredGroupIds.add(request.getGroupPosition().getGroupId());
+      groupIdsByAddress.put(address, request.getGroupPosition().getGroupId());
     } catch (RpcException e) {
       LOG.debug("The exchange of positions with {} failed: {}", address, e.getMessage());
     } finally {

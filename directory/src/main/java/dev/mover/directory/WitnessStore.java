@@ -73,7 +73,7 @@ final class WitnessStore implements Closeable {
     WitnessedPositions content =
         WitnessedPositions.newBuilder().addAllPositions(listPositions()).build();
     if (!content.equals(savedContent)) {
-      DurableFiles.replace(file, appendChecksum(content.toByteArray()));
+      DurableFiles.replaceWithoutHalt(file, appendChecksum(content.toByteArray()));
       savedContent = content;
     }
   }

@@ -260,6 +260,21 @@ class MembershipTest {
   }
 
   @Test
+  void dataThatBothOtherVotersLackDoesNotBlockAnErasedMember() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      TestNode erased = group.getOtherMembers(group.waitForLeader()).getFirst();
+      group.members.forEach(member -> member.getState().missingData = () -> List.of("copy"));
+      erased.crash();
+      erased.wipeDisk();
+
+      var _ = startWithMissingData(erased);
+
+      group.waitUntil(
+          "the erased member votes", () -> GroupStatuses.isReadyVoter(group.getStatus(erased)));
+    }
+  }
+
+  @Test
   void addedMemberVotesOnlyAfterItHasFetchedItsData() throws IOException {
     try (TestGroup group = TestGroup.start(directory, 2, Map.of())) {
       AtomicInteger checkCount = startWithMissingData(group.spare);

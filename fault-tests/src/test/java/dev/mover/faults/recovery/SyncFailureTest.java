@@ -1,8 +1,12 @@
 package dev.mover.faults.recovery;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
+import dev.mover.runtime.config.NodeRole;
 import java.io.IOException;
+import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
 
 /** A failed fsync outside a flush. */
@@ -24,6 +28,34 @@ final class SyncFailureTest extends RecoveryTestBase {
     awaitHalt(nodeId, "file.sync@mover-state");
     source.startMembers();
     awaitCompleteReplicas(repository, source);
+    repository.assertContent();
+  }
+
+  @Test
+  void aStartContinuesPastAFileWhoseWritebackHasFailed() throws IOException {
+    TestResource repository = createResource(Kind.REPOSITORY, source, 4096);
+    String nodeId = source.awaitFollower();
+    cluster.killNode(nodeId);
+    Files.createFile(getDataDirectory(nodeId).resolve("unflushed"));
+    cluster.getFailpoints(nodeId).setAction("file.sync@unflushed", Action.THROW);
+
+    source.startMembers();
+
+    awaitCompleteReplicas(repository, source);
+    assertThat(readLog(nodeId))
+        .doesNotContain("Halting: cannot flush " + getDataDirectory(nodeId).resolve("unflushed"));
+  }
+
+  @Test
+  void aGatewayOutlivesAFailedFsyncOfItsWitnessFile() throws IOException {
+    String nodeId = cluster.getNodeIds(NodeRole.GATEWAY).getFirst();
+    cluster.getFailpoints(nodeId).setAction("file.sync", Action.THROW);
+
+    TestResource repository = createResource(Kind.REPOSITORY, source, 4096);
+    awaitLogMessage(nodeId, "file.sync");
+
+    assertThat(readLog(nodeId)).doesNotContain("Halting");
+    cluster.getFailpoints(nodeId).clearAction("file.sync");
     repository.assertContent();
   }
 }

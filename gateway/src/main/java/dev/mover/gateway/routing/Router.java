@@ -245,16 +245,16 @@ public final class Router implements ResourceAccess {
 
   /**
    * Records the pending name of {@code resource} in its current copy, and returns that copy's
-   * epoch.
+   * record.
    */
-  public long writePendingName(ResourceRecord resource) throws IOException {
+  public CopyRecord writePendingName(ResourceRecord resource) throws IOException {
     WriteRequest.Builder request =
         WriteRequest.newBuilder()
             .setOperation(WriteRequest.Operation.RENAME)
             .setExpectedName(ANY_NAME)
             .setNewName(resource.getPendingName())
             .setNameVersion(resource.getNameVersion());
-    return commitWrite(resource.getId(), request, output -> {}).getRecord().getId().getEpoch();
+    return commitWrite(resource.getId(), request, output -> {}).getRecord();
   }
 
   private static WriteRequest.Builder createWriteRequest(ResourceRoute resource) {

@@ -74,6 +74,10 @@ final class RenameTransitions {
       return;
     }
     require(Resources.isLive(resource), "%s was purged", resource.getName());
+    if (DirectoryCommands.hasRevisedRules(command) && commit.getConflictingNameVersion() > 0) {
+      tables.putResource(setPendingName(resource, newName, commit.getConflictingNameVersion()));
+      return;
+    }
     ResourceRecord.Builder updated = resource.toBuilder().setName(newName).clearPendingName();
     if (DirectoryCommands.hasRevisedRules(command) && !newName.equals(resource.getName())) {
       // A copy that was sealed during the rename has either name, if the write was repeated.

@@ -55,6 +55,20 @@ class RenameTransitionsTest {
   }
 
   @Test
+  void aRenameThatTheCopyIgnoredGetsAHigherVersionInsteadOfItsCommit() {
+    directory.assertAccepted(beginRename(FIRST, "old", "new"));
+    DirectoryCommand.Builder conflict = DirectoryScript.reviseRules(commitRename(1));
+    conflict.getCommitRenameBuilder().setConflictingNameVersion(2);
+
+    directory.assertAccepted(conflict);
+
+    directory.assertAcceptedWithoutEffect(conflict);
+    directory.assertRejected(reserveName(THIRD, "old", "ns-1"), "old already exists");
+    directory.assertAccepted(commitRename(3));
+    directory.assertAccepted(reserveName(THIRD, "old", "ns-1"));
+  }
+
+  @Test
   void anOpenMoveFollowsTheRename() {
     directory.assertAccepted(beginMove("move", FIRST, "ns-2"));
     directory.assertAccepted(beginRename(FIRST, "old", "new"));

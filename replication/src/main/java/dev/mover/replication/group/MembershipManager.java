@@ -171,9 +171,14 @@ final class MembershipManager {
       }
       boolean awaitsData = listsMissingData(candidate);
       // A voter that is removed may hold the last intact part of an item that is complete nowhere.
+      // The former disk of an erased member holds nothing.
       Set<String> lostItems =
-          awaitsData && target.isEmpty()
-              ? handover.findLostItems(membership.getVotersList())
+          awaitsData
+                  && target.stream().allMatch(old -> old.getNodeId().equals(candidate.getNodeId()))
+              ? handover.findLostItems(
+                  membership.getVotersList().stream()
+                      .filter(voter -> !voter.getNodeId().equals(candidate.getNodeId()))
+                      .toList())
               : Set.of();
       if (awaitsData && !handover.isNearlyComplete(candidate, lostItems)) {
         continue;

@@ -26,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** File operations whose effect survives a power loss once they return. */
 public final class DurableFiles {
@@ -45,6 +46,7 @@ public final class DurableFiles {
   /** Each grant needs a thread switch, which takes longer than an unlink on a busy host. */
   private static final int UNLINKS_PER_GRANT = 8;
 
+  private static final ScopedValue<Boolean> HALT_SUPPRESSED = ScopedValue.newInstance();
   private static volatile boolean haltsOnSyncFailure;
 
   private DurableFiles() {}
@@ -55,6 +57,16 @@ public final class DurableFiles {
    */
   public static void enableHaltOnSyncFailure() {
     haltsOnSyncFailure = true;
+  }
+
+  /** Like {@link #replace}, for a file whose loss is harmless: a failed fsync does not halt. */
+  public static void replaceWithoutHalt(Path file, byte[] content) throws IOException {
+    ScopedValue.where(HALT_SUPPRESSED, true)
+        .call(
+            () -> {
+              replace(file, content);
+              return file;
+            });
   }
 
   /** Flushes the content and metadata of {@code file}, but not its directory entry. */
@@ -99,7 +111,7 @@ public final class DurableFiles {
         GROUP_SYNCS_BY_DEVICE.computeIfAbsent(
             getDevice(directory), _ -> new FileSystemSync(directory));
     new StartupSync(
-            DurableFiles::syncFile, groupSync::startExclusiveRound, StartupSync.SYNCFS_DELAY)
+            DurableFiles::syncOrEvict, groupSync::startExclusiveRound, StartupSync.SYNCFS_DELAY)
         .syncTree(directory);
     if (!FileSystemSync.isSupported(
         System.getProperty("os.version"), Files.getFileStore(directory).type())) {
@@ -253,6 +265,28 @@ public final class DurableFiles {
     return Objects.requireNonNull(path.toAbsolutePath().getParent(), "path has no parent");
   }
 
+  /**
+   * Linux reports a predecessor's failed writeback once for each file, so a halt would cost one
+   * start for each. Recovery then reads what the device holds, as after a power loss.
+   */
+  private static void syncOrEvict(Path path) throws IOException {
+    try {
+      ScopedValue.where(HALT_SUPPRESSED, true)
+          .call(
+              () -> {
+                syncFile(path);
+                return path;
+              });
+    } catch (IOException e) {
+      if (e.getClass() != IOException.class) {
+        throw e;
+      }
+      LoggerFactory.getLogger(DurableFiles.class)
+          .warn("Cannot flush {}; discarding its cached content: {}", path, e.toString());
+      PageCache.evictFile(path);
+    }
+  }
+
   private static void forceChannel(FileChannel channel, Path file, boolean includesMetadata)
       throws IOException {
     try {
@@ -260,7 +294,7 @@ public final class DurableFiles {
       channel.force(includesMetadata);
     } catch (IOException e) {
       // A subclass stands for an interrupt or a closed channel.
-      if (haltsOnSyncFailure && e.getClass() == IOException.class) {
+      if (haltsOnSyncFailure && !HALT_SUPPRESSED.isBound() && e.getClass() == IOException.class) {
         throw Fatal.halt("cannot flush " + file, e);
       }
       throw e;

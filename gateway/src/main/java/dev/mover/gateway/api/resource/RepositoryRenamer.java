@@ -9,6 +9,7 @@ import dev.mover.gateway.api.request.ApiRoute;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.routing.Router;
 import dev.mover.protocol.ClusterView;
+import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.FeatureLevel;
@@ -105,14 +106,21 @@ public record RepositoryRenamer(DirectoryClient directory, Router router) {
 
   @CanIgnoreReturnValue
   private ResourceRecord finishRename(ResourceRecord resource) throws IOException {
-    long epoch = router.writePendingName(resource);
+    CopyRecord copy = router.writePendingName(resource);
+    boolean isRecorded = copy.getAttributes().getName().equals(resource.getPendingName());
     DirectoryCommand.Builder commit = DirectoryCommand.newBuilder();
     commit
         .getCommitRenameBuilder()
         .setResourceId(resource.getId())
         .setNameVersion(resource.getNameVersion())
-        .setEpoch(epoch);
-    return DirectoryCalls.executeOrThrow(directory, commit).getResource();
+        .setEpoch(copy.getId().getEpoch())
+        .setConflictingNameVersion(isRecorded ? 0 : copy.getAttributes().getNameVersion());
+    ResourceRecord result = DirectoryCalls.executeOrThrow(directory, commit).getResource();
+    return !isRecorded
+            && result.getPendingName().equals(resource.getPendingName())
+            && result.getNameVersion() > resource.getNameVersion()
+        ? finishRename(result)
+        : result;
   }
 
   /** At feature level 1, a namespace would keep serving the old name, and a gateway neither. */

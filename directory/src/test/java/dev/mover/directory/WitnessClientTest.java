@@ -42,7 +42,7 @@ class WitnessClientTest {
         addresses.add(server.getAddress());
       }
       NodeConfig config =
-          NodeConfig.builder("gateway", NodeRole.GATEWAY, directory)
+          NodeConfig.builder("coordinator", NodeRole.COORDINATOR, directory)
               .setListenAddress("127.0.0.1:1")
               .setDirectoryAddresses(addresses)
               .build();

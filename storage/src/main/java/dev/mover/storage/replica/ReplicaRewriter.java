@@ -10,6 +10,8 @@ import dev.mover.storage.spi.SavedDataTarget;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 
 /**
@@ -34,6 +36,7 @@ public final class ReplicaRewriter {
   private final ReplicaStateHolder state;
   private final ChangeApplier applier;
   private final ReplicaLock storeLock;
+  private final Set<Runnable> preemptions = ConcurrentHashMap.newKeySet();
 
   ReplicaRewriter(
       Replica replica,
@@ -48,6 +51,22 @@ public final class ReplicaRewriter {
     this.storeLock = storeLock;
   }
 
+  /**
+   * Returns a handle that may be held for hours. A rewrite runs {@code requestClose}, which must
+   * not block, instead of failing until then.
+   */
+  public ReplicaHandle acquirePreemptibleHandle(Runnable requestClose)
+      throws ReplicaUnavailableException {
+    ReplicaHandle handle = replica.acquireHandle();
+    preemptions.add(requestClose);
+    return new ReplicaHandle(
+        handle.getStore(),
+        () -> {
+          preemptions.remove(requestClose);
+          handle.close();
+        });
+  }
+
   /** Names changes that a crash may have interrupted, for {@link #verifyFlushedVersion}. */
   public void addUncommittedChanges(List<Change> changes) {
     files.addUncommittedChanges(changes);
@@ -58,7 +77,7 @@ public final class ReplicaRewriter {
    * the files differ. What a crash left ahead of that version cannot be checked.
    */
   public void verifyFlushedVersion() throws IOException {
-    storeLock.runExclusively("it is in use", files::verifyFlushedVersion);
+    runExclusively(files::verifyFlushedVersion);
   }
 
   /**
@@ -70,8 +89,7 @@ public final class ReplicaRewriter {
    */
   public void restore(LongPredicate isSufficient, long sourceVersion, Restore restore)
       throws IOException {
-    storeLock.runExclusively(
-        "it is in use",
+    runExclusively(
         () -> {
           files.restore(
               isSufficient, sourceVersion, applier.findRedoBaseVersion(sourceVersion), restore);
@@ -97,7 +115,7 @@ public final class ReplicaRewriter {
 
   /** Reopens the files and applies the log again, if {@link ReplicaState#mayRedo}. */
   public void redoFromLog() throws IOException {
-    storeLock.runExclusively("it is in use", applier::redoChanges);
+    runExclusively(applier::redoChanges);
     replica.applyPendingChanges();
   }
 
@@ -106,8 +124,7 @@ public final class ReplicaRewriter {
    * ReplicaState#mayDiscardFiles}.
    */
   public void discardFiles(ReplicaReport source) throws IOException {
-    storeLock.runExclusively(
-        "it is in use",
+    runExclusively(
         () -> {
           long redoBaseVersion = applier.findRedoBaseVersion(source.getVersion());
           if (replica.hasDirectory()
@@ -115,5 +132,10 @@ public final class ReplicaRewriter {
             files.discardFiles("node " + source.getNodeId() + " has an intact replica");
           }
         });
+  }
+
+  private void runExclusively(ReplicaLock.Action action) throws IOException {
+    preemptions.forEach(Runnable::run);
+    storeLock.runExclusively("it is in use", action);
   }
 }

@@ -164,7 +164,7 @@ public final class SnapshotService {
     try {
       if ((replica.getFault().isEmpty() || request.getAcceptsDamage())
           && (isReady || !needsRedo(replica))) {
-        sessions.put(request.getSessionId(), createSession(replica));
+        sessions.put(request.getSessionId(), createSession(request.getSessionId(), replica));
         return OpenSnapshotResponse.Status.OPEN;
       }
     } catch (CorruptCopyException e) {
@@ -186,8 +186,11 @@ public final class SnapshotService {
     }
   }
 
-  private static Session createSession(Replica replica) throws IOException {
-    ReplicaHandle handle = replica.acquireHandle();
+  private Session createSession(String id, Replica replica) throws IOException {
+    ReplicaHandle handle =
+        replica
+            .getRewriter()
+            .acquirePreemptibleHandle(() -> Thread.startVirtualThread(() -> closeSession(id)));
     try {
       return new Session(
           replica,

@@ -16,6 +16,7 @@ import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +35,21 @@ final class ReplicaRestoreTest {
     restoreVersion(replica, 10);
     assertThat(format.storedVersion).isEqualTo(20);
     assertThat(replica.getFault()).isEmpty();
+  }
+
+  @Test
+  void restorePreemptsASnapshotSession() throws IOException {
+    Replica replica = loadReplica();
+    restoreVersion(replica, 10);
+    List<ReplicaHandle> handles = new ArrayList<>();
+    handles.add(
+        replica.getRewriter().acquirePreemptibleHandle(() -> handles.removeFirst().close()));
+
+    restoreVersion(replica, 20);
+
+    assertThat(format.storedVersion).isEqualTo(20);
+    assertThat(handles).isEmpty();
+    restoreVersion(replica, 30);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.mover.storage.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
@@ -164,7 +165,10 @@ final class ReplicaConcurrencyTest {
 
   private void advanceVersion(int index, long version) {
     Change change =
-        Change.newBuilder().setReceipt(Receipt.newBuilder().setVersion(version)).build();
+        Change.newBuilder()
+            .setReceipt(Receipt.newBuilder().setVersion(version))
+            .setBody(ByteString.copyFromUtf8("content"))
+            .build();
     replicas.advanceReplica(createRecord(index, CopyState.ACTIVE, version), List.of(change));
   }
 

@@ -17,5 +17,6 @@ Each failure of a CI run, or race found by reading, with its cause and its fix.
 | `DiskFailureTest`, by reading | [A full disk halted a member](bug-full-disk-halts-member.md) | In the product |
 | `MonitoringAcceptanceTest.responsesMatchTheirSchemas`, failed a full run, and always would | The API description lacked the new `errorCode` of a bulk create | The description has it |
 | `ReplicaConcurrencyTest.handleIsRefusedIfTheDiskFillsBetweenTwoChanges`, failed every run | Its changes were empty, and [an empty change needs no disk space](bug-trim-blocks-reads-of-full-volume.md) | Its changes have content |
+| `MisconfigurationTest.aSweepAgainstAStaleDirectoryDeletesNothing`, failed a full run | It rolls back every directory member, which [now refuse to start](bug-rolled-back-disks-serve-older-data.md) | It accepts the loss with `force-recover`, and keeps its assertions |
 | `InboundMoveDrainTest` and the fresh-heartbeat case of `PartitionedNamespaceTest`, by reading; neither has failed | A late heartbeat could add a blocker, and a gateway that was cut off could refuse the first request after the partition | None. Waiting for those states was tried and withdrawn, because an independent reading found it less strict |
 | `DiskSpaceLimitTest`, `ModifiedReplicaTest`, by reading | A repeated fill first freed the disk, and a failpoint was set after the start that could open the replica | The fill appends, and the failpoint precedes the start |

@@ -57,11 +57,10 @@ final class WorkDispatcher implements Closeable {
     WorkOwnership ownership = cluster.getOwnership(nodeId);
     synchronized (this) {
       if (!closed) {
-        dispatchDrains(
-            drains.stream()
-                .filter(drain -> ownership.ownsDrain(drain.getId(), drain.getNamespace()))
-                .toList());
-        dispatchMoves(unfinishedMoves.stream().filter(ownership::ownsMove).toList(), driversById);
+        dispatchDrains(drains.stream().filter(ownership::ownsDrain).toList());
+        dispatchMoves(
+            unfinishedMoves.stream().filter(move -> ownership.ownsMove(move, drains)).toList(),
+            driversById);
       }
     }
   }

@@ -1,11 +1,13 @@
 package dev.mover.coordinator;
 
 import com.google.common.hash.Hashing;
+import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NodeHeartbeat;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Divides work between the live coordinators by rendezvous hashing, so that a coordinator that
@@ -14,7 +16,7 @@ import java.util.List;
  * harmless.
  */
 record WorkOwnership(String nodeId, List<NodeHeartbeat> liveCoordinators) {
-  /** {@code namespaces} are those without which the work of {@code key} cannot proceed at all. */
+  /** {@code namespaces} are those that the work of {@code key} is known to use. */
   boolean ownsKey(String key, String... namespaces) {
     Comparator<NodeHeartbeat> priority = Comparator.comparingLong(node -> computeWeight(node, key));
     // An older coordinator would not take over the share that a newer one gives up.
@@ -36,16 +38,25 @@ record WorkOwnership(String nodeId, List<NodeHeartbeat> liveCoordinators) {
     return priority.compare(self, liveCoordinators.stream().max(priority).orElse(self)) >= 0;
   }
 
-  boolean ownsDrain(String drainId, String source) {
-    return ownsKey(drainId, source);
+  boolean ownsDrain(DrainRecord drain) {
+    return ownsKey(
+        drain.getId(),
+        Stream.concat(Stream.of(drain.getNamespace()), drain.getDestinationsList().stream())
+            .toArray(String[]::new));
   }
 
   /** A drain's moves have the drain's owner, which divides the drain's bandwidth between them. */
-  boolean ownsMove(MoveRecord move) {
-    String source = move.getSource().getNamespace();
-    return move.getDrainId().isEmpty()
-        ? ownsKey(move.getId(), source, move.getDestination().getNamespace())
-        : ownsDrain(move.getDrainId(), source);
+  boolean ownsMove(MoveRecord move, List<DrainRecord> drains) {
+    return drains.stream()
+        .filter(drain -> drain.getId().equals(move.getDrainId()))
+        .findAny()
+        .map(this::ownsDrain)
+        .orElseGet(
+            () ->
+                ownsKey(
+                    move.getDrainId().isEmpty() ? move.getId() : move.getDrainId(),
+                    move.getSource().getNamespace(),
+                    move.getDestination().getNamespace()));
   }
 
   private static long countUnreachable(NodeHeartbeat coordinator, String... namespaces) {

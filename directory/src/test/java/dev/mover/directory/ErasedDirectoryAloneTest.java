@@ -13,29 +13,33 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ErasedDirectoryAloneTest {
   @Test
-  @ExpectedToFail("erased-directory-serves-as-new: no running node knows the erased directory")
+  @ExpectedToFail(
+      value = "erased-directory-serves-as-new: no running node knows the erased directory",
+      withExceptions = AssertionError.class)
   void erasedDirectoryAmongNewNodesRegistersNoNamespace(@TempDir Path root) throws IOException {
     try (DirectoryCluster cluster = new DirectoryCluster(root, Settings.DEFAULTS)) {
-      registerNamespace(cluster, "ns-1");
+      reportNamespace(cluster, "ns-1", IncarnationVerdict.CONFIRMED::equals);
       cluster.stopAll();
       for (int index = 0; index < DirectoryCluster.MEMBER_COUNT; index++) {
         DurableFiles.deleteRecursively(cluster.getDataDirectory(index));
       }
       cluster.startAll();
 
-      registerNamespace(cluster, "ns-2");
+      reportNamespace(cluster, "ns-2", verdict -> verdict != IncarnationVerdict.UNDECIDED);
 
       assertThat(cluster.client.getClusterView().getNamespacesList()).isEmpty();
     }
   }
 
-  private static void registerNamespace(DirectoryCluster cluster, String name) {
+  private static void reportNamespace(
+      DirectoryCluster cluster, String name, Predicate<IncarnationVerdict> isAwaited) {
     StorageReport report =
         StorageReport.newBuilder()
             .setNamespace(name)
@@ -43,18 +47,17 @@ class ErasedDirectoryAloneTest {
             .addMembers(NodeAddress.newBuilder().setNodeId(name + "-1"))
             .setReady(true)
             .build();
-    AtomicBoolean isConfirmed = new AtomicBoolean();
+    AtomicBoolean isAnswered = new AtomicBoolean();
     try (PeriodicTask _ =
         PeriodicTask.start(
             "report",
             Duration.ofMillis(100),
             () ->
                 cluster.client.reportStorage(
-                    report,
-                    verdict ->
-                        isConfirmed.compareAndSet(
-                            false, verdict == IncarnationVerdict.CONFIRMED)))) {
-      waitUntil(isConfirmed::get);
+                    report, verdict -> isAnswered.compareAndSet(false, isAwaited.test(verdict))))) {
+      waitUntil(isAnswered::get);
+    } catch (AssertionError e) {
+      throw new IllegalStateException("the directory did not answer " + name, e);
     }
   }
 }

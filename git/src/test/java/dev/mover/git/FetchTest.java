@@ -116,7 +116,9 @@ class FetchTest extends RepositoryFixture {
       List<GitClient> clones = new ArrayList<>();
       for (String url : List.of("file://" + client.directory, repository.url)) {
         clones.add(cloneRepository(url, "--bare --depth 1 -c protocol.version=" + version));
+        var shallowObjects = clones.getLast().listObjects();
         clones.getLast().tryScript("git fetch --no-tags --unshallow --filter=object:type=tree");
+        assertThat(clones.getLast().listObjects()).isNotEqualTo(shallowObjects);
       }
 
       assertThat(clones.getLast().listObjects()).isEqualTo(clones.getFirst().listObjects());

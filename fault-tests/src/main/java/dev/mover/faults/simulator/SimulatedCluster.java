@@ -7,8 +7,10 @@ import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResult;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NodeAddress;
+import dev.mover.protocol.directory.DirectoryCommands;
 import dev.mover.protocol.directory.DirectoryStateMachine;
 import dev.mover.protocol.directory.InMemoryKeyValueStore;
 import dev.mover.protocol.namespace.Copies;
@@ -158,7 +160,12 @@ final class SimulatedCluster {
 
   private DirectoryResult applyDirectoryCommand(DirectoryCommand command) {
     DirectoryResult result =
-        directory.apply(command.toBuilder().setTimeMillis(directoryClock.getTimeMillis()).build());
+        directory.apply(
+            command.toBuilder()
+                .setTimeMillis(directoryClock.getTimeMillis())
+                .setFeatureLevel(FeatureLevel.CURRENT)
+                .setRuleRevision(DirectoryCommands.RULE_REVISION)
+                .build());
     String suffix = result.getRejection().isEmpty() ? "" : " rejected";
     loop.recordEvent(DIRECTORY, command.getOperationCase().name() + suffix, command);
     checker.checkDirectoryResult(result);

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mover.cli.cluster.LocalNode;
+import dev.mover.faults.fixture.TestCluster;
+import dev.mover.faults.injection.FaultCluster;
 import dev.mover.faults.injection.NodeDisk;
+import dev.mover.faults.injection.Polling;
 import dev.mover.faults.schedules.TestResource.Kind;
 import dev.mover.protocol.RunSweepResponse;
 import dev.mover.protocol.SweptCopy;
@@ -13,6 +16,7 @@ import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.config.NodeConfig;
 import dev.mover.runtime.config.NodeRole;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,7 +36,8 @@ class MisconfigurationTest extends ScheduleTestBase {
     cluster.moveResource(returned, DESTINATION);
     String moveId = cluster.holdMove(released, DESTINATION);
     reopened.closeResource();
-    restartDirectory(NodeDisk::saveSnapshot);
+    stopDirectory(NodeDisk::saveSnapshot);
+    cluster.healFaults();
 
     reopened.reopenResource();
     cluster.releaseMove(moveId);
@@ -45,7 +50,8 @@ class MisconfigurationTest extends ScheduleTestBase {
     ParallelTasks.runAll(listedResources, 1, TestResource::writeNewKey);
     List<Path> replicas = cluster.listReplicas();
 
-    restartDirectory(NodeDisk::restoreSnapshot);
+    stopDirectory(NodeDisk::restoreSnapshot);
+    startRolledBackDirectory();
 
     assertThat(moved.showResource().get("namespace").asText()).isEqualTo(SOURCE);
     RunSweepResponse sweep = assertSweepsDeleteNothing(replicas);
@@ -81,11 +87,34 @@ class MisconfigurationTest extends ScheduleTestBase {
     cluster.assertConverges(resource, DESTINATION);
   }
 
-  private void restartDirectory(ParallelTasks.Action<NodeDisk> diskAction) throws IOException {
+  private void stopDirectory(ParallelTasks.Action<NodeDisk> diskAction) throws IOException {
     List<String> memberIds = faults.getNodeIds(NodeRole.DIRECTORY);
     cluster.killNodes(memberIds);
     for (String memberId : memberIds) {
       diskAction.run(faults.getDisk(memberId));
+    }
+  }
+
+  /** It refuses to start once a witness has seen a later entry, until the loss is accepted. */
+  private void startRolledBackDirectory() throws IOException {
+    List<String> memberIds = faults.getNodeIds(NodeRole.DIRECTORY);
+    for (String memberId : memberIds) {
+      faults.startNode(memberId);
+    }
+    Path logFile = faults.getCluster().getNode(memberIds.getFirst()).getLogFile();
+    Polling.Condition hasRefused =
+        () ->
+            Files.readString(logFile, StandardCharsets.ISO_8859_1)
+                .contains("their disks were rolled back");
+    ScheduleCluster.waitUntil(
+        "the directory has started or refused",
+        () ->
+            hasRefused.isSatisfied()
+                || faults.findLeader(FaultCluster.DIRECTORY_GROUP).isPresent());
+    if (hasRefused.isSatisfied()) {
+      TestCluster.attach(faults.getCluster().getDirectory())
+          .tryMover("node", "force-recover", memberIds.getFirst(), "--accept-data-loss")
+          .assertSuccess();
     }
     cluster.healFaults();
   }

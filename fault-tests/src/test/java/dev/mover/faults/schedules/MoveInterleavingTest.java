@@ -77,9 +77,11 @@ class MoveInterleavingTest extends ScheduleTestBase {
 
       assertThat(staged.getState()).isEqualTo(CopyState.STAGING);
       assertThat(cluster.readCopy(resource, DESTINATION, 2)).isEqualTo(staged);
+      CompletableFuture<Void> writeOfNewConnection = Tasks.startTask(resource::writeNewKey);
       commit.releaseThreads();
       move.finishMove();
       write.join();
+      writeOfNewConnection.join();
     }
     cluster.assertConverges(resource, DESTINATION);
   }

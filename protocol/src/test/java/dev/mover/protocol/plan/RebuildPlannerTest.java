@@ -9,13 +9,17 @@ import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryCommand.RestoreResource;
+import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.namespace.BackupState;
+import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.namespace.NamespaceStateMachine;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +33,7 @@ final class RebuildPlannerTest {
       new SweepPolicy(Duration.ZERO, Duration.ZERO, Duration.ZERO);
 
   private ScriptedCluster cluster = ScriptedCluster.createWithResource();
+  private final List<RestoreResource> laterResources = new ArrayList<>();
   private boolean hasPendingDeletions;
 
   @Test
@@ -119,6 +124,49 @@ final class RebuildPlannerTest {
         .isEmpty();
   }
 
+  /** Version 0.2.0 freed the former name at the rename. */
+  @Test
+  void liveResourceKeepsANameThatAnOldCopyOfAnotherRecords() {
+    cluster.runMove(cluster.createProcedure(cluster.beginMove("ns-2", false)));
+    NamespaceCommand.Builder rename =
+        NamespaceCommand.newBuilder().setCopy(cluster.getCopy("ns-2", 2).getId());
+    rename
+        .getWriteBuilder()
+        .addChangesBuilder()
+        .getAttributesBuilder()
+        .setName("acme/app")
+        .setNameVersion(1);
+    assertThat(cluster.getNamespace("ns-2").apply(rename.build()).getRejection()).isEmpty();
+    String secondId = "b".repeat(32);
+    NamespaceCommand.Builder create =
+        NamespaceCommand.newBuilder().setCopy(Copies.createId(secondId, 1));
+    create
+        .setFeatureLevel(FeatureLevel.CURRENT)
+        .getCreateBuilder()
+        .setSpec(cluster.getResource().getSpec())
+        .setName("acme/web");
+    RebuildPlanner second = new RebuildPlanner(secondId);
+    second.addExistingCopy("ns-3", new NamespaceStateMachine().apply(create.build()).getRecord());
+    assertThat(second.planNext(false)).isEmpty();
+    RestoreResource restore = second.createCommand().orElseThrow();
+
+    laterResources.add(restore);
+    rebuildDirectory();
+    sweepResource();
+
+    assertThat(cluster.getResource().getName()).isEqualTo("acme/app");
+    assertThat(listRoles()).containsExactly(Role.CURRENT);
+    DirectoryResult unchanged =
+        cluster.updateDirectory(
+            command ->
+                command
+                    .getBeginRenameBuilder()
+                    .setResourceId(secondId)
+                    .setExpectedName("acme/web")
+                    .setNewName("acme/web"));
+    assertThat(unchanged.getResource().getName()).isEqualTo("acme/web");
+  }
+
   @Test
   void halfPreparedMoveIsAbortedAndItsDelayedHalfIsFenced() {
     for (int deliveredIndex : List.of(0, 1)) {
@@ -197,6 +245,8 @@ final class RebuildPlannerTest {
     cluster.updateDirectory(
         command -> command.getBeginRebuildBuilder().addPreviousDirectoryIds("erased"));
     fenceNamespaces(NAMESPACES);
+    laterResources.forEach(
+        later -> cluster.updateDirectory(command -> command.setRestoreResource(later)));
     cluster.updateDirectory(DirectoryCommand.Builder::getFinishRebuildBuilder);
 
     cluster.updateDirectory(
@@ -235,6 +285,8 @@ final class RebuildPlannerTest {
     }
     RestoreResource restore = planner.createCommand().orElseThrow();
     cluster.updateDirectory(command -> command.setRestoreResource(restore));
+    laterResources.forEach(
+        later -> cluster.updateDirectory(command -> command.setRestoreResource(later)));
     cluster.updateDirectory(DirectoryCommand.Builder::getFinishRebuildBuilder);
     return restore.getMovesList().stream().map(cluster::readMove).toList();
   }

@@ -24,6 +24,7 @@ import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.Route;
 import dev.mover.protocol.TransferRoundResponse;
+import dev.mover.protocol.directory.DirectoryCommands;
 import dev.mover.protocol.directory.DirectoryStateMachine;
 import dev.mover.protocol.directory.InMemoryKeyValueStore;
 import dev.mover.protocol.namespace.Copies;
@@ -164,7 +165,10 @@ final class ScriptedCluster {
 
   DirectoryResult updateDirectory(Consumer<DirectoryCommand.Builder> operation) {
     DirectoryCommand.Builder command =
-        DirectoryCommand.newBuilder().setTimeMillis(nowMillis).setFeatureLevel(featureLevel);
+        DirectoryCommand.newBuilder()
+            .setTimeMillis(nowMillis)
+            .setFeatureLevel(featureLevel)
+            .setRuleRevision(DirectoryCommands.RULE_REVISION);
     operation.accept(command);
     DirectoryResult result = directory.apply(command.build());
     assertThat(result.getRejection()).isEmpty();
@@ -229,6 +233,7 @@ final class ScriptedCluster {
                   command.toBuilder()
                       .setTimeMillis(nowMillis)
                       .setFeatureLevel(featureLevel)
+                      .setRuleRevision(DirectoryCommands.RULE_REVISION)
                       .build()));
     };
   }

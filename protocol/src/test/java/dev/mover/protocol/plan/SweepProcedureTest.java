@@ -170,6 +170,18 @@ final class SweepProcedureTest {
   }
 
   @Test
+  void losesToARestoreBeforeThePurgeIsAnnounced() {
+    closeResource();
+    expireRetention();
+    SweepProcedure sweep = createSweep();
+    assertThat(cluster.runSweep(sweep, 1)).containsExactly("READ");
+    cluster.writeFirstCopy(false);
+    cluster.runSweep(sweep);
+    assertThat(cluster.getCopy("ns-1", 1).getState()).isEqualTo(CopyState.ACTIVE);
+    assertThat(cluster.getResource().getClosed()).isFalse();
+  }
+
+  @Test
   void theChangeStreamNamesARepositoryBeforeItsPurge() {
     closeResource();
     expireRetention();

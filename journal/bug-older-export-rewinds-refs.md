@@ -6,8 +6,8 @@
 
 **Cause.** The importer refused an older export only if it lacked the object of a replaced value.
 
-**Fix.** An export with an earlier time changes nothing. The time now increases even if the clock is set back. `repo unbundle` records the number of bundles, which orders those exports. Without either, as after 0.2.0, only the test of the objects remains.
+**Fix.** An export with an earlier time changes nothing. The time now increases even if the clock is set back. `repo unbundle` records the time of the last bundle (new-bundle-chain-counts-as-older). Without a time, as after 0.2.0, only the test of the objects remains.
 
 **Test.** `BackupRestoreTest.olderExportWithEveryObjectDeletesNoRef`.
 
-**Cost.** Bundles of a chain that was started anew cannot update a repository that was restored from a longer one.
+**Cost.** The order depends on the clocks of the exporting hosts.

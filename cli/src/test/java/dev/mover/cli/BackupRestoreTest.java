@@ -297,6 +297,33 @@ final class BackupRestoreTest extends ImportTestBase {
   }
 
   @Test
+  void newBundleChainIsNewerThanALongerOne() throws Exception {
+    Path source = importRepository("live");
+    String options = prefix + "live --format bundle";
+    String push = "git tag %s; git push --tags " + formatAuthorizedUrl(prefix + "live");
+    exportAll(options);
+    runScript(source, push.formatted("v1"));
+    exportAll(options);
+    runScript(directory, "mv backup older");
+    runScript(source, push.formatted("v2"));
+    exportAll(options);
+    Path restore = directory.resolve("restore");
+    String unbundle = "repo unbundle %s --to " + restore;
+    String command =
+        "repo import %s/%slive.git --name %srestored".formatted(restore, prefix, prefix);
+
+    for (Path chain : List.of(directory.resolve("older"), backup)) {
+      runner.runJson(unbundle.formatted(chain));
+      runner.runJson(command);
+      runScript(directory, "rm -rf restore");
+    }
+    runner.runJson(unbundle.formatted(directory.resolve("older")));
+    runner.assertFailure(command, 1, "the export is older");
+
+    assertReplicaMatches(prefix + "restored", source);
+  }
+
+  @Test
   void restoresTheHeadOfAnExportThatWasInterruptedBeforeWritingIt() throws Exception {
     Path source = importRepository("head");
     exportAll("");

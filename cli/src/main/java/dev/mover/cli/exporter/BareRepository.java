@@ -77,6 +77,8 @@ record BareRepository(Path directory, TemporaryFiles temporaryFiles) implements 
   @Override
   public void updateSnapshot(RefSnapshot previous, RefSnapshot next, FetchClient source)
       throws IOException {
+    Path timeFile = ExportMarker.getUpdateTimeFile(directory);
+    long timeMillis = ExportMarker.computeNextTimeMillis(timeFile);
     if (previous.equals(RefSnapshot.ABSENT)) {
       createLayout();
     }
@@ -87,7 +89,7 @@ record BareRepository(Path directory, TemporaryFiles temporaryFiles) implements 
       }
     }
     source.checkIdentity();
-    ExportMarker.writeUpdateTime(directory, temporaryFiles);
+    ExportMarker.writeTimeMillis(timeFile, timeMillis, temporaryFiles);
     writeRefs(previous, next);
   }
 

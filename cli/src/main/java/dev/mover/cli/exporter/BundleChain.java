@@ -36,8 +36,9 @@ import org.eclipse.jgit.lib.ObjectId;
 /**
  * An export that is a sequence of git bundles: 000001.bundle, 000002.bundle and so on. Each lists
  * every ref of its version, and holds the objects that its predecessor's branches lack. A bundle
- * cannot name HEAD's target, so a ".head" file with the same number does. The rename of the bundle
- * commits an update, and no bundle changes afterwards.
+ * cannot name HEAD's target, so a ".head" file with the same number does, and a ".time" file has
+ * the time of the version. The rename of the bundle commits an update, and no bundle changes
+ * afterwards.
  */
 record BundleChain(Path directory, TemporaryFiles temporaryFiles) implements ExportTarget {
   private static final String SIGNATURE = "# v2 git bundle";
@@ -62,6 +63,8 @@ record BundleChain(Path directory, TemporaryFiles temporaryFiles) implements Exp
   @Override
   public void updateSnapshot(RefSnapshot previous, RefSnapshot next, FetchClient source)
       throws IOException {
+    int number = countBundles() + 1;
+    long timeMillis = ExportMarker.computeNextTimeMillis(getFile(number - 1, "time"));
     // A prerequisite must be a commit, and only a branch is known to point at one.
     Set<ObjectId> prerequisites =
         new LinkedHashSet<>(Maps.filterKeys(previous.refs(), RefNames::isBranch).values());
@@ -79,7 +82,7 @@ record BundleChain(Path directory, TemporaryFiles temporaryFiles) implements Exp
       }
       verifyPackChecksum(MoreFiles.asByteSource(bundle).slice(header.length, Long.MAX_VALUE));
       source.checkIdentity();
-      int number = countBundles() + 1;
+      ExportMarker.writeTimeMillis(getFile(number, "time"), timeMillis, temporaryFiles);
       temporaryFiles.replaceFile(
           getFile(number, "head"), (next.headTarget() + "\n").getBytes(ISO_8859_1));
       temporaryFiles.commitFile(bundle, getFile(number, "bundle"));
@@ -106,7 +109,10 @@ record BundleChain(Path directory, TemporaryFiles temporaryFiles) implements Exp
         }
       }
     }
-    ExportMarker.writeBundleCount(target.directory(), bundleCount, target.temporaryFiles());
+    ExportMarker.writeTimeMillis(
+        ExportMarker.getUpdateTimeFile(target.directory()),
+        ExportMarker.readTimeMillis(getFile(bundleCount, "time")),
+        target.temporaryFiles());
     target.writeRefs(RefSnapshot.ABSENT, snapshot);
     return snapshot;
   }

@@ -27,9 +27,6 @@ public record ExportMarker(
   /** Beside the marker of a bare export, it tells a newer backup from an older one. */
   private static final String UPDATE_TIME_FILE_NAME = "mover-export.time";
 
-  /** Does the same for an unbundled export. */
-  private static final String BUNDLE_COUNT_FILE_NAME = "mover-export.bundle-count";
-
   private static final int FORMAT_VERSION = 1;
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
@@ -58,30 +55,25 @@ public record ExportMarker(
 
   /** Returns 0 if the time is not recorded, as by version 0.2.0. */
   public static long readUpdateTimeMillis(Path directory) throws IOException {
-    return readNumber(directory.resolve(UPDATE_TIME_FILE_NAME));
+    return readTimeMillis(getUpdateTimeFile(directory));
   }
 
-  /** Returns 0 unless this version has unbundled the export. */
-  public static long readBundleCount(Path directory) throws IOException {
-    return readNumber(directory.resolve(BUNDLE_COUNT_FILE_NAME));
+  static Path getUpdateTimeFile(Path directory) {
+    return directory.resolve(UPDATE_TIME_FILE_NAME);
   }
 
-  /** The time increases even if the clock is set back. */
-  static void writeUpdateTime(Path directory, TemporaryFiles temporaryFiles) throws IOException {
-    long timeMillis = Math.max(System.currentTimeMillis(), readUpdateTimeMillis(directory) + 1);
-    temporaryFiles.replaceFile(
-        directory.resolve(UPDATE_TIME_FILE_NAME),
-        Long.toString(timeMillis).getBytes(StandardCharsets.US_ASCII));
+  /** Returns the current time, or a later one than {@code previousFile} has if that is greater. */
+  static long computeNextTimeMillis(Path previousFile) throws IOException {
+    return Math.max(System.currentTimeMillis(), readTimeMillis(previousFile) + 1);
   }
 
-  static void writeBundleCount(Path directory, long bundleCount, TemporaryFiles temporaryFiles)
+  static void writeTimeMillis(Path file, long timeMillis, TemporaryFiles temporaryFiles)
       throws IOException {
-    temporaryFiles.replaceFile(
-        directory.resolve(BUNDLE_COUNT_FILE_NAME),
-        Long.toString(bundleCount).getBytes(StandardCharsets.US_ASCII));
+    temporaryFiles.replaceFile(file, Long.toString(timeMillis).getBytes(StandardCharsets.US_ASCII));
   }
 
-  private static long readNumber(Path file) throws IOException {
+  /** Returns 0 if {@code file} is absent or damaged. */
+  static long readTimeMillis(Path file) throws IOException {
     return DurableFiles.exists(file)
         ? Objects.requireNonNullElse(
             Longs.tryParse(Files.readString(file, StandardCharsets.ISO_8859_1)), 0L)

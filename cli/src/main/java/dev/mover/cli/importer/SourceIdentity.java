@@ -24,18 +24,13 @@ import org.eclipse.jgit.lib.ObjectId;
  * @param id the content of {@link #ID_FILE}, or an export's resource id, or empty
  * @param permanentPaths those of {@link #PERMANENT_PATHS} that the source has
  * @param exportTimeMillis the time of an export's last update, or 0
- * @param bundleCount the number of bundles that an export was unbundled from, or 0
  * @param creationTimeMillis the git directory's birth time if {@code id} is empty and the file
  *     system has one, or 0
  */
 record SourceIdentity(
-    String id,
-    Set<String> permanentPaths,
-    long exportTimeMillis,
-    long bundleCount,
-    long creationTimeMillis) {
+    String id, Set<String> permanentPaths, long exportTimeMillis, long creationTimeMillis) {
   /** The identity in a baseline of version 0.2.0. */
-  static final SourceIdentity UNKNOWN = new SourceIdentity("", Set.of(), 0, 0, 0);
+  static final SourceIdentity UNKNOWN = new SourceIdentity("", Set.of(), 0, 0);
 
   private static final String ID_FILE = "mover-source-id";
 
@@ -65,7 +60,6 @@ record SourceIdentity(
         id,
         paths,
         ExportMarker.readUpdateTimeMillis(commonDirectory),
-        ExportMarker.readBundleCount(commonDirectory),
         id.isEmpty() ? readCreationTimeMillis(commonDirectory) : 0);
   }
 
@@ -102,10 +96,9 @@ record SourceIdentity(
     }
   }
 
-  /** Returns false unless both exports record a time, or both a number of bundles. */
+  /** Returns false unless both exports record a time. */
   boolean isOlderExportThan(SourceIdentity other) {
-    return (exportTimeMillis > 0 && exportTimeMillis < other.exportTimeMillis())
-        || (bundleCount > 0 && bundleCount < other.bundleCount());
+    return exportTimeMillis > 0 && exportTimeMillis < other.exportTimeMillis();
   }
 
   /** Returns whether this has the id, if any, and every path of {@code earlier}. */

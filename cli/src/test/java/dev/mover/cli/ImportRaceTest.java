@@ -1,8 +1,12 @@
 package dev.mover.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mover.git.wire.ImportRequest;
 import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.ImportRecord;
+import dev.mover.protocol.RefSet;
 import dev.mover.protocol.namespace.ClientChangedRefs;
 import java.io.IOException;
 import java.net.http.HttpResponse;
@@ -128,6 +132,32 @@ final class ImportRaceTest extends ImportTestBase {
     runner.runCommand(command + "-pushed --adopt");
 
     assertThat(runGit(work, "ls-remote " + pushedUrl)).doesNotContain("left");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class, value = "no import resolved the change")
+  void mirrorsARefThatWasEqualOnlyThroughAnOldGateway() throws Exception {
+    commitRandomFile(work, "second", 10);
+    runGit(work, "push " + url + " trunk");
+    RefSet changedRefs =
+        RefSet.newBuilder().addNameHashes(ImportRequest.hashRefName("refs/heads/trunk")).build();
+    try (ImportProxy proxy = new ImportProxy(getGatewayUrl())) {
+      // A gateway of version 0.2.0 omits this field.
+      proxy.replaceInResponses(
+          "/" + name + ".git" + ImportRequest.PATH_SUFFIX,
+          ImportRecord.newBuilder()
+              .setClientChangedRefs(changedRefs)
+              .build()
+              .toByteString()
+              .toString(ISO_8859_1),
+          "");
+      runner.runCommand(command + " --url " + proxy.getUrl());
+    }
+    commitRandomFile(work, "third", 10);
+
+    runner.runCommand(command);
+
+    assertTrunkEquals("trunk");
   }
 
   @Test

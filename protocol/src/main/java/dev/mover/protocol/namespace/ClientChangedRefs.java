@@ -6,7 +6,9 @@ import dev.mover.protocol.ImportCondition;
 import dev.mover.protocol.RefSet;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -77,25 +79,29 @@ public final class ClientChangedRefs {
     return attributes.toBuilder().setClientChangedRefs(next).build();
   }
 
-  /** Returns {@code attributes} after an import, or empty if it would replace a client's change. */
+  /**
+   * Returns {@code attributes} after an import, or empty if it would replace a client's change. An
+   * import without {@code resolved_refs} cannot see the set, and resolves the refs that it
+   * replaces.
+   */
   public static Optional<Attributes> admitImport(
       Attributes attributes, ImportCondition condition, Collection<Long> nameHashes) {
-    if (!condition.hasResolvedRefs() || !attributes.hasClientChangedRefs()) {
+    if (!attributes.hasClientChangedRefs()) {
       return Optional.of(attributes);
     }
     RefSet resolved = condition.getResolvedRefs();
-    RefSet refs = attributes.getClientChangedRefs();
+    RefSet.Builder refs = attributes.getClientChangedRefs().toBuilder();
+    Set<Long> keptHashes = new LinkedHashSet<>(refs.getNameHashesList());
+    keptHashes.removeIf(hash -> containsHash(resolved, hash));
+    if (!condition.hasResolvedRefs()) {
+      nameHashes.forEach(keptHashes::remove);
+    }
     RefSet remaining =
         resolved.getHasAllNames()
             ? RefSet.getDefaultInstance()
-            : refs.toBuilder()
-                .clearNameHashes()
-                .addAllNameHashes(
-                    refs.getNameHashesList().stream()
-                        .filter(hash -> !containsHash(resolved, hash))
-                        .toList())
-                .build();
-    return nameHashes.stream().anyMatch(hash -> containsHash(remaining, hash))
+            : refs.clearNameHashes().addAllNameHashes(keptHashes).build();
+    return condition.hasResolvedRefs()
+            && nameHashes.stream().anyMatch(hash -> containsHash(remaining, hash))
         ? Optional.empty()
         : Optional.of(attributes.toBuilder().setClientChangedRefs(remaining).build());
   }

@@ -3,6 +3,7 @@ package dev.mover.protocol.namespace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.protocol.Attributes;
+import dev.mover.protocol.ImportCondition;
 import dev.mover.protocol.ImportRecord;
 import dev.mover.protocol.RefSet;
 import java.util.List;
@@ -28,6 +29,22 @@ final class ClientChangedRefsTest {
   void saturatedFilterBecomesTheSetOfAllNames() {
     assertThat(recordWrites(random.longs(2000).boxed().toList()))
         .isEqualTo(ClientChangedRefs.ALL_NAMES);
+  }
+
+  @Test
+  void importWithoutResolvedRefsRemovesOnlyTheRefsThatItReplaces() {
+    Attributes attributes =
+        Attributes.newBuilder().setClientChangedRefs(recordWrites(List.of(1L, 2L))).build();
+    ImportCondition checked =
+        ImportCondition.newBuilder().setResolvedRefs(RefSet.getDefaultInstance()).build();
+    assertThat(ClientChangedRefs.admitImport(attributes, checked, List.of(1L))).isEmpty();
+
+    Attributes next =
+        ClientChangedRefs.admitImport(attributes, ImportCondition.getDefaultInstance(), List.of(1L))
+            .orElseThrow();
+
+    assertThat(ClientChangedRefs.admitImport(next, checked, List.of(1L))).isPresent();
+    assertThat(ClientChangedRefs.admitImport(next, checked, List.of(2L))).isEmpty();
   }
 
   private static RefSet recordWrites(List<Long> hashes) {

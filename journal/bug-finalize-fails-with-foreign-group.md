@@ -6,7 +6,7 @@
 
 **Cause.** The importer gave its directories the source's group, which only a member may do.
 
-**Fix.** The owner copies the group only if that group can write, and so may have to remove an expired block.
+**Fix.** The owner copies the group only if that group can write, and so may have to remove an expired block, or needs it to read a directory outside the source (finalize-locks-out-hook-group).
 
 **Test.** `FenceHooksTest.copiesOnlyAGroupThatCanWrite`. The original case passes.
 

@@ -6,11 +6,11 @@
 
 **Cause.** The moved hook sees its siblings as symbolic links, and `find` does not enter a link.
 
-**Fix.** If the hooks directory has a subdirectory, the fence is inserted into a regular shell script, which stays in place (`InlineFence`). A link or another script is still moved,
-but the final step refuses if its text calls `find` without `-H` or `-L`. A call in a file that such a script loads is not detected, and a hook that was moved earlier stays there.
+**Fix.** The final step refuses, before it installs either hook, if a hook or a file that it names in the hooks directory calls `find` without `-L` or `-H` (`HookRelocationCheck`).
+This reads text: it misses a compiled hook and a call in another file, and a hook that 0.2.0 moved stays there.
 
-Running the moved script with the old `$0` was rejected, because a script that compares `$0` with `BASH_SOURCE` would silently do nothing. Hard links would miss later changes of the chain.
+The first fix inserted the fence into the script, and was undone (inline-fence-breaks-shared-hooks). Running the moved script with the old `$0` was rejected, because a script that compares `$0` with `BASH_SOURCE` would silently do nothing. Hard links would miss later changes of the chain.
 
-**Test.** `LiveImportTest.sharedHooksStillFindTheirChains`.
+**Test.** `LiveImportTest.sharedHooksStillFindTheirChains`, and the two `refusesAHook` tests of `FenceHooksTest`. The original script now expects the refusal, adds `-L` and repeats the step.
 
-**Cost.** The final step edits such a script.
+**Cost.** The operator must add `-L`, even to a `find` that searches elsewhere.

@@ -229,14 +229,16 @@ final class LiveImportTest extends ImportTestBase {
         chmod -R +x shared; mv shared/pre-receive dispatch; ln -s ../dispatch shared/pre-receive
         """);
     String command = "repo import %s/%s.git --name live/chained-%2$s --finalize";
-    runner.assertFailure(command.formatted(directory, "source"), 1, "'find -H'");
-    runScript(directory, "mv dispatch shared/pre-receive");
+    runner.assertFailure(command.formatted(directory, "source"), 1, "'find -L'");
+    runScript(directory, "sed -i 's/find/find -L/' shared/reference-transaction");
+    runner.assertFailure(command.formatted(directory, "source"), 1, "line 2 of");
+    assertThat(directory.resolve("shared/mover-original")).doesNotExist();
+    runScript(directory, "sed -i 's/find/find -H/' dispatch");
 
     runner.runJson(command.formatted(directory, "source"));
     runner.runJson(command.formatted(directory, "second"));
 
     assertThat(runPush("HEAD:refs/heads/allowed")).contains("has moved to", "status=1");
-    assertThat(runScript(directory, "grep -c Inserted shared/pre-receive")).isEqualTo("1\n");
     String push = "git -C work push ../other.git HEAD:refs/heads/";
     assertThat(runScript(directory, push + "allowed"))
         .contains("ran pre-receive", "ran reference-transaction");

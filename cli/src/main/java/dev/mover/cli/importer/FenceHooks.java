@@ -10,12 +10,13 @@ import dev.mover.runtime.RandomIds;
 import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ final class FenceHooks {
   static final String PARENT_MIRROR_DIRECTORY = ".mover-parent";
   static final String PROBE_PREFIX = "mover-fence-probe-";
 
+  private static final int GROUP_WRITE_BIT = 020;
   private static final String LOCK_FILE = ".mover-lock";
   private static final ImmutableList<String> HOOK_NAMES =
       ImmutableList.of("reference-transaction", "pre-receive");
@@ -55,8 +57,17 @@ final class FenceHooks {
     }
     createDirectoryLike(hookDirectory, gitDirectory);
     try (var _ = FileLocks.acquireLock(hookDirectory, LOCK_FILE)) {
+      Path realDirectory = hookDirectory.toRealPath();
+      List<String> missingNames = new ArrayList<>();
       for (String name : HOOK_NAMES) {
-        installHook(hookDirectory.toRealPath(), name);
+        Path hook = realDirectory.resolve(name);
+        if (!DurableFiles.exists(hook) || !hasHeader(hook)) {
+          HookRelocationCheck.requireRelocatable(realDirectory, hook);
+          missingNames.add(name);
+        }
+      }
+      for (String name : missingNames) {
+        installHook(realDirectory, name);
       }
     }
     verifyHookRuns(gitDirectory, hookDirectory);
@@ -79,18 +90,47 @@ final class FenceHooks {
     }
   }
 
+  /** Gives every user of {@code template} the same access to {@code directory}. */
   static void copyAccess(Path template, Path directory) throws IOException {
-    // An owner cannot assign a group that it is not in, and a group that cannot push needs none.
+    int mode = (int) Files.getAttribute(template, "unix:mode");
+    int groupOnlyBits = (mode >> 3) & ~mode & 07;
+    // An owner cannot assign a group that it is not in. Below template, which keeps other users
+    // out, their permission bits can serve a group that only reads.
     boolean needsGroup =
-        Files.getPosixFilePermissions(template).contains(PosixFilePermission.GROUP_WRITE)
+        (mode & GROUP_WRITE_BIT) != 0
+            || (groupOnlyBits != 0 && !directory.normalize().startsWith(template.normalize()))
             || !Files.getOwner(template).equals(Files.getOwner(directory));
-    for (String attribute :
-        needsGroup ? List.of("unix:uid", "unix:gid", "unix:mode") : List.of("unix:mode")) {
-      Object value = Files.getAttribute(template, attribute);
-      if (!value.equals(Files.getAttribute(directory, attribute))) {
-        Files.setAttribute(directory, attribute, value);
+    Object groupId = Files.getAttribute(template, "unix:gid");
+    try {
+      if (needsGroup) {
+        updateAttribute(directory, "unix:uid", Files.getAttribute(template, "unix:uid"));
+        updateAttribute(directory, "unix:gid", groupId);
       }
+      boolean hasGroup = groupId.equals(Files.getAttribute(directory, "unix:gid"));
+      updateAttribute(directory, "unix:mode", hasGroup ? mode : mode | groupOnlyBits);
+    } catch (FileSystemException e) {
+      throw new IOException(
+          "cannot block writes: %s needs the owner, group and mode of %s (%s); run the command as root, or as that owner and a member of that group"
+              .formatted(directory, template, e.getReason()),
+          e);
     }
+  }
+
+  private static void updateAttribute(Path file, String attribute, Object value)
+      throws IOException {
+    if (!value.equals(Files.getAttribute(file, attribute))) {
+      Files.setAttribute(file, attribute, value);
+    }
+  }
+
+  /** Creates or completes a directory for the users of {@code hookDirectory}, with its ACL. */
+  private static void createHookDirectoryCopy(Path directory, Path hookDirectory)
+      throws IOException {
+    if (!Files.isDirectory(directory)) {
+      Files.copy(hookDirectory, directory, StandardCopyOption.COPY_ATTRIBUTES);
+    }
+    copyAccess(hookDirectory, directory);
+    DurableFiles.syncDirectory(DurableFiles.getParent(directory));
   }
 
   private static boolean hasHeader(Path file) throws IOException {
@@ -102,51 +142,15 @@ final class FenceHooks {
   /** The original hook runs at every moment: it is linked first, and then replaced atomically. */
   private static void installHook(Path hookDirectory, String name) throws IOException {
     Path hook = hookDirectory.resolve(name);
-    if (DurableFiles.exists(hook) && hasHeader(hook)) {
-      return;
-    }
     String fenceScript =
         Resources.toString(Resources.getResource(FenceHooks.class, "fence-hook.sh"), ISO_8859_1);
     Path temporaryFile = hookDirectory.resolve(".mover-hook.tmp");
     Files.deleteIfExists(temporaryFile);
-    if (Files.isRegularFile(hook) && Files.isExecutable(hook) && Files.isReadable(hook)) {
-      String script = Files.readString(hook, ISO_8859_1);
-      if (InlineFence.containsFence(script)) {
-        return;
-      }
-      if (hasSubdirectory(hookDirectory)) {
-        if (InlineFence.isShellScript(script) && !Files.isSymbolicLink(hook)) {
-          replaceScript(hook, InlineFence.insertFence(script, fenceScript), temporaryFile);
-          return;
-        }
-        if (InlineFence.callsFindWithoutLinks(script)) {
-          throw new IOException(
-              "cannot block writes: %s calls find, and would see the directories beside it as symbolic links; make it call 'find -H' and repeat the command"
-                  .formatted(hook));
-        }
-      }
-    }
     if (DurableFiles.exists(hook, LinkOption.NOFOLLOW_LINKS)) {
       preserveOriginal(hookDirectory, name);
     }
     Files.writeString(temporaryFile, fenceScript, ISO_8859_1);
     Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString("rwxr-xr-x"));
-    DurableFiles.syncAndRename(temporaryFile, hook);
-  }
-
-  private static boolean hasSubdirectory(Path hookDirectory) throws IOException {
-    return MoreFiles.listFiles(hookDirectory).stream()
-        .filter(entry -> !entry.endsWith(PARENT_MIRROR_DIRECTORY))
-        .anyMatch(entry -> Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS));
-  }
-
-  /** The copy keeps the mode and, where that is permitted, the owner. */
-  private static void replaceScript(Path hook, String script, Path temporaryFile)
-      throws IOException {
-    Files.copy(hook, temporaryFile, StandardCopyOption.COPY_ATTRIBUTES);
-    Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString("rw-------"));
-    Files.writeString(temporaryFile, script, ISO_8859_1);
-    Files.setPosixFilePermissions(temporaryFile, Files.getPosixFilePermissions(hook));
     DurableFiles.syncAndRename(temporaryFile, hook);
   }
 
@@ -161,7 +165,7 @@ final class FenceHooks {
           Files.isWritable(DurableFiles.getParent(hookDirectory))
               ? Path.of(hookDirectory + "." + ORIGINALS_DIRECTORY)
               : mirrorParent(hookDirectory);
-      createDirectoryLike(directory, hookDirectory);
+      createHookDirectoryCopy(directory, hookDirectory);
       replaceLink(originalsLink, hookDirectory.relativize(directory));
     }
     // Version 0.2.0 created a directory in place of the link.
@@ -201,7 +205,7 @@ final class FenceHooks {
    */
   static Path mirrorParent(Path hookDirectory) throws IOException {
     Path mirror = hookDirectory.resolve(PARENT_MIRROR_DIRECTORY);
-    createDirectoryLike(mirror, hookDirectory);
+    createHookDirectoryCopy(mirror, hookDirectory);
     for (Path entry : MoreFiles.listFiles(DurableFiles.getParent(hookDirectory))) {
       Path link = mirror.resolve(String.valueOf(entry.getFileName()));
       if (!entry.equals(hookDirectory) && !DurableFiles.exists(link, LinkOption.NOFOLLOW_LINKS)) {

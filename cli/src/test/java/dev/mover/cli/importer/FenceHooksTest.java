@@ -1,6 +1,7 @@
 package dev.mover.cli.importer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.MoreFiles;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class FenceHooksTest {
   @Test
@@ -39,6 +41,98 @@ final class FenceHooksTest {
     FenceHooks.copyAccess(template, directory);
 
     assertThat(Files.getAttribute(directory, "unix:gid").equals(4242)).isEqualTo(isCopied);
+  }
+
+  @Test
+  void groupThatOnlyReadsKeepsItsAccess(@TempDir Path root) throws IOException {
+    assumeTrue(Files.getAttribute(root, "unix:uid").equals(0), "the test needs root");
+    Path template = Files.createDirectory(root.resolve("hooks"));
+    Files.setAttribute(template, "unix:gid", 4242);
+    Files.setPosixFilePermissions(template, PosixFilePermissions.fromString("rwxr-x---"));
+    Path sibling = Files.createDirectory(root.resolve("sibling"));
+    Path child = Files.createDirectory(template.resolve("child"));
+
+    FenceHooks.copyAccess(template, sibling);
+    FenceHooks.copyAccess(template, child);
+
+    assertThat(Files.readAttributes(sibling, "unix:gid,mode"))
+        .isEqualTo(Files.readAttributes(template, "unix:gid,mode"));
+    assertThat(Files.getPosixFilePermissions(child))
+        .isEqualTo(PosixFilePermissions.fromString("rwxr-xr-x"));
+  }
+
+  @Test
+  void repeatCompletesTheDirectoryOfAnInterruptedInstallation(@TempDir Path root)
+      throws IOException {
+    Path hook = createHook(root, "#!/bin/sh\n");
+    Path originals = Files.createDirectory(root.resolve("hooks.mover-original"));
+    Files.setPosixFilePermissions(originals, PosixFilePermissions.fromString("rwx------"));
+
+    FenceHooks.installHooks(root);
+
+    assertThat(Files.getPosixFilePermissions(originals))
+        .isEqualTo(Files.getPosixFilePermissions(hook.resolveSibling(".")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "#!/bin/sh\n'''exec' python3 \"$0\" \"$@\"\n' '''\nprint('checked')\n",
+        "#!/usr/bin/python3\nexit('cannot find any ref update')\n",
+        "#!/usr/bin/python3\nrun(['find', '-L', directory]); name.find ('/')\n",
+        "#!/bin/sh\necho \"could not find $ref\" # or find $0.d\n",
+        "#!/bin/sh\nfind -L \"$0.d\" -type f\n"
+      })
+  void movesTheOriginalFileUnmodified(String script, @TempDir Path root) throws IOException {
+    Path hook = createHook(root, script);
+    Files.createDirectory(hook.resolveSibling("lib"));
+    Object inode = Files.getAttribute(hook, "unix:ino");
+
+    FenceHooks.installHooks(root);
+
+    Path original = hook.resolveSibling("mover-original/pre-receive");
+    assertThat(original).hasContent(script);
+    assertThat(Files.getAttribute(original, "unix:ino")).isEqualTo(inode);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "#!/bin/sh\nname=${0##*/}; LC_ALL=C /usr/bin/find \"$0.d\" -type f\n",
+        "#!/usr/bin/python3\nrun(['find', sys.argv[0] + '.d'])\n",
+        "#!/bin/sh\n. \"${0%/*}/lib/chain.sh\"\n"
+      })
+  void refusesAHookThatCallsFindBeforeChangingAny(String script, @TempDir Path root)
+      throws IOException {
+    Path hook = createHook(root, script);
+    Path library = Files.createDirectory(hook.resolveSibling("lib"));
+    Files.writeString(library.resolve("chain.sh"), "find $0.d -type f\n");
+
+    assertThatIOException()
+        .isThrownBy(() -> FenceHooks.installHooks(root))
+        .withMessageContaining("'find -L'");
+
+    assertThat(hook).hasContent(script);
+    assertThat(hook.resolveSibling("reference-transaction")).doesNotExist();
+  }
+
+  @Test
+  void refusesAHookThatSearchesItsOwnDirectory(@TempDir Path root) throws IOException {
+    createHook(root, "#!/bin/sh\nfind \"$(dirname \"$0\")\" -type f -name 'policy-*'\n");
+
+    assertThatIOException()
+        .isThrownBy(() -> FenceHooks.installHooks(root))
+        .withMessageContaining("line 2 of");
+  }
+
+  private static Path createHook(Path gitDirectory, String script) throws IOException {
+    for (String name : List.of("objects", "refs", "hooks", SourceFence.DIRECTORY)) {
+      Files.createDirectory(gitDirectory.resolve(name));
+    }
+    Files.writeString(gitDirectory.resolve("HEAD"), "ref: refs/heads/main\n");
+    return Files.setPosixFilePermissions(
+        Files.writeString(gitDirectory.resolve("hooks/pre-receive"), script),
+        PosixFilePermissions.fromString("rwxr-xr-x"));
   }
 
   @Test

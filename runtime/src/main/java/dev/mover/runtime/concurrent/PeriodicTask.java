@@ -6,6 +6,7 @@ import dev.mover.runtime.failure.ThreadFailures;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -111,14 +112,22 @@ public final class PeriodicTask implements Closeable {
         previousFailure = "";
       } catch (IOException | UncheckedIOException e) {
         // An outage repeats one operating error on every run; log it once.
-        if (!e.toString().equals(previousFailure)) {
-          previousFailure = e.toString();
-          LOG.warn("Task {} failed and will be retried: {}", thread.getName(), previousFailure);
+        String failure = getFailureKey(e);
+        if (!failure.equals(previousFailure)) {
+          previousFailure = failure;
+          LOG.warn("Task {} failed and will be retried: {}", thread.getName(), e.toString());
         }
       } catch (Exception | StackOverflowError e) {
         LOG.error("Task {} failed and will be retried", thread.getName(), e);
       }
     }
+  }
+
+  /** Omits the path of a {@link FileSystemException}, since each temporary file has a new name. */
+  private static String getFailureKey(Exception failure) {
+    return failure instanceof FileSystemException fileFailure
+        ? failure.getClass().getName() + ": " + fileFailure.getReason()
+        : failure.toString();
   }
 
   private boolean awaitNextRun(Duration delay) {

@@ -2,13 +2,18 @@ package dev.mover.runtime.concurrent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.StdErr;
+import org.junitpioneer.jupiter.StdIo;
 
 final class PeriodicTaskTest {
   @Test
@@ -33,6 +38,24 @@ final class PeriodicTaskTest {
     PeriodicTask.closeAll(List.of(blocked, idle), timeout);
 
     assertThat(hasIdleTaskEnded).isCompletedWithValue(true);
+  }
+
+  @Test
+  @StdIo
+  void repeatedFailureToCreateATemporaryFileIsLoggedOnce(StdErr log, @TempDir Path directory) {
+    Semaphore runs = new Semaphore(0);
+    try (PeriodicTask _ =
+        PeriodicTask.start(
+            "temporary-file",
+            Duration.ofMillis(1),
+            () -> {
+              runs.release();
+              DurableFiles.replace(directory.resolve("missing/file"), new byte[0]);
+            })) {
+      runs.acquireUninterruptibly(4);
+    }
+
+    assertThat(log.capturedString()).containsOnlyOnce("Task temporary-file failed");
   }
 
   @Test

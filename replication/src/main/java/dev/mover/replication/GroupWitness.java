@@ -4,7 +4,7 @@ import dev.mover.protocol.GroupPosition;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** What nodes outside a group have seen it commit. Only a starting member asks. */
+/** What nodes outside a group have seen it commit. Only a starting or forced member asks. */
 @FunctionalInterface
 public interface GroupWitness {
   /** For a group that nothing observes. */

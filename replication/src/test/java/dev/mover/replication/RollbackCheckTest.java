@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -36,11 +37,7 @@ class RollbackCheckTest {
         waitForRefusal(group, member, LOSS_MESSAGE);
       }
 
-      group.client.call(
-          group.getAddress(group.members.getFirst()).getAddress(),
-          GroupMethods.FORCE_RECOVERY,
-          Empty.getDefaultInstance(),
-          TestGroup.TIMEOUT);
+      forceRecovery(group, group.members.getFirst());
       group.waitForNames(expected);
 
       // The witness still reports the lost entry, which the new history has given up.
@@ -89,6 +86,53 @@ class RollbackCheckTest {
       rolledBack.start();
 
       waitForRefusal(group, rolledBack, LOSS_MESSAGE);
+    }
+  }
+
+  @Test
+  void forcedMemberUsesAWitnessThatAnsweredAfterItsRefusal() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      group.waitForNames(group.proposeNames("a", 5));
+      Observation lostHistory = observeLaterHistory(group);
+      GroupPosition lostEntry =
+          lostHistory.positions().getFirst().toBuilder().setTerm(1_000).build();
+      AtomicReference<Observation> observation =
+          new AtomicReference<>(new Observation(List.of(lostEntry), true));
+      group.witness = _ -> observation.get();
+      restartMembers(group);
+      for (TestNode member : group.members) {
+        waitForRefusal(group, member, LOSS_MESSAGE);
+      }
+      observation.set(lostHistory);
+
+      TestNode forced = group.members.getFirst();
+      forceRecovery(group, forced);
+
+      waitForForcedHistory(group, forced);
+      assertThat(isRestartRefused(group)).isFalse();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class, value = "forced-history-below-witness")
+  void groupThatWasForcedWithoutItsWitnessesRestarts() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      forceBelowWitnessedHistory(group);
+
+      assertThat(isRestartRefused(group)).isFalse();
+    }
+  }
+
+  @Test
+  void secondForcedRecoveryStartsAHistoryAfterTheWitnessedOne() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      forceBelowWitnessedHistory(group);
+      assertThat(isRestartRefused(group)).isTrue();
+
+      forceRecovery(group, group.members.getFirst());
+
+      var _ = group.proposeNames("b", 1);
+      assertThat(isRestartRefused(group)).isFalse();
     }
   }
 
@@ -155,6 +199,48 @@ class RollbackCheckTest {
                       TestGroup.TIMEOUT))
           .hasMessageContaining("never rejoins");
     }
+  }
+
+  /** Returns an entry of a history that one forced recovery of the group cannot reach. */
+  private static Observation observeLaterHistory(TestGroup group) throws IOException {
+    GroupPosition position = group.waitForLeader().getLog().getCommittedPosition();
+    return new Observation(List.of(position.toBuilder().setTerm(100 << 16).build()), true);
+  }
+
+  private static void forceBelowWitnessedHistory(TestGroup group) throws IOException {
+    group.waitForNames(group.proposeNames("a", 5));
+    Observation lostHistory = observeLaterHistory(group);
+    group.witness = _ -> new Observation(List.of(), false);
+    restartMembers(group);
+    TestNode forced = group.members.getFirst();
+    waitForRefusal(group, forced, "waits for the witnesses");
+    forceRecovery(group, forced);
+    waitForForcedHistory(group, forced);
+    group.witness = _ -> lostHistory;
+  }
+
+  private static void waitForForcedHistory(TestGroup group, TestNode member) throws IOException {
+    group.waitUntil(
+        member.id + " has committed an entry of a new history",
+        () ->
+            HistoryPosition.isInLaterHistory(member.getLog().getCommittedPosition().getTerm(), 0));
+  }
+
+  private static boolean isRestartRefused(TestGroup group) throws IOException {
+    restartMembers(group);
+    TestNode member = group.members.getFirst();
+    group.waitUntil(
+        "the member has decided",
+        () -> member.getLog().getStatus().ready() || isRefusing(member, LOSS_MESSAGE));
+    return !member.getLog().getStatus().ready();
+  }
+
+  private static void forceRecovery(TestGroup group, TestNode member) throws IOException {
+    group.client.call(
+        group.getAddress(member).getAddress(),
+        GroupMethods.FORCE_RECOVERY,
+        Empty.getDefaultInstance(),
+        TestGroup.TIMEOUT);
   }
 
   private static void witnessLeader(TestGroup group) throws IOException {

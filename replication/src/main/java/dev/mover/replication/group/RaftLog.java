@@ -422,7 +422,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
             .member()
             .callCore(
                 core -> {
-                  core.adoptTerm(HistoryPosition.chooseTermOfNewHistory(core.getTerm()));
+                  core.adoptTerm(recoveryBarrier.chooseForcedTerm(core.getTerm()));
                   recoveryBarrier.forgetReportedLogs();
                   return core.getTerm();
                 });

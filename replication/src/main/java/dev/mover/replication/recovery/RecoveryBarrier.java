@@ -81,10 +81,8 @@ public final class RecoveryBarrier {
       adoptReplies();
     } else if (forced) {
       adoptReplies();
-      int term = Math.max(context.store().getState().getTerm(), rollbackCheck.getWitnessedTerm());
-      context
-          .store()
-          .updateState(state -> state.setTerm(HistoryPosition.chooseTermOfNewHistory(term)));
+      int term = chooseForcedTerm(context.store().getState().getTerm());
+      context.store().updateState(state -> state.setTerm(term));
     } else {
       return false;
     }
@@ -111,6 +109,12 @@ public final class RecoveryBarrier {
   /** Lets {@link #tryPass} succeed without the unreachable members, at the operator's risk. */
   public void waiveMissingReplies() {
     forced = true;
+  }
+
+  /** Returns the first term of a history after those of {@code localTerm} and of the witnesses. */
+  public int chooseForcedTerm(int localTerm) {
+    return HistoryPosition.chooseTermOfNewHistory(
+        Math.max(localTerm, rollbackCheck.getWitnessedTerm()));
   }
 
   /** Stops waiting for a log that a member has reported, at the operator's risk. */

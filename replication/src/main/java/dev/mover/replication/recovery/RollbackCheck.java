@@ -62,14 +62,15 @@ final class RollbackCheck {
         .anyMatch(position -> position.getFormerGroupIdsList().contains(context.getGroupId()));
   }
 
-  /** Returns the term of the witnessed entry, or 0. */
+  /** Returns the highest term that the witnesses report now, or 0. Thread-safe. */
   int getWitnessedTerm() {
-    return findWitnessedPosition().getTerm();
+    return findWitnessedPosition(witness.getObservation(context.getGroupId()).positions().stream())
+        .getTerm();
   }
 
   /** Describes the loss that the replies of all other voters show, unless it has been accepted. */
   Optional<String> findLoss(Collection<ProbeResponse> replies) {
-    LogPosition witnessed = findWitnessedPosition();
+    LogPosition witnessed = findWitnessedPosition(streamPositions());
     LogPosition last = findLastPosition(replies);
     int highestTerm =
         replies.stream()
@@ -92,8 +93,8 @@ final class RollbackCheck {
                 context.getNodeId()));
   }
 
-  private LogPosition findWitnessedPosition() {
-    return streamPositions()
+  private LogPosition findWitnessedPosition(Stream<GroupPosition> candidates) {
+    return candidates
         .filter(position -> position.getGroupId().equals(context.getGroupId()))
         .map(
             position ->

@@ -9,6 +9,7 @@
 **Fix.** If the destination is deleted and the source has no write that was not imported, the result is FINALIZED, with a warning. The state directory records the deletion, so that this holds after the purge.
 If no run saw the deletion before the purge, the source still fails, and the message says to leave it out: an unknown id may as well mean a lost repository or the wrong cluster.
 
-**Test.** `SourceIdentityTest.finalizedSourceOfADeletedRepositoryFailsOnlyIfItHasChanged`, which fails without the fix. The purge was checked with real processes only.
+**Test.** `SourceIdentityTest.finalizedSourceOfADeletedRepositoryFailsOnlyIfItHasChanged`, which fails without the fix. A purge after such a run was checked with real processes only.
+`PurgedDestinationTest`, in which no run precedes the purge, is expected to fail.
 
 **Cost.** Two more requests for each finalized source; not measured.

@@ -121,11 +121,17 @@ final class LostSealRecovery {
     group.getLog().awaitReadIndex();
     CopyRecord copy = state.getRecords().getRecord(listed.getId());
     if (Copies.isCurrent(copy)) {
+      boolean isListed =
+          resource.getCopiesList().stream()
+              .anyMatch(location -> location.getRoute().getEpoch() == copy.getId().getEpoch());
       LOG.warn(
-          "Copy {} of {} has lost the Seal of its move to {}; it is sealed again and kept as DIVERGED",
+          "Copy {} of {} has lost the Seal of its move to {}; it is sealed again and {}",
           Copies.formatId(copy.getId()),
           resource.getName(),
-          successor.get().getNamespace());
+          successor.get().getNamespace(),
+          isListed
+              ? "kept as DIVERGED"
+              : "never deleted, because the directory no longer lists it; `audit` reports it");
     }
     for (NamespaceCommand command : LostSealPlanner.planCommands(copy, resource, successor.get())) {
       if (!group.propose(command.toBuilder()).getRejection().isEmpty()) {

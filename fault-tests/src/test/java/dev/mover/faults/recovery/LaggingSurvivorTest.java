@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group is rebuilt from a member that lacks the last entries. */
 final class LaggingSurvivorTest extends RecoveryTestBase {
@@ -72,23 +73,62 @@ final class LaggingSurvivorTest extends RecoveryTestBase {
         });
   }
 
-  /** Stops a follower once it has every committed entry, and returns its id. */
-  private String stopCurrentFollower(TestGroup group) throws IOException {
-    String nodeId = group.awaitFollower();
-    long commitIndex = group.getCommitIndex();
-    waitUntil(
-        nodeId + " has every entry",
-        () -> cluster.getGroupStatus(nodeId).getCommitIndex() >= commitIndex);
-    cluster.killNode(nodeId);
-    return nodeId;
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class, value = "lost-name-swap-not-repaired")
+  void sweepRepeatsASwapOfNamesThatTheDirectoryLost() throws IOException {
+    TestGroup directory = new TestGroup(cluster, FaultCluster.DIRECTORY_GROUP);
+    JsonNode first = gateway.postJson("/repositories", Map.of("name", "swap/first"));
+    gateway.postJson("/repositories", Map.of("name", "swap/second"));
+    String survivorId = stopCurrentFollower(directory);
+    runMover("repo rename swap/first swap/temporary");
+    runMover("repo rename swap/second swap/first");
+    runMover("repo rename swap/temporary swap/second");
+
+    rebuildGroup(directory, survivorId);
+
+    for (int sweepCount = 0; sweepCount < 3; sweepCount++) {
+      waitUntil(
+          "a sweep succeeds", () -> gateway.tryPostJson("/sweeps", Map.of()).statusCode() == 200);
+    }
+    assertThat(runMover("repo list --prefix swap/second").findValues("id"))
+        .containsExactly(first.get("id"));
   }
 
-  private void rebuildGroup(TestGroup group, String survivorId) throws IOException {
-    for (String lostId : group.getPeerIds(survivorId)) {
-      cluster.killNode(lostId);
-      cluster.getDisk(lostId).wipeData();
-    }
-    tryMover("node", "rebuild-group", survivorId, "--accept-data-loss").assertSuccess();
-    group.startMembers();
+  @Test
+  void sourceThatLostACompletedMoveIsSealedAgainAndReported() throws IOException {
+    TestResource resource = createResource(TestResource.Kind.REPOSITORY, source, 4096);
+
+    String survivorId = rollBackCompletedMove(resource);
+
+    assertThat(readLog(survivorId)).contains("the directory no longer lists it");
+    resource.completeWrite();
+    resource.assertContent();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class, value = "rollback-leaves-unlisted-copy")
+  void sourceThatLostACompletedMoveIsListedAgain() throws IOException {
+    TestResource resource = createResource(TestResource.Kind.REPOSITORY, source, 4096);
+
+    var _ = rollBackCompletedMove(resource);
+
+    JsonNode copies = runMover("repo show " + resource.getName()).get("copies");
+    assertThat(copies.findValuesAsText("namespace")).contains(source.name());
+  }
+
+  /** Rebuilds the source from a disk image that precedes the move; returns the survivor's id. */
+  private String rollBackCompletedMove(TestResource resource) throws IOException {
+    String survivorId = stopCurrentFollower(source);
+    cluster.getDisk(survivorId).saveSnapshot();
+    source.startMembers();
+    sweepOldCopy(moveResource(resource), "COMPLETED");
+    cluster.killNode(survivorId);
+    cluster.getDisk(survivorId).restoreSnapshot();
+    rebuildGroup(source, survivorId);
+    awaitLogMessage(survivorId, resource.getName() + " has lost the Seal");
+    waitUntil(
+        "a sweep reports the old copy",
+        () -> gateway.tryPostJson("/sweeps", Map.of()).body().contains(resource.getName()));
+    return survivorId;
   }
 }

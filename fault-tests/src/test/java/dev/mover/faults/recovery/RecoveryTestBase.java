@@ -227,6 +227,26 @@ abstract class RecoveryTestBase {
     awaitFailpoint(nodeId, "storage.writeCheckpoint");
   }
 
+  /** Stops a follower once it has every committed entry, and returns its id. */
+  String stopCurrentFollower(TestGroup group) throws IOException {
+    String nodeId = group.awaitFollower();
+    long commitIndex = group.getCommitIndex();
+    waitUntil(
+        nodeId + " has every entry",
+        () -> cluster.getGroupStatus(nodeId).getCommitIndex() >= commitIndex);
+    cluster.killNode(nodeId);
+    return nodeId;
+  }
+
+  void rebuildGroup(TestGroup group, String survivorId) throws IOException {
+    for (String lostId : group.getPeerIds(survivorId)) {
+      cluster.killNode(lostId);
+      cluster.getDisk(lostId).wipeData();
+    }
+    tryMover("node", "rebuild-group", survivorId, "--accept-data-loss").assertSuccess();
+    group.startMembers();
+  }
+
   Processes.Result tryMover(String... arguments) throws IOException {
     try {
       return TestCluster.attach(cluster.getCluster().getDirectory()).tryMover(arguments);

@@ -323,21 +323,23 @@ final class BackupRestoreTest extends ImportTestBase {
     assertReplicaMatches(prefix + "restored", source);
   }
 
-  @Test
-  void restoresTheHeadOfAnExportThatWasInterruptedBeforeWritingIt() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "mover-export.switch/current"})
+  void restoresTheHeadOfAnExportThatWasInterruptedBeforeWritingIt(String blockedLink)
+      throws Exception {
     Path source = importRepository("head");
     exportAll("");
     runScript(source, "git branch -m next");
     runner.runJson("repo import %s --name %shead".formatted(source, prefix));
     Path export = backup.resolve(prefix + "head.git");
-    // No symbolic link can be created, and the replacement of HEAD fails as in a kill before it.
+    // The replacement of HEAD fails as in a kill before it, with and without symbolic links.
     try (ImportProxy proxy = new ImportProxy(getGatewayUrl())) {
       proxy.runBeforeResponses(
           "/" + prefix + "head.git/git-upload-pack",
           () ->
               runScript(
                   export,
-                  "[ -d HEAD ] || { mv HEAD ../HEAD; mkdir -p HEAD mover-export.switch/current; }"));
+                  "[ -d HEAD ] || { mv HEAD ../HEAD; mkdir -p HEAD " + blockedLink + "; }"));
       assertThat(
               runner
                   .runCommand("repo export --to " + backup + " --url " + proxy.getUrl())
@@ -348,6 +350,8 @@ final class BackupRestoreTest extends ImportTestBase {
 
     restoreBackup(backup.resolve(prefix));
 
+    // With symbolic links, the failure precedes the switch of both the refs and HEAD.
+    runGit(source, blockedLink.isEmpty() ? "branch -M trunk" : "branch -M next");
     assertReplicaMatches("copy-" + prefix + "head", source);
     exportAll("");
     assertThat(runGit(export, "symbolic-ref HEAD")).contains("next");

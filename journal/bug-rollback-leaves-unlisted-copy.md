@@ -1,4 +1,4 @@
-# A rollback past a completed move left a copy that nothing deletes
+# A rollback past a completed move left a copy that nothing deleted
 
 **Found by** an independent test by a model, as a lead.
 
@@ -6,11 +6,10 @@
 
 **Cause.** [The copy is sealed again](bug-rebuild-group-loses-seal.md), but the directory dropped its location when the move completed, and a sweep never deletes an unlisted copy.
 
-**Fix.** Only of the message, which now says so.
+**Fix.** The sweep sends the new directory command `RelistCopy` for an unlisted, retired copy whose successor the directory has routed to. It becomes the source of a new
+SWITCHED move, and gets the usual checks. Its sealed digest is normally lost, so it ends DIVERGED, and the operator saves or discards it. Deleting it
+unchecked would be unsafe, because a forced group may have accepted writes to it. A purged resource gets its name back, or a substitute if the name was reused.
 
-**Not fixed.** The copy still takes space, and every `audit` reports it. Deleting it unchecked is unsafe, because its sealed digest is lost and a forced group may have accepted writes to it.
-Listing it again as DIVERGED needs a new directory command, which was not attempted.
+**Tests.** `LaggingSurvivorTest.sourceThatLostACompletedMoveIsListedAgain`, `RelistTransitionsTest`.
 
-**Test.** In `LaggingSurvivorTest`, `sourceThatLostACompletedMoveIsSealedAgainAndReported` checks the message, and `sourceThatLostACompletedMoveIsListedAgain` is expected to fail.
-
-**Cost.** None.
+**Cost.** One log entry type, at feature level 3.

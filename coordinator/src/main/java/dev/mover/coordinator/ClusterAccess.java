@@ -2,8 +2,10 @@ package dev.mover.coordinator;
 
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
+import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.ResourceRecord;
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -15,6 +17,13 @@ record ClusterAccess(
 
   WorkOwnership getOwnership(String nodeId) {
     return new WorkOwnership(nodeId, topology.getClusterView().getCoordinatorsList());
+  }
+
+  /** Returns the rejection of a command of feature level 3, which is empty if it was accepted. */
+  String executeRepair(DirectoryCommand.Builder command) throws IOException {
+    return topology.getClusterView().getDirectoryFeatureLevel() < FeatureLevel.RELEASE_0_3
+        ? "its repair needs every member of the directory to be upgraded"
+        : directory.execute(command.setActor("sweep").build()).getRejection();
   }
 
   void forEachResource(DirectoryQuery.Builder query, Consumer<ResourceRecord> consumer)

@@ -91,7 +91,8 @@ final class Sweep {
       awaitTasks(tasks);
       // The members unlink in the background meanwhile.
       NameReconciler names = new NameReconciler(cluster, report, dryRun);
-      forEachNamespace(namespaces, namespace -> candidates.reportUnlistedCopies(namespace, names));
+      forEachNamespace(
+          namespaces, namespace -> candidates.reportUnlistedCopies(namespace, names, dryRun));
       forEachNamespace(namespaces, this::reconcileNamespace);
     } finally {
       isFinished = true;

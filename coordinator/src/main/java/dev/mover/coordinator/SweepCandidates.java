@@ -3,12 +3,15 @@ package dev.mover.coordinator;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.ListCopiesRequest;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.Route;
 import dev.mover.protocol.SweptCopy;
+import dev.mover.protocol.directory.Resources;
 import dev.mover.protocol.plan.SweepProcedure;
+import dev.mover.runtime.RandomIds;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
@@ -49,13 +52,14 @@ final class SweepCandidates {
   }
 
   /** Compares every record of {@code namespace} with the directory. */
-  void reportUnlistedCopies(String namespace, NameReconciler names) throws IOException {
+  void reportUnlistedCopies(String namespace, NameReconciler names, boolean dryRun)
+      throws IOException {
     cluster
         .storage()
         .listCopies(
             namespace,
             ListCopiesRequest.newBuilder(),
-            page -> reportUnlisted(namespace, page.getRecordsList(), names));
+            page -> reportUnlisted(namespace, page.getRecordsList(), names, dryRun));
   }
 
   Collection<ResourceRecord> getResources() {
@@ -83,7 +87,8 @@ final class SweepCandidates {
     }
   }
 
-  private void reportUnlisted(String namespace, List<CopyRecord> records, NameReconciler names)
+  private void reportUnlisted(
+      String namespace, List<CopyRecord> records, NameReconciler names, boolean dryRun)
       throws IOException {
     Map<String, ResourceRecord> resources = readResources(records);
     for (CopyRecord record : records) {
@@ -108,10 +113,26 @@ final class SweepCandidates {
                 .setNamespace(namespace)
                 .setCopy(record.getId())
                 .setState(record.getState())
-                .setReason("the directory has no record of this copy, so it is never deleted")
+                .setReason(
+                    relistOldCopy(namespace, record, findResource(resources, record), dryRun))
                 .build());
       }
     }
+  }
+
+  /** Lists {@code copy} again if it is an old copy. Returns the reason why this sweep keeps it. */
+  private String relistOldCopy(
+      String namespace, CopyRecord copy, ResourceRecord resource, boolean dryRun)
+      throws IOException {
+    if (!Resources.canRelist(resource, copy)) {
+      return "the directory has no record of this copy, so it is never deleted";
+    }
+    String moveId = RandomIds.generateId();
+    DirectoryCommand.Builder command = DirectoryCommand.newBuilder();
+    command.getRelistCopyBuilder().setMoveId(moveId).setNamespace(namespace).setCopy(copy);
+    String obstacle = dryRun ? "the next sweep lists it again" : cluster.executeRepair(command);
+    return "a rollback has brought back this old copy; "
+        + (obstacle.isEmpty() ? "the next sweep checks it as move " + moveId : obstacle);
   }
 
   private Map<String, ResourceRecord> readResources(List<CopyRecord> records) throws IOException {

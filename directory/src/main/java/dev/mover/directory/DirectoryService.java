@@ -151,6 +151,12 @@ final class DirectoryService implements Closeable {
         throw new RpcException(
             Status.INVALID, "declaring a loss needs every member of the directory to be upgraded");
       }
+      if ((command.hasRotateNames() || command.hasRelistCopy())
+          && log.getStatus().featureLevel() < FeatureLevel.RELEASE_0_3) {
+        throw new RpcException(
+            Status.INVALID,
+            command.getOperationCase() + " needs every member of the directory to be upgraded");
+      }
       if (isUpgraded()
           && command.getSetNamespaceState().getState() == NamespaceRecord.State.REMOVED) {
         throw new RpcException(

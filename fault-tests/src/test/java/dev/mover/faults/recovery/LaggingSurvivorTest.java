@@ -6,10 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.faults.injection.FaultCluster;
 import dev.mover.faults.injection.NodeFailpoints.Action;
 import java.io.IOException;
+import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group is rebuilt from a member that lacks the last entries. */
 final class LaggingSurvivorTest extends RecoveryTestBase {
@@ -74,11 +74,10 @@ final class LaggingSurvivorTest extends RecoveryTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class, value = "lost-name-swap-not-repaired")
   void sweepRepeatsASwapOfNamesThatTheDirectoryLost() throws IOException {
     TestGroup directory = new TestGroup(cluster, FaultCluster.DIRECTORY_GROUP);
     JsonNode first = gateway.postJson("/repositories", Map.of("name", "swap/first"));
-    gateway.postJson("/repositories", Map.of("name", "swap/second"));
+    JsonNode second = gateway.postJson("/repositories", Map.of("name", "swap/second"));
     String survivorId = stopCurrentFollower(directory);
     runMover("repo rename swap/first swap/temporary");
     runMover("repo rename swap/second swap/first");
@@ -92,32 +91,75 @@ final class LaggingSurvivorTest extends RecoveryTestBase {
     }
     assertThat(runMover("repo list --prefix swap/second").findValues("id"))
         .containsExactly(first.get("id"));
+    assertThat(runMover("repo show swap/second").get("id")).isEqualTo(first.get("id"));
+    assertThat(runMover("repo rename swap/first swap/third").get("id")).isEqualTo(second.get("id"));
+    assertThat(runMover("repo rename swap/second swap/first").get("id")).isEqualTo(first.get("id"));
   }
 
   @Test
-  void sourceThatLostACompletedMoveIsSealedAgainAndReported() throws IOException {
+  void repositoryKeepsItsFormerNameIfItsLostOneHasBeenTaken() throws IOException {
+    TestGroup directory = new TestGroup(cluster, FaultCluster.DIRECTORY_GROUP);
+    TestResource repository = createResource(TestResource.Kind.REPOSITORY, source, 4096);
+    String survivorId = stopCurrentFollower(directory);
+    runMover("repo rename " + repository.getName() + " test/taken");
+    rebuildGroup(directory, survivorId);
+    JsonNode owner = gateway.postJson("/repositories", Map.of("name", "test/taken"));
+
+    waitUntil(
+        "a sweep reports no unreachable repository",
+        () -> {
+          HttpResponse<String> sweep = gateway.tryPostJson("/sweeps", Map.of());
+          return sweep.statusCode() == 200 && !sweep.body().contains("is unreachable");
+        });
+
+    waitUntil(
+        "the former name is served",
+        () ->
+            gateway
+                    .sendRequest(
+                        "GET",
+                        "/" + repository.getName() + ".git/info/refs?service=git-upload-pack",
+                        "")
+                    .statusCode()
+                == 200);
+    repository.completeWrite();
+    repository.assertContent();
+    assertThat(runMover("repo show test/taken").get("id")).isEqualTo(owner.get("id"));
+  }
+
+  @Test
+  void sourceThatLostACompletedMoveIsListedAgain() throws IOException {
     TestResource resource = createResource(TestResource.Kind.REPOSITORY, source, 4096);
 
-    String survivorId = rollBackCompletedMove(resource);
+    rollBackCompletedMove(resource);
 
-    assertThat(readLog(survivorId)).contains("the directory no longer lists it");
+    String showCommand = "repo show " + resource.getName();
+    assertThat(runMover(showCommand).get("copies").findValuesAsText("namespace"))
+        .contains(source.name());
+    String movePath =
+        "/moves/"
+            + runMover("move list").findParents("name").stream()
+                .filter(move -> move.get("name").asText().equals(resource.getName()))
+                .filter(move -> !move.get("state").asText().equals("COMPLETED"))
+                .findAny()
+                .orElseThrow()
+                .get("id")
+                .asText();
+    sweepOldCopy(movePath, "DIVERGED");
+    JsonNode diff = gateway.getJson(movePath + "/diff");
+    gateway.postJson(
+        movePath + "/resolve",
+        Map.of("action", "SAVE", "fingerprint", diff.get("fingerprint").asText()));
+    assertMoveState(movePath, "COMPLETED");
+    assertThat(runMover(showCommand).get("copies").findValuesAsText("namespace"))
+        .containsOnly(destination.name());
+    assertThat(gateway.postJson("/sweeps", Map.of()).toString()).doesNotContain(resource.getName());
     resource.completeWrite();
     resource.assertContent();
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class, value = "rollback-leaves-unlisted-copy")
-  void sourceThatLostACompletedMoveIsListedAgain() throws IOException {
-    TestResource resource = createResource(TestResource.Kind.REPOSITORY, source, 4096);
-
-    var _ = rollBackCompletedMove(resource);
-
-    JsonNode copies = runMover("repo show " + resource.getName()).get("copies");
-    assertThat(copies.findValuesAsText("namespace")).contains(source.name());
-  }
-
-  /** Rebuilds the source from a disk image that precedes the move; returns the survivor's id. */
-  private String rollBackCompletedMove(TestResource resource) throws IOException {
+  /** Rebuilds the source from a disk image that precedes the move. */
+  private void rollBackCompletedMove(TestResource resource) throws IOException {
     String survivorId = stopCurrentFollower(source);
     cluster.getDisk(survivorId).saveSnapshot();
     source.startMembers();
@@ -128,7 +170,6 @@ final class LaggingSurvivorTest extends RecoveryTestBase {
     awaitLogMessage(survivorId, resource.getName() + " has lost the Seal");
     waitUntil(
         "a sweep reports the old copy",
-        () -> gateway.tryPostJson("/sweeps", Map.of()).body().contains(resource.getName()));
-    return survivorId;
+        () -> gateway.tryPostJson("/sweeps", Map.of()).body().contains("checks it as move"));
   }
 }

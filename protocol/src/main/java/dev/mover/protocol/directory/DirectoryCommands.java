@@ -30,6 +30,8 @@ public final class DirectoryCommands {
       case BEGIN_MOVE -> command.getBeginMove().getDrainId().isEmpty();
       case START_DRAIN,
           BEGIN_RENAME,
+          ROTATE_NAMES,
+          RELIST_COPY,
           UPDATE_DRAIN,
           FAIL_DRAIN_RESOURCE,
           SET_NAMESPACE_STATE,

@@ -5,7 +5,10 @@ import static dev.mover.protocol.directory.GuardException.require;
 import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.ResourceRecord;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -92,6 +95,35 @@ final class RenameTransitions {
           .moves
           .find(copy.getMoveId())
           .ifPresent(move -> tables.putMove(move.toBuilder().setResourceName(newName)));
+    }
+  }
+
+  /** Repairs names that a group has lost. The set of names that are taken does not change. */
+  void rotateNames(DirectoryCommand command) throws GuardException {
+    List<ResourceRecord> cycle = new ArrayList<>();
+    Set<String> ids = new HashSet<>();
+    for (DirectoryCommand.RotateNames.Entry entry : command.getRotateNames().getEntriesList()) {
+      ResourceRecord resource = resources.requireResource(entry.getResourceId());
+      require(ids.add(resource.getId()), "%s is listed twice", resource.getName());
+      require(
+          Resources.isLive(resource)
+              && resource.getPendingName().isEmpty()
+              && resource.getNameVersion() == entry.getNameVersion(),
+          "%s was renamed or purged meanwhile",
+          resource.getName());
+      cycle.add(resource);
+    }
+    // The name index has one owner per key, so each resource first takes a name that is invalid.
+    cycle.forEach(
+        resource -> tables.putResource(resource.toBuilder().setName("/" + resource.getId())));
+    for (int index = 0; index < cycle.size(); index++) {
+      ResourceRecord resource = cycle.get(index);
+      String newName = cycle.get((index + 1) % cycle.size()).getName();
+      ResourceRecord.Builder updated =
+          setPendingName(resource, newName, tables.getEpochFloor()).setName(newName);
+      reserveNames(updated, Resources::isOldCopy, List.of(resource.getName()));
+      tables.putResource(updated);
+      tables.appendEvent(command, "repository.rename", resource.getName(), "to " + newName);
     }
   }
 

@@ -2,10 +2,13 @@ package dev.mover.protocol.directory;
 
 import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.CopyLocation.Role;
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.CopyState;
 import dev.mover.protocol.DirectoryCommand.SetClosed;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.ResourceRoute;
 import dev.mover.protocol.Route;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -24,6 +27,17 @@ public final class Resources {
   /** Returns whether {@code copy} is neither current nor the destination of an open move. */
   public static boolean isLeftover(CopyLocation copy) {
     return copy.getRole() != Role.CURRENT && copy.getRole() != Role.STAGING;
+  }
+
+  /**
+   * Returns whether {@code copy} is the retired source of a committed move, and is not listed. A
+   * directory that has lost the move has not routed {@code resource} that far.
+   */
+  public static boolean canRelist(ResourceRecord resource, CopyRecord copy) {
+    return EnumSet.of(CopyState.RETIRED, CopyState.QUARANTINED, CopyState.DIVERGED)
+            .contains(copy.getState())
+        && copy.getSuccessor().getEpoch() <= resource.getRoute().getEpoch()
+        && findCopy(resource, copy.getId().getEpoch()).isEmpty();
   }
 
   static boolean isOldCopy(CopyLocation copy) {

@@ -23,6 +23,7 @@ final class ResultBuilder {
       case COMMIT_RENAME -> addResource(command.getCommitRename().getResourceId());
       case RECORD_DELETED -> addResource(command.getRecordDeleted().getCopy().getResourceId());
       case RECORD_DIVERGED -> addResource(command.getRecordDiverged().getCopy().getResourceId());
+      case RELIST_COPY -> addMove(command.getRelistCopy().getMoveId());
       case BEGIN_MOVE -> {
         tables.moves.find(command.getBeginMove().getMoveId()).ifPresent(result::setMove);
         addResource(command.getBeginMove().getResourceId());
@@ -49,6 +50,7 @@ final class ResultBuilder {
       case RESTORE_RESOURCE -> addResource(command.getRestoreResource().getResource().getId());
       case BEGIN_REBUILD,
           FINISH_REBUILD,
+          ROTATE_NAMES,
           REGISTER_GATEWAY,
           REMOVE_GATEWAY,
           REVOKE_TOKEN,

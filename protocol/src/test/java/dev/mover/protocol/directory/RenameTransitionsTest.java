@@ -10,6 +10,7 @@ import dev.mover.protocol.ChangePosition;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.ResourceRoute;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +44,36 @@ class RenameTransitionsTest {
         .containsExactly("New");
     directory.assertRejected(reserveName(THIRD, "new", "ns-1"), "New already exists");
     directory.assertAccepted(reserveName(THIRD, "old", "ns-1"));
+  }
+
+  @Test
+  void rotationMovesEveryNameOfACycleOnce() {
+    directory.createResource(THIRD, "third", "ns-2");
+    directory.assertRejected(rotateNames(FIRST, SECOND, FIRST), "old is listed twice");
+
+    directory.assertAccepted(rotateNames(FIRST, SECOND, THIRD));
+
+    assertThat(Stream.of("other", "third", "old"))
+        .map(
+            name ->
+                directory.runQuery(query -> query.setResourceName(name)).getResources(0).getId())
+        .containsExactly(FIRST, SECOND, THIRD);
+    assertThat(
+            directory.listNames(
+                query ->
+                    query.setResources(
+                        DirectoryQuery.ListResources.newBuilder().setNamespace("ns-1"))))
+        .containsExactly("other", "third");
+    directory.assertAccepted(commitRename(1));
+    directory.assertRejected(rotateNames(FIRST), "other was renamed or purged meanwhile");
+  }
+
+  private static DirectoryCommand.Builder rotateNames(String... resourceIds) {
+    DirectoryCommand.Builder command = DirectoryCommand.newBuilder();
+    for (String id : resourceIds) {
+      command.getRotateNamesBuilder().addEntriesBuilder().setResourceId(id);
+    }
+    return DirectoryScript.reviseRules(command);
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.ResourceRecord;
@@ -75,7 +76,9 @@ final class ResourceModel {
   void checkEntry(NamespaceCommand command, CopyRecord record, CopyFiles files) {
     Copy copy = new Copy(record, files);
     copiesByEpoch.put(record.getId().getEpoch(), copy);
-    if (command.hasPurge()) {
+    if (command.hasCreate() && command.getFeatureLevel() > FeatureLevel.BASELINE) {
+      attributes = attributes.toBuilder().setName(command.getCreate().getName()).build();
+    } else if (command.hasPurge()) {
       checkInvariant(attributes.getClosed(), "an open resource was purged", record);
       purged = true;
     } else if (command.hasReclaim()) {

@@ -7,7 +7,6 @@ import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResult;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.directory.DirectoryCommands;
@@ -26,6 +25,7 @@ final class SimulatedCluster {
   static final List<String> NAMESPACES = List.of("ns-1", "ns-2", "ns-3");
 
   private final EventLoop loop;
+  private final int featureLevel;
   private final Network network;
   private final SafetyChecker checker = new SafetyChecker();
   private final DirectoryStateMachine directory =
@@ -34,8 +34,9 @@ final class SimulatedCluster {
   private final List<SkewedClock> clocks = new ArrayList<>();
   private final SkewedClock directoryClock;
 
-  SimulatedCluster(EventLoop loop) {
+  SimulatedCluster(EventLoop loop, int featureLevel) {
     this.loop = loop;
+    this.featureLevel = featureLevel;
     this.network = new Network(loop);
     this.directoryClock = createClock();
     DirectoryCommand.Builder initialize = DirectoryCommand.newBuilder();
@@ -106,6 +107,10 @@ final class SimulatedCluster {
     return namespaces;
   }
 
+  int getFeatureLevel() {
+    return featureLevel;
+  }
+
   EventLoop getLoop() {
     return loop;
   }
@@ -163,7 +168,7 @@ final class SimulatedCluster {
         directory.apply(
             command.toBuilder()
                 .setTimeMillis(directoryClock.getTimeMillis())
-                .setFeatureLevel(FeatureLevel.CURRENT)
+                .setFeatureLevel(featureLevel)
                 .setRuleRevision(DirectoryCommands.RULE_REVISION)
                 .build());
     String suffix = result.getRejection().isEmpty() ? "" : " rejected";

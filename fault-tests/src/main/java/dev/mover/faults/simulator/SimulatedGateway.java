@@ -119,7 +119,7 @@ final class SimulatedGateway {
   private void createFirstCopy(ResourceRecord resource) {
     NamespaceCommand.Builder create =
         NamespaceCommand.newBuilder().setCopy(Copies.createId(resource.getId(), 1));
-    create.getCreateBuilder().setSpec(resource.getSpec());
+    create.getCreateBuilder().setSpec(resource.getSpec()).setName(resource.getName());
     cluster.sendStep(
         new Step.Execute(resource.getRoute().getNamespace(), create.build()),
         reply -> {
@@ -201,6 +201,10 @@ final class SimulatedGateway {
           response);
       if (response.getStatus() == Status.OK || response.getStatus() == Status.FENCED) {
         entry.fence = record.getAttributes().getFence();
+      }
+      if (response.getStatus() == Status.MOVED && cluster.getNetwork().isHealed()) {
+        // MAX_ATTEMPTS models the hold timeout, which redirects alone do not exhaust.
+        attemptCount--;
       }
       if (response.getStatus() != Status.OK) {
         performAction(procedure.acceptRefusal(response));

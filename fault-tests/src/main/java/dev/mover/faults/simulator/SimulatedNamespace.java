@@ -8,6 +8,7 @@ import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.NamespaceCommand;
@@ -15,8 +16,11 @@ import dev.mover.protocol.Receipt;
 import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.namespace.Admission;
+import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.namespace.ReceiptLog;
+import dev.mover.protocol.plan.CurrentCopyCheck;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** A namespace's leader: the requests that it serves, and the steps that it takes by itself. */
@@ -44,11 +48,23 @@ final class SimulatedNamespace {
   }
 
   void executeCommand(NamespaceCommand request, Consumer<CommandResult> respond) {
-    NamespaceCommand.Builder command = request.toBuilder().setTimeMillis(clock.getTimeMillis());
+    NamespaceCommand.Builder command =
+        request.toBuilder()
+            .setTimeMillis(clock.getTimeMillis())
+            .setFeatureLevel(cluster.getFeatureLevel());
     CopyFiles files = log.getFiles(request.getCopy());
     if (request.hasSeal()) {
       command.getSealBuilder().setSourceDigest(files.getDigest());
     } else if (request.hasReclaim()) {
+      Optional<String> rejection = checkCurrentCopy(request);
+      if (rejection.isPresent()) {
+        respond.accept(
+            CommandResult.newBuilder()
+                .setRecord(log.getRecord(request.getCopy()))
+                .setRejection(rejection.get())
+                .build());
+        return;
+      }
       command
           .getReclaimBuilder()
           .addAllMembers(CopyFiles.MEMBERS)
@@ -115,6 +131,20 @@ final class SimulatedNamespace {
   void activateSuccessors() {
     log.listRecords(record -> record.getState() == CopyState.SEALED)
         .forEach(cluster::sendActivation);
+  }
+
+  /** Returns the leader's rejection of {@code reclaim}. Older leaders make no such check. */
+  private Optional<String> checkCurrentCopy(NamespaceCommand reclaim) {
+    if (cluster.getFeatureLevel() < FeatureLevel.RELEASE_0_3) {
+      return Optional.empty();
+    }
+    String resourceId = reclaim.getCopy().getResourceId();
+    return CurrentCopyCheck.findRejection(
+        reclaim.getReclaim(),
+        route ->
+            cluster
+                .getNamespace(route.getNamespace())
+                .inspectCopy(Copies.createId(resourceId, route.getEpoch())));
   }
 
   private static NamespaceCommand createWrite(

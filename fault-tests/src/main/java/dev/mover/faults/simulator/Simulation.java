@@ -1,5 +1,6 @@
 package dev.mover.faults.simulator;
 
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.plan.SweepPolicy;
 import java.time.Duration;
 import java.util.List;
@@ -10,8 +11,8 @@ import java.util.stream.Stream;
 /**
  * One run, determined by its seed: operations under faults, then convergence without faults, then
  * the deletion of every resource. The state machines, write admission and planners are production
- * code; replication, files and threads are simulated. A {@link ReplicaSimulation} follows with the
- * same seed.
+ * code; replication, files and threads are simulated. Each seed runs at the lowest and at the
+ * highest feature level. A {@link ReplicaSimulation} follows with the same seed.
  */
 final class Simulation {
   private static final int FAULT_PHASE_MILLIS = 20_000;
@@ -24,15 +25,17 @@ final class Simulation {
   private final EventLoop loop;
   private final SimulatedCluster cluster;
 
-  private Simulation(EventLoop loop) {
+  private Simulation(EventLoop loop, int featureLevel) {
     this.loop = loop;
-    this.cluster = new SimulatedCluster(loop);
+    this.cluster = new SimulatedCluster(loop, featureLevel);
   }
 
   static Result runSeed(long seed) {
     Trace trace = new Trace();
     try {
-      new Simulation(new EventLoop(seed, trace)).runPhases();
+      for (int featureLevel : List.of(FeatureLevel.BASELINE, FeatureLevel.CURRENT)) {
+        new Simulation(new EventLoop(seed, trace), featureLevel).runPhases();
+      }
       new ReplicaSimulation(new EventLoop(seed, trace)).runPhases();
       return new Result(seed, Optional.empty(), trace);
     } catch (RuntimeException e) {

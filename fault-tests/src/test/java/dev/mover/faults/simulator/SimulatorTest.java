@@ -78,6 +78,11 @@ final class SimulatorTest {
   }
 
   @Test
+  void convergesWhenEveryGatewayIsMoreMovesBehindThanItHasAttempts() {
+    assertThat(Simulation.runSeed(22015720).failure()).isEmpty();
+  }
+
+  @Test
   void replaysASeedExactly() {
     for (long seed = 1; seed <= 5; seed++) {
       assertThat(Simulation.runSeed(seed).trace().formatLines())

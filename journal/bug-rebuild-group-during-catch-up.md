@@ -1,16 +1,21 @@
-# A copy that no voter had kept a rebuilt group at one voter
+# A rebuild during a state transfer left a volume unreadable, and the group at one voter
 
 **Found by** an independent test by a model.
 
 **Symptom.** Two members were lost while the third copied a volume in a state transfer. After `node rebuild-group`, the volume was unreadable, and the erased members never became voters.
 
-**Cause.** A promotion waited for every current copy, including one that no member could supply. The volume is unreadable because a restore overwrites the replica in place.
+**Cause.** A restore overwrites a volume's replica in place, so the survivor held a mixture of two versions. A promotion waited for every current copy, including that one.
 
-**Fix.** A promotion that removes no voter ignores the copies that every voter lacks.
+**Fix.** The restore of an undamaged current copy first saves each chunk that it replaces (`UndoLog`). If no peer can finish the restore, and the member's log continues
+from the previous version, the repair rolls back to that version and checks its digest. A promotion that removes no voter ignores the copies that every voter lacks.
 
-**Not fixed.** The volume mixes two versions and is refused. Keeping the older version would need a second replica during each restore, for which a member may have no space.
-The runbook says how to import its image.
+**Rejected.** Serving the mixture gives the client a file system that never existed. Restoring into a second directory costs the volume's size instead of the difference.
 
-**Test.** `MembershipTest.dataThatEveryVoterLacksDoesNotBlockAPromotion`. The script of this name shows the unreadable volume.
+**Not fixed.** The undo log is discarded once it exceeds the free space: without room for both versions, keeping the older one would stop the member from ever catching up.
+A repository's previous version stays valid while its packs arrive, but not while its refs are replaced. That last step needs no peer, so only a crash of the survivor itself interrupts it; no fix was tried.
 
-**Cost.** One more call to a voter for each check of a learner.
+**Test.** `InterruptedTransferRebuildTest.volumeThatWasBeingCopiedKeepsItsPreviousVersion`, `UndoLogTest` and `MembershipTest.dataThatEveryVoterLacksDoesNotBlockAPromotion`. In the original case the volume is now readable.
+`UndoLogTest.restoreOnAFullDiskIsRolledBack` is expected to fail.
+
+**Cost.** A volume's catch-up reads and writes the replaced chunks once more, with up to two fsyncs for each piece; not measured. Moves are unaffected. A new directory, `undo`, in the replica during a restore.
+One more call to a voter for each check of a learner.

@@ -12,7 +12,6 @@ import dev.mover.protocol.Route;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.plan.LostSealPlanner;
 import dev.mover.replication.HistoryPosition;
-import dev.mover.replication.LogStatus;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcMethod;
 import dev.mover.rpc.service.NamespaceLocator;
@@ -25,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +45,7 @@ final class LostSealRecovery {
   private final NamespaceState state;
   private final NamespaceLocator namespaces;
   private final StorageNode.DirectoryReader directory;
+  private final LostWriteRecovery lostWrites;
   private volatile boolean holdsClients;
   private long checkedHistoryId;
 
@@ -58,6 +59,7 @@ final class LostSealRecovery {
     this.state = state;
     this.namespaces = namespaces;
     this.directory = directory;
+    lostWrites = new LostWriteRecovery(group, state.getReplicas());
     holdsClients = isRebuilt() && group.getStatus().voterIds().equals(Set.of(group.getNodeId()));
   }
 
@@ -71,14 +73,32 @@ final class LostSealRecovery {
     }
   }
 
-  /** One thread calls this periodically. */
-  void recoverSeals() throws IOException {
-    LogStatus status = group.getStatus();
+  /**
+   * Returns the id of the log's history, if this member leads a group that was rebuilt or forced.
+   */
+  static OptionalLong findLossyHistoryId(NamespaceGroup group) {
+    boolean isLeader = group.getStatus().leader();
     GroupPosition position = group.getLog().getCommittedPosition();
-    long historyId = HistoryPosition.computeHistoryId(position.getGroupId(), position.getTerm());
-    if (!status.leader()
-        || historyId == checkedHistoryId
-        || !(isRebuilt() || HistoryPosition.isInLaterHistory(position.getTerm(), 0))) {
+    return isLeader
+            && (position.getFormerGroupIdsCount() > 0
+                || HistoryPosition.isInLaterHistory(position.getTerm(), 0))
+        ? OptionalLong.of(
+            HistoryPosition.computeHistoryId(position.getGroupId(), position.getTerm()))
+        : OptionalLong.empty();
+  }
+
+  /**
+   * One thread calls this periodically. {@link LostWriteRecovery} follows, so that it skips the
+   * copies that are sealed again.
+   */
+  void recoverSeals() throws IOException {
+    compareWithDirectory();
+    lostWrites.advanceRecords();
+  }
+
+  private void compareWithDirectory() throws IOException {
+    long historyId = findLossyHistoryId(group).orElse(checkedHistoryId);
+    if (historyId == checkedHistoryId) {
       return;
     }
     Set<String> silentNamespaces = new HashSet<>();

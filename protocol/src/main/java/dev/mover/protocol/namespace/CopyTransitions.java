@@ -210,6 +210,16 @@ final class CopyTransitions {
   }
 
   private CommandResult applyFastForward(NamespaceCommand.FastForward target) {
+    if (target.hasBaseVersion()) {
+      return applyIf(
+          Copies.isCurrent(copy)
+              && copy.getVersion() == target.getBaseVersion()
+              && target.getVersion() > copy.getVersion(),
+          "FastForward needs a current copy at its base version, and a newer version",
+          copy.toBuilder()
+              .setVersion(target.getVersion())
+              .setAttributes(Copies.invalidateLastImport(copy, target.getVersion())));
+    }
     CopyRecord.Builder next =
         copy.toBuilder().setVersion(target.getVersion()).setDigest(target.getDigest());
     next.setAttributes(Copies.invalidateLastImport(copy, target.getVersion()))

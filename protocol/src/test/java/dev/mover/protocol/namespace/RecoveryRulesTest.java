@@ -58,6 +58,26 @@ class RecoveryRulesTest {
   }
 
   @Test
+  void currentCopyAdvancesOnlyFromItsBaseVersion() {
+    CopyRecord active = COPY.toBuilder().setState(CopyState.ACTIVE).clearDigest().build();
+    NamespaceCommand.Builder builder = NamespaceCommand.newBuilder();
+    builder.getFastForwardBuilder().setBaseVersion(5).setVersion(9);
+    NamespaceCommand command = builder.build();
+
+    CopyRecord next = Copies.predictResult(active, command).getRecord();
+
+    assertThat(next.getVersion()).isEqualTo(9);
+    assertThat(next.getAttributes().getLastImport().getWriteId()).startsWith("unknown");
+    for (CopyRecord other :
+        List.of(
+            COPY,
+            active.toBuilder().setVersion(6).build(),
+            active.toBuilder().setState(CopyState.SEALED).build())) {
+      assertThat(Copies.predictResult(other, command).getRejection()).isNotEmpty();
+    }
+  }
+
+  @Test
   void partialRangeNeverNamesALaterImport() {
     Change push = Change.getDefaultInstance();
     Change earlier = Change.newBuilder().setAttributes(createImport("earlier")).build();

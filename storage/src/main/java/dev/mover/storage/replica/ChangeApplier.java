@@ -165,6 +165,7 @@ final class ChangeApplier {
     }
     files.closeStore();
     long redoBaseVersion = findRedoBaseVersion(0);
+    files.rollBackRestore(redoBaseVersion);
     if (state.getState().mayCreate(redoBaseVersion)) {
       files.saveDirectoryIfUnopenable();
     }

@@ -248,6 +248,11 @@ final class ReplicaFiles {
     }
   }
 
+  /** See {@link ResourceStore#rollBackRestore}. The store is closed. */
+  void rollBackRestore(long minimumVersion) throws IOException {
+    getFormat().rollBackRestore(getPath(), replica.getRecord().getSpec(), minimumVersion);
+  }
+
   /**
    * Renames a directory that is corrupt as a whole, since nothing shows which of its files another
    * program wrote. The store is closed. EIO is no sign of such a write.

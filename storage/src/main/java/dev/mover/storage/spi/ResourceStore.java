@@ -55,6 +55,27 @@ public interface ResourceStore {
       throws IOException;
 
   /**
+   * Like {@link #restore} of a directory that is not damaged. A format that overwrites the older
+   * replica before the source has sent everything keeps it for {@link #rollBackRestore}, as long as
+   * {@code spaceCheck} passes.
+   */
+  default CopyStore restoreReversibly(
+      Path directory,
+      ResourceSpec spec,
+      SnapshotSource source,
+      SavedDataTarget.SpaceCheck spaceCheck)
+      throws IOException {
+    return restore(directory, spec, source, false);
+  }
+
+  /**
+   * Undoes an interrupted {@link #restoreReversibly}, if the older replica had {@code
+   * minimumVersion} or a later one. Otherwise does nothing.
+   */
+  default void rollBackRestore(Path directory, ResourceSpec spec, long minimumVersion)
+      throws IOException {}
+
+  /**
    * Saves what another program has written to the closed replica in {@code directory}, which is
    * about to be replaced. See {@link SavedReplicas}.
    */

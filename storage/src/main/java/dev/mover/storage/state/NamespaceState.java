@@ -130,6 +130,10 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     return records;
   }
 
+  public ReplicaSet getReplicas() {
+    return replicas;
+  }
+
   public ChangeIndex getChangeIndex() {
     return changeIndex;
   }
@@ -189,7 +193,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     if (result.getRejection().isEmpty() && result.hasRecord()) {
       changeIndex.recordCopy(index, result.getRecord());
       publishRecord(result.getRecord(), changes);
-      if (!changes.isEmpty() || command.hasVerify()) {
+      if (!changes.isEmpty() || command.hasVerify() || command.getFastForward().hasBaseVersion()) {
         unflushedReplicas.addReplica(replicas.getReplica(command.getCopy()), bytes.size());
       }
       writeCount.addAndGet(changes.size());

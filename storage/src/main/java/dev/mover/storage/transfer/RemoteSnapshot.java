@@ -4,6 +4,8 @@ import com.google.common.collect.Lists;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.NodeAddress;
+import dev.mover.protocol.ResourceSpec;
+import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.storage.peer.BandwidthLimit;
@@ -13,6 +15,7 @@ import dev.mover.storage.peer.TransferPlan;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SnapshotSource;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -80,6 +83,8 @@ final class RemoteSnapshot {
           RpcException.Status.CORRUPT, "the local replica is a modified old copy");
     }
     Failpoints.reach("storage.beforeRestore");
+    ResourceSpec spec = replica.getRecord().getSpec();
+    SavedDataTarget.SpaceCheck spaceCheck = replica.getRewriter().getSavedDataTarget().spaceCheck();
     try {
       replica
           .getRewriter()
@@ -87,8 +92,9 @@ final class RemoteSnapshot {
               isSufficient,
               snapshot.getVersion(),
               (format, directory, recheckExisting) ->
-                  format.restore(
-                      directory, replica.getRecord().getSpec(), source, recheckExisting));
+                  Copies.isCurrent(replica.getRecord()) && !recheckExisting
+                      ? format.restoreReversibly(directory, spec, source, spaceCheck)
+                      : format.restore(directory, spec, source, recheckExisting));
     } catch (CorruptCopyException e) {
       source.reportCorruption();
       throw e;

@@ -16,6 +16,7 @@ final class ForeignEntries {
           VolumeState.FILE_NAME,
           VolumeState.NEXT_FILE_NAME,
           DirtyMarker.FILE_NAME,
+          UndoLog.DIRECTORY_NAME,
           OverwrittenChunks.FILE_NAME);
 
   private ForeignEntries() {}

@@ -459,8 +459,8 @@ final class VolumeFiles implements Closeable {
   }
 
   /** Returns the parts of {@code range}, each within one group, that {@code file} stores. */
-  private static List<ChunkRange> findAllocatedParts(
-      SparseFile file, int bytesPerChunk, ChunkRange range) throws IOException {
+  static List<ChunkRange> findAllocatedParts(SparseFile file, int bytesPerChunk, ChunkRange range)
+      throws IOException {
     List<ChunkRange> parts = new ArrayList<>();
     for (long chunk = range.start(); chunk < range.end(); chunk = parts.getLast().end()) {
       long nextChunk = file.findData(chunk * bytesPerChunk) / bytesPerChunk;

@@ -3,6 +3,7 @@ package dev.mover.volume.store;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
+import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.file.PageCache;
 import dev.mover.storage.spi.CopyStore;
@@ -64,6 +65,8 @@ public final class VolumeResourceStore implements ResourceStore {
     if (state.isEmpty()) {
       return Optional.empty();
     }
+    // A crash may have followed the last step of a restore.
+    UndoLog.deleteLog(directory);
     VolumeFiles files = openFiles(directory, spec, SparseFile.Mode.READ_WRITE);
     return Optional.of(
         new VolumeCopyStore(new VolumeReplica(files, state.get(), trackerCapacity), state.get()));
@@ -74,6 +77,54 @@ public final class VolumeResourceStore implements ResourceStore {
       Path directory, ResourceSpec spec, SnapshotSource source, boolean recheckExisting)
       throws IOException {
     boolean trustHashes = holdsCleanReplica(directory, spec) && !recheckExisting;
+    UndoLog.deleteLog(directory);
+    return restoreFiles(directory, spec, source, trustHashes, _ -> {});
+  }
+
+  @Override
+  public CopyStore restoreReversibly(
+      Path directory,
+      ResourceSpec spec,
+      SnapshotSource source,
+      SavedDataTarget.SpaceCheck spaceCheck)
+      throws IOException {
+    boolean trustHashes = holdsCleanReplica(directory, spec);
+    UndoLog.beginLog(directory);
+    return restoreFiles(directory, spec, source, trustHashes, spaceCheck);
+  }
+
+  @Override
+  public void rollBackRestore(Path directory, ResourceSpec spec, long minimumVersion)
+      throws IOException {
+    Path undoDirectory = UndoLog.getDirectory(directory);
+    if (!Files.isDirectory(undoDirectory)
+        || DurableFiles.exists(directory.resolve(VolumeState.FILE_NAME))) {
+      return;
+    }
+    Optional<VolumeState> state =
+        VolumeState.readFile(undoDirectory, new VolumeGeometry(spec.getVolumeSizeBytes()));
+    if (state.isEmpty() || state.get().version() < minimumVersion) {
+      return;
+    }
+    try (VolumeFiles files = openFiles(directory, spec, SparseFile.Mode.READ_WRITE)) {
+      UndoLog undoLog = new UndoLog(files, _ -> {});
+      undoLog.restoreChunks();
+      // The files of a dirty replica match a digest only after redo.
+      if (!DirtyMarker.isPresent(directory)) {
+        new ReplicaVerifier(new VolumeReplica(files, state.get(), trackerCapacity), files)
+            .verifySums();
+      }
+      undoLog.restoreStateFile();
+    }
+  }
+
+  private CopyStore restoreFiles(
+      Path directory,
+      ResourceSpec spec,
+      SnapshotSource source,
+      boolean trustHashes,
+      SavedDataTarget.SpaceCheck spaceCheck)
+      throws IOException {
     if (Files.deleteIfExists(directory.resolve(VolumeState.FILE_NAME))) {
       DurableFiles.syncDirectory(directory);
     }
@@ -85,11 +136,14 @@ public final class VolumeResourceStore implements ResourceStore {
         PageCache.evictFile(directory.resolve(VolumeFiles.DATA_FILE));
         files.recomputeHashes();
       }
-      VolumeState state = new VolumeRestore(files, source).copyFromSource();
+      VolumeState state =
+          new VolumeRestore(files, source, new UndoLog(files, spaceCheck)).copyFromSource();
+      Failpoints.reach("volume.restore.chunksReceived");
       VolumeCopyStore store =
           new VolumeCopyStore(new VolumeReplica(files, state, trackerCapacity), null);
       store.verifySumsOnce();
       store.flush();
+      UndoLog.deleteLog(directory);
       return store;
     } catch (IOException | RuntimeException e) {
       files.close();

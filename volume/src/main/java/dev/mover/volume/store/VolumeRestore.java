@@ -40,11 +40,13 @@ final class VolumeRestore {
 
   private final VolumeFiles files;
   private final SnapshotSource source;
+  private final UndoLog undoLog;
 
   /** The hashes and sums in {@code files} must describe their data. */
-  VolumeRestore(VolumeFiles files, SnapshotSource source) {
+  VolumeRestore(VolumeFiles files, SnapshotSource source, UndoLog undoLog) {
     this.files = files;
     this.source = source;
+    this.undoLog = undoLog;
   }
 
   /**
@@ -111,7 +113,9 @@ final class VolumeRestore {
       if (delta == null) {
         throw new EOFException("the source sent no delta since version " + sinceVersion);
       }
-      for (ChunkRange range : ChunkRange.decodeAll(delta.getZeroed())) {
+      List<ChunkRange> zeroedRanges = ChunkRange.decodeAll(delta.getZeroed());
+      undoLog.saveChunks(zeroedRanges);
+      for (ChunkRange range : zeroedRanges) {
         files.writeRun(range.toZeroRun(), Caching.BUFFERED);
         files.recomputeSum(range.getFirstGroup());
         files.recomputeSum(range.getLastGroup());
@@ -192,6 +196,7 @@ final class VolumeRestore {
 
   /** The sweep reads the chunks back from the disk before it deletes the source. */
   private void receiveChunks(List<ChunkRange> ranges, DataInputStream response) throws IOException {
+    undoLog.saveChunks(ranges);
     for (ChunkRange range : ranges) {
       ChunkContent received = ChunkContent.readFrom(response, range);
       var _ = received.getVerifiedData(files.getHasher(), "the source replica");

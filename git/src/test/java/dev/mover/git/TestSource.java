@@ -26,7 +26,11 @@ final class TestSource implements SnapshotSource {
   Consumer<SnapshotHeader.Builder> headerMutation = _ -> {};
 
   TestSource(CopyStore store) throws IOException {
-    snapshot = store.openSnapshot();
+    this(store.openSnapshot());
+  }
+
+  TestSource(CopySnapshot snapshot) {
+    this.snapshot = snapshot;
   }
 
   CopyStore restoreTo(Path directory, boolean recheckExisting) throws IOException {

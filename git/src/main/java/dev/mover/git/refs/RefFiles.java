@@ -9,12 +9,15 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -120,6 +123,25 @@ public final class RefFiles {
         }
       }
     }
+  }
+
+  /** Returns the names of the loose refs, the most recently written first. */
+  public List<String> listLooseRefsByAge() throws IOException {
+    Map<String, FileTime> times = new TreeMap<>();
+    for (var entry : LooseRefs.listRefs(directory).refs().entrySet()) {
+      times.put(
+          entry.getKey(),
+          Files.getLastModifiedTime(entry.getValue().path(), LinkOption.NOFOLLOW_LINKS));
+    }
+    return times.entrySet().stream()
+        .sorted(Map.Entry.<String, FileTime>comparingByValue().reversed())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Returns the value in packed-refs, which a loose ref may hide, or the zero id. */
+  public ObjectId findPackedValue(String name) throws IOException {
+    return packedRefs.findValue(name);
   }
 
   public RefPager openPager() throws IOException {

@@ -11,14 +11,18 @@ import dev.mover.git.pack.io.ByteSource;
 import dev.mover.git.pack.verify.ForeignObjects;
 import dev.mover.git.proto.Manifest;
 import dev.mover.git.refs.RefFiles;
+import dev.mover.git.refs.RefTable;
 import dev.mover.git.wire.PacketLines;
 import dev.mover.protocol.DivergedEntry;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.DivergedReplica;
+import dev.mover.storage.spi.VersionedDigest;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,6 +30,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -85,6 +90,36 @@ record DivergedRepository(Path directory) implements DivergedReplica {
     try (ForeignObjects objects = openForeignObjects(_ -> {})) {
       objects.writePack(output);
     }
+  }
+
+  @Override
+  public Optional<CopySnapshot> openSealedSnapshot(VersionedDigest sealed) throws IOException {
+    RepositoryFiles files = new RepositoryFiles(directory);
+    Manifest manifest = files.readManifest();
+    if (manifest == null
+        || manifest.getVersion() != sealed.version()
+        || !manifest.getDigest().equals(sealed.digest().toBytes())) {
+      return Optional.empty();
+    }
+    RefFiles refFiles = new RefFiles(directory);
+    RefTable storedRefs = new RefVerifier(refFiles, manifest).loadRefs().refs();
+    RepositoryState state = RepositoryState.fromManifest(manifest, storedRefs, files.getPacks());
+    AppliedState.View view = new AppliedState.View(state, state.openReader());
+    Optional<RefTable> sealedRefs = Optional.empty();
+    try {
+      sealedRefs = new SealedRefSearch(refFiles, state, sealed.digest()).findSealedRefs();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    } finally {
+      if (sealedRefs.isEmpty()) {
+        view.close();
+      }
+    }
+    return sealedRefs.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            RepositorySnapshot.open(
+                new AppliedState.View(state.withRefs(sealedRefs.get()), view.reader())));
   }
 
   private ForeignObjects openForeignObjects(Consumer<String> problems) throws IOException {

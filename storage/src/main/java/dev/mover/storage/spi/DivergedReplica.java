@@ -5,6 +5,7 @@ import dev.mover.protocol.DivergedEntry;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /** Read-only access to a replica whose files may have been changed in any way. */
 public interface DivergedReplica {
@@ -24,4 +25,12 @@ public interface DivergedReplica {
    * Writes the content that saving the replica needs. The kind of resource defines the encoding.
    */
   void exportContent(OutputStream output) throws IOException;
+
+  /**
+   * Serves the content that had the {@code sealed} digest. Returns empty if that cannot be derived
+   * from the files, or if the kind of resource serves it from its modified store.
+   */
+  default Optional<CopySnapshot> openSealedSnapshot(VersionedDigest sealed) throws IOException {
+    return Optional.empty();
+  }
 }

@@ -77,6 +77,7 @@ final class BulkCopyService implements TransferRound.BulkCopier {
             .setCopy(Copies.getPredecessorId(replica.getRecord()))
             .setMinimumVersion(source.getVersion())
             .setAwaitsRepair(true)
+            .setAcceptsModifiedOldCopy(true)
             .setAcceptsInline(Files.notExists(replica.getPath()));
     BandwidthLimit limit = move.getBandwidthLimit();
     long inlineBytes = Math.min(source.getSizeBytes(), SnapshotSource.PIECE_BYTES);

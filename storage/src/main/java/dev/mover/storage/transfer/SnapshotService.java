@@ -5,7 +5,9 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.Digest;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.replica.ReplicaFault;
 import dev.mover.rpc.RpcException;
@@ -29,8 +31,10 @@ import dev.mover.storage.replica.ReplicaUnavailableException;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
+import dev.mover.storage.spi.VersionedDigest;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +42,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The source side of restores. The receivers of one transfer share a session, which expires unless
@@ -63,10 +68,14 @@ public final class SnapshotService {
   private final Cache<String, Boolean> closedSessionIds =
       CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMinutes(1)).build();
 
-  /** Fetches hold the read lock; closing takes the write lock and never releases it. */
+  /**
+   * Fetches hold the read lock; closing takes the write lock and never releases it.
+   *
+   * @param handle null if the snapshot reads a modified old copy without its store
+   */
   private record Session(
       Replica replica,
-      ReplicaHandle handle,
+      @Nullable ReplicaHandle handle,
       long version,
       CopySnapshot snapshot,
       StampedLock lock,
@@ -110,9 +119,11 @@ public final class SnapshotService {
     if (response.getStatus() == OpenSnapshotResponse.Status.OPEN) {
       Session session = getSession(request.getSessionId());
       response.setVersion(session.version()).setRecord(session.replica().getRecord());
+      ReplicaHandle handle = session.handle();
       Optional<ByteString> soleRequest =
           request.getAcceptsInline()
-                  && session.handle().getStore().getSizeBytes() <= MAX_INLINE_BYTES
+                  && handle != null
+                  && handle.getStore().getSizeBytes() <= MAX_INLINE_BYTES
               ? session.snapshot().findSoleRequest()
               : Optional.empty();
       if (soleRequest.isPresent()) {
@@ -172,12 +183,51 @@ public final class SnapshotService {
     } catch (ReplicaUnavailableException e) {
       throw new RpcException(RpcException.Status.UNAVAILABLE, String.valueOf(e.getMessage()), e);
     }
+    if (request.getAcceptsModifiedOldCopy()
+        && replica.getState().isDiverged(replica.getRecord())
+        && openModifiedOldCopy(request.getSessionId(), replica)) {
+      return OpenSnapshotResponse.Status.OPEN;
+    }
     if (request.getAwaitsRepair() && replica.isRepairPending()) {
       throw new RpcException(RpcException.Status.UNAVAILABLE, "the replica is being repaired");
     }
     return replica.getFault().filter(ReplicaFault::isCorruption).isPresent()
         ? OpenSnapshotResponse.Status.DAMAGED
         : OpenSnapshotResponse.Status.NO_REPLICA;
+  }
+
+  /** Returns false if the replica cannot serve its sealed content. */
+  private boolean openModifiedOldCopy(String sessionId, Replica replica) throws IOException {
+    CopyRecord record = replica.getRecord();
+    if (!record.hasSuccessor()) {
+      return false;
+    }
+    try {
+      Optional<CopySnapshot> snapshot =
+          replica
+              .openDivergedFiles()
+              .openSealedSnapshot(
+                  new VersionedDigest(record.getVersion(), Digest.fromBytes(record.getDigest())));
+      sessions.put(
+          sessionId,
+          snapshot.isPresent()
+              ? new Session(
+                  replica,
+                  null,
+                  record.getVersion(),
+                  snapshot.get(),
+                  new StampedLock(),
+                  new AtomicLong(System.nanoTime()))
+              : createSession(sessionId, replica));
+      return true;
+    } catch (IOException e) {
+      if (e instanceof ReplicaUnavailableException
+          || e instanceof NoSuchFileException
+          || replica.reportTransferFailure(e) instanceof CorruptCopyException) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   private static boolean needsRedo(Replica replica) throws ReplicaUnavailableException {
@@ -271,7 +321,8 @@ public final class SnapshotService {
   }
 
   private static long getStoreVersion(Session session) {
-    return session.handle().getStore().getVersionedDigest().version();
+    ReplicaHandle handle = session.handle();
+    return handle == null ? session.version() : handle.getStore().getVersionedDigest().version();
   }
 
   private static void serveRequest(Session session, ByteString request, OutputStream response)
@@ -301,7 +352,7 @@ public final class SnapshotService {
     if (session != null) {
       session.lock().asWriteLock().lock();
       session.snapshot().close();
-      session.handle().close();
+      Optional.ofNullable(session.handle()).ifPresent(ReplicaHandle::close);
     }
   }
 

@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The replicated state of a namespace: a record for each copy, and the receipts of recent writes.
@@ -128,17 +129,23 @@ public final class NamespaceStateMachine {
 
   /** Like {@link #evictOldReceipts()}, for the copies of one kind. */
   public void evictOldReceipts(ResourceKind kind) {
-    receiptLogs.forEach(
-        (id, receipts) -> {
-          if (getRecord(id).getSpec().getKind() == kind) {
-            receipts.evictOldReceipts();
-          }
-        });
+    streamReceiptLogs(kind).forEach(ReceiptLog::evictOldReceipts);
   }
 
-  /** Returns the heap that all receipts take. */
-  public long estimateReceiptBytes() {
-    return receiptLogs.values().stream().mapToLong(ReceiptLog::estimateHeapBytes).sum();
+  /** Like {@link #evictOldReceipts(ResourceKind)}, but each copy keeps its latest receipt. */
+  public void evictSupersededReceipts(ResourceKind kind) {
+    streamReceiptLogs(kind).forEach(ReceiptLog::evictSupersededReceipts);
+  }
+
+  /** Returns the heap that the receipts of one kind of resource take. */
+  public long estimateReceiptBytes(ResourceKind kind) {
+    return streamReceiptLogs(kind).mapToLong(ReceiptLog::estimateHeapBytes).sum();
+  }
+
+  private Stream<ReceiptLog> streamReceiptLogs(ResourceKind kind) {
+    return receiptLogs.entrySet().stream()
+        .filter(entry -> getRecord(entry.getKey()).getSpec().getKind() == kind)
+        .map(Map.Entry::getValue);
   }
 
   public List<CopyCheckpoint> createCheckpoint() {

@@ -68,6 +68,14 @@ public final class ReceiptLog {
     versionAtLastEviction = latestVersion;
   }
 
+  /** Like {@link #evictOldReceipts}, but keeps the receipt of the latest write. */
+  synchronized void evictSupersededReceipts() {
+    while (evictedVersion < versionAtLastEviction && receiptsByRequestId.size() > 1) {
+      evictOldest();
+    }
+    versionAtLastEviction = latestVersion;
+  }
+
   private void evictOldest() {
     Receipt oldest = receiptsByRequestId.sequencedValues().removeFirst();
     evictedVersion = oldest.getVersion();

@@ -3,55 +3,52 @@ package dev.mover.volume.nbd;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.volume.BlockWrite;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 
 /**
- * The batches of one session that are in flight, and which of them overlap. Thread-safe.
+ * Orders the overlapping batches of one session by their arrival. Thread-safe.
  *
- * <p>Only the session writes to its volume. If no other batch touches the bytes of a batch from its
- * first attempt to its last, applying it twice equals applying it once.
+ * <p>Only the session writes to its volume. No other batch touches the bytes of a batch from its
+ * first attempt to its last, so applying it twice equals applying it once.
  */
 final class InFlightBatches {
   private final List<Batch> batches = new ArrayList<>();
 
-  /** Registers a batch, after every overlapping one that is being repeated has finished. */
+  /** Registers a batch, which may be sent once {@link Batch#awaitPredecessors} returns true. */
   Batch addBatch(List<BlockWrite> writes) {
     Batch batch = new Batch(writes);
-    while (true) {
-      Batch repeated;
-      synchronized (this) {
-        List<Batch> conflicts = batches.stream().filter(batch::overlapsBatch).toList();
-        repeated = conflicts.stream().filter(other -> other.isRepeated).findAny().orElse(null);
-        if (repeated == null) {
-          conflicts.forEach(other -> other.hasConflict = true);
-          batch.hasConflict = !conflicts.isEmpty();
-          batches.add(batch);
-          return batch;
-        }
-      }
-      repeated.completion.join();
+    synchronized (this) {
+      batches.stream()
+          .filter(batch::overlapsBatch)
+          .forEach(earlier -> batch.predecessors.add(earlier.completion));
+      batches.add(batch);
     }
+    return batch;
   }
 
+  /** For one thread. */
   final class Batch implements AutoCloseable {
     private final RangeSet<Long> ranges = TreeRangeSet.create();
-    private final CompletableFuture<Void> completion = new CompletableFuture<>();
-    private boolean hasConflict;
-    private boolean isRepeated;
+    private final List<CountDownLatch> predecessors = new ArrayList<>();
+    private final CountDownLatch completion = new CountDownLatch(1);
 
     private Batch(List<BlockWrite> writes) {
       writes.forEach(write -> ranges.add(Range.closedOpen(write.offset(), write.getEndOffset())));
     }
 
-    /** Returns whether the batch may apply again. If so, overlapping ones wait for its close. */
-    boolean tryStartRepetition() {
-      synchronized (InFlightBatches.this) {
-        isRepeated = !hasConflict;
-        return isRepeated;
-      }
+    /** Returns whether every earlier overlapping batch was closed within {@code timeout}. */
+    boolean awaitPredecessors(Duration timeout) {
+      long expiryNanos = System.nanoTime() + timeout.toNanos();
+      return predecessors.stream()
+          .allMatch(
+              predecessor ->
+                  Uninterruptibles.awaitUninterruptibly(
+                      predecessor, Duration.ofNanos(expiryNanos - System.nanoTime())));
     }
 
     @Override
@@ -59,7 +56,7 @@ final class InFlightBatches {
       synchronized (InFlightBatches.this) {
         batches.remove(this);
       }
-      completion.complete(null);
+      completion.countDown();
     }
 
     private boolean overlapsBatch(Batch other) {

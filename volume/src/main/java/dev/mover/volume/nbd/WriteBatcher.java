@@ -14,10 +14,12 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Merges the queued writes of one session into batches and keeps a few batches in flight. The
@@ -137,16 +139,13 @@ final class WriteBatcher {
     if (batch.isEmpty()) {
       return;
     }
-    Deadline deadline =
-        batch.stream()
-            .map(queued -> queued.hold.computeDeadline())
-            .max(Comparator.comparingLong(Deadline::getRemainingNanos))
-            .orElseThrow();
+    // A refused batch has used up its hold, whatever other batches have completed meanwhile.
+    AtomicReference<Deadline> lastDeadline = new AtomicReference<>(computeDeadline(batch));
     try {
-      sendBatch(batch, deadline);
+      sendBatch(batch, () -> lastDeadline.updateAndGet(_ -> computeDeadline(batch)));
     } catch (IOException | RuntimeException e) {
       if (batch.size() > 1 && isRefusedAsAWhole(e)) {
-        batch.forEach(queued -> startAlone(queued, deadline));
+        batch.forEach(queued -> startAlone(queued, lastDeadline::get));
       } else {
         batch.forEach(queued -> queued.result.completeExceptionally(e));
       }
@@ -156,6 +155,13 @@ final class WriteBatcher {
     batch.getLast().replies.sendRepliesOf(() -> completeWrites(batch));
   }
 
+  private static Deadline computeDeadline(List<QueuedWrite> batch) {
+    return batch.stream()
+        .map(queued -> queued.hold.computeDeadline())
+        .max(Comparator.comparingLong(Deadline::getRemainingNanos))
+        .orElseThrow();
+  }
+
   /** A write to part of a damaged chunk, or one that needs space, must not fail the others. */
   private static boolean isRefusedAsAWhole(Exception failure) {
     return failure instanceof AccessException refusal
@@ -163,13 +169,13 @@ final class WriteBatcher {
             || refusal.getReason() == FailureReason.NO_SPACE);
   }
 
-  private void startAlone(QueuedWrite queued, Deadline deadline) {
+  private void startAlone(QueuedWrite queued, Supplier<Deadline> deadlines) {
     Thread.ofVirtual()
         .name("nbd-batch")
         .start(
             () -> {
               try {
-                commitWrites(List.of(queued), deadline);
+                commitWrites(List.of(queued), deadlines);
                 queued.result.complete(null);
               } catch (IOException | RuntimeException e) {
                 queued.result.completeExceptionally(e);
@@ -183,16 +189,17 @@ final class WriteBatcher {
     batch.clear();
   }
 
-  private void sendBatch(List<QueuedWrite> batch, Deadline deadline) throws IOException {
+  private void sendBatch(List<QueuedWrite> batch, Supplier<Deadline> deadlines) throws IOException {
     long startNanos = System.nanoTime();
     try {
-      commitWrites(batch, deadline);
+      commitWrites(batch, deadlines);
     } finally {
       recordCompletion(batch.size(), System.nanoTime() - startNanos);
     }
   }
 
-  private void commitWrites(List<QueuedWrite> batch, Deadline deadline) throws IOException {
+  private void commitWrites(List<QueuedWrite> batch, Supplier<Deadline> deadlines)
+      throws IOException {
     List<BlockWrite> writes = new ArrayList<>(batch.size());
     for (QueuedWrite queued : batch) {
       if (queued.cancelled.getAsBoolean()) {
@@ -202,7 +209,7 @@ final class WriteBatcher {
       }
     }
     if (!writes.isEmpty()) {
-      session.writeBatch(writes, deadline);
+      session.writeBatch(writes, deadlines);
       batch.forEach(queued -> queued.hold.recordProgress());
     }
   }

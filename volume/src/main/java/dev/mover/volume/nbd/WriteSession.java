@@ -10,6 +10,7 @@ import dev.mover.volume.BlockWrite;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +40,9 @@ final class WriteSession {
 
   private WriterFence fence;
   private volatile boolean ended;
+
+  /** Whether the latest batch that reached storage was refused for lack of space. */
+  private volatile boolean isOutOfSpace;
 
   private WriteSession(ResourceAccess access, NbdExport export, WriterFence fence) {
     this.access = access;
@@ -115,13 +119,26 @@ final class WriteSession {
   /**
    * Commits a batch. If this throws, the batch cannot apply after any later I/O of the session, and
    * only an unknown outcome means that it may have been applied.
+   *
+   * @param deadlines returns the deadline, which advances while earlier writes complete
    */
-  void writeBatch(List<BlockWrite> writes, Deadline deadline) throws IOException {
+  void writeBatch(List<BlockWrite> writes, Supplier<Deadline> deadlines) throws IOException {
     try (InFlightBatches.Batch batch = batches.addBatch(writes)) {
+      while (!batch.awaitPredecessors(
+          deadlines.get().computeCallTimeout(access.getHoldTimeout()))) {
+        if (deadlines.get().isExpired()) {
+          throw new AccessException(
+              isOutOfSpace ? FailureReason.NO_SPACE : FailureReason.UNAVAILABLE,
+              "timed out while an overlapping write was held");
+        }
+      }
+      Deadline deadline = deadlines.get();
       try {
         sendBatch(writes, deadline);
+        isOutOfSpace = false;
       } catch (AccessException e) {
-        if (!isOutcomeUnknown(e) || !batch.tryStartRepetition() || !tryRepeat(writes, deadline)) {
+        isOutOfSpace = e.getReason() == FailureReason.NO_SPACE;
+        if (!isOutcomeUnknown(e) || !tryRepeat(writes, deadline)) {
           throw e;
         }
       }
@@ -189,9 +206,7 @@ final class WriteSession {
   private void runRenewal(WriterFence usedFence) {
     WriterFence renewedFence = usedFence;
     try {
-      renewedFence =
-          access.openSession(
-              export.resourceId(), usedFence, Deadline.after(access.getHoldTimeout()));
+      renewedFence = openNextSession(usedFence);
     } catch (IOException e) {
       logger.warn("cannot renew the session of {}: {}", export, e.toString());
     } finally {
@@ -202,6 +217,23 @@ final class WriteSession {
           ended = true;
         }
         renewal.countDown();
+      }
+    }
+  }
+
+  /**
+   * Storage keeps the receipt of a volume's latest write, which an applied renewal is. An unknown
+   * outcome therefore leaves the condition on {@code usedFence} true, so the call is repeated.
+   */
+  private WriterFence openNextSession(WriterFence usedFence) throws IOException {
+    Deadline deadline = Deadline.after(access.getHoldTimeout());
+    while (true) {
+      try {
+        return access.openSession(export.resourceId(), usedFence, deadline);
+      } catch (AccessException e) {
+        if (deadline.isExpired() || !isOutcomeUnknown(e)) {
+          throw e;
+        }
       }
     }
   }

@@ -48,6 +48,9 @@ final class FakeResourceAccess implements ResourceAccess {
   /** The number of reads whose response ends early. */
   final AtomicInteger brokenResponseCount = new AtomicInteger();
 
+  /** The number of calls of {@link #openSession} that do not apply, with an unknown outcome. */
+  final AtomicInteger unknownSessionCount = new AtomicInteger();
+
   volatile Duration holdTimeout = Duration.ofMinutes(2);
   volatile boolean isFull;
 
@@ -113,6 +116,9 @@ final class FakeResourceAccess implements ResourceAccess {
       throws IOException {
     awaitRelease(sessionHolds);
     holdDuringOutage(deadline, FailureReason.UNAVAILABLE);
+    if (unknownSessionCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
+      throw new AccessException(FailureReason.UNKNOWN_OUTCOME, "injected eviction");
+    }
     return commitSession(expected);
   }
 

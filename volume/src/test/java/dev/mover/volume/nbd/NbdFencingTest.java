@@ -153,13 +153,16 @@ class NbdFencingTest extends AbstractNbdTest {
   void unknownWriteIsFencedBeforeItsErrorIsReported() throws Exception {
     Socket socket = connectLegacyClient();
     FakeResourceAccess.HeldWrite unknown = sendHeldWrite(socket, OLD_DATA);
-    FakeResourceAccess.HeldWrite concurrent = sendHeldWrite(socket, NEW_DATA);
+    FakeResourceAccess.HeldWrite concurrent = sendHeldWrite(socket, 16, NEW_DATA);
+    access.isFull = true;
     unknown.release.complete(false);
     assertThat(readError(socket)).isEqualTo(EIO);
+    access.isFull = false;
+    assertThatThrownBy(unknown.arrival.get()::call).isInstanceOf(AccessException.class);
     concurrent.release.complete(true);
     assertThat(readError(socket)).isZero();
-    assertThatThrownBy(unknown.arrival.get()::call).isInstanceOf(AccessException.class);
-    assertThat(volume.read(0, 16)).isEqualTo(NEW_DATA);
+    assertThat(volume.read(0, 16)).containsOnly(0);
+    assertThat(volume.read(16, 16)).isEqualTo(NEW_DATA);
   }
 
   @Test
@@ -180,7 +183,7 @@ class NbdFencingTest extends AbstractNbdTest {
     Socket abandoned = connectLegacyClient();
     List<FakeResourceAccess.HeldWrite> holds = new ArrayList<>();
     for (int index = 0; index < WriteBatcher.MAX_BATCHES_IN_FLIGHT; index++) {
-      holds.add(sendHeldWrite(abandoned, OLD_DATA));
+      holds.add(sendHeldWrite(abandoned, index * 2L, createBytes(2, 1)));
     }
     OutputStream output = new BufferedOutputStream(abandoned.getOutputStream(), bufferBytes);
     for (int index = 0; index < writeCount; index++) {
@@ -295,8 +298,13 @@ class NbdFencingTest extends AbstractNbdTest {
   }
 
   private FakeResourceAccess.HeldWrite sendHeldWrite(Socket socket, byte[] data) throws Exception {
+    return sendHeldWrite(socket, 0, data);
+  }
+
+  private FakeResourceAccess.HeldWrite sendHeldWrite(Socket socket, long offset, byte[] data)
+      throws Exception {
     FakeResourceAccess.HeldWrite hold = access.holdNextWrite();
-    sendRequest(socket.getOutputStream(), CMD_WRITE, 0, data.length, data);
+    sendRequest(socket.getOutputStream(), CMD_WRITE, offset, data.length, data);
     hold.arrival.get();
     return hold;
   }

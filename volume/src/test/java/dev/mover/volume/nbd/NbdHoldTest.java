@@ -2,15 +2,18 @@ package dev.mover.volume.nbd;
 
 import static dev.mover.volume.TestVolume.createBytes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NbdHoldTest extends AbstractNbdTest {
   private static final int REQUEST_COUNT = 256;
@@ -54,19 +57,55 @@ class NbdHoldTest extends AbstractNbdTest {
     renewal.release.complete(null);
   }
 
-  @Test
-  @ExpectedToFail(value = "eio-before-hold-timeout", withExceptions = AssertionError.class)
-  void overlappingWriteWithoutAReceiptSucceeds() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void overlappingWriteWithoutAReceiptSucceeds(boolean wasApplied) throws Exception {
     Socket socket = connectLegacyClient();
     FakeResourceAccess.HeldWrite unknown = access.holdNextWrite();
     sendRequest(socket.getOutputStream(), NbdProtocol.CMD_WRITE, 0, 2, createBytes(2, 1));
     unknown.arrival.get();
+    if (wasApplied) {
+      var _ = unknown.arrival.get().call();
+    }
+    FakeResourceAccess.HeldWrite next = access.holdNextWrite();
+    next.release.complete(true);
     sendRequest(socket.getOutputStream(), NbdProtocol.CMD_WRITE, 1, 2, createBytes(2, 2));
-    assertThat(readError(socket)).isZero();
+    assertThatThrownBy(() -> next.arrival.get(300, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
 
     unknown.release.complete(false);
 
+    assertThat(List.of(readError(socket), readError(socket))).containsOnly(0);
+    assertThat(volume.read(0, 3)).containsExactly(1, 2, 2);
+  }
+
+  @Test
+  void renewalWithoutAReceiptIsRepeated() throws Exception {
+    Socket socket = connectLegacyClient();
+    access.holdNextWrite().release.complete(false);
+    access.unknownSessionCount.set(1);
+
+    sendRequest(socket.getOutputStream(), NbdProtocol.CMD_WRITE, 0, 1, createBytes(1, 1));
+
     assertThat(readError(socket)).isZero();
+  }
+
+  /** With one call after another, the writes would exceed the timeout of the test. */
+  @Test
+  void overlappingWritesFailDuringAnOutage() throws IOException {
+    access.holdTimeout = Duration.ofSeconds(3);
+    Socket socket = connectLegacyClient();
+    access.hasOutage = true;
+    ByteArrayOutputStream requests = new ByteArrayOutputStream();
+    for (int index = 0; index < REQUEST_COUNT; index++) {
+      sendRequest(requests, NbdProtocol.CMD_WRITE, 0, REQUEST_BYTES, new byte[REQUEST_BYTES]);
+    }
+
+    requests.writeTo(socket.getOutputStream());
+
+    for (int index = 0; index < REQUEST_COUNT; index++) {
+      assertThat(readError(socket)).isEqualTo(NbdProtocol.EIO);
+    }
   }
 
   @Test

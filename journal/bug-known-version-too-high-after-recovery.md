@@ -2,15 +2,17 @@
 
 **Found by** a review of the code by a model.
 
-**Symptom.** For up to 30 s after its last answer from a lost copy, a gateway named that copy's version in writes to the recovered one.
+**Symptom.** For up to 30 s after its last answer from a lost copy, and in every write that it held meanwhile, a gateway named that copy's version to the recovered one.
 Storage then could not tell that it had evicted a write's receipt, so a replay could have been applied twice (not seen; it needs an
-eviction during the hold). Afterwards each write first asked for the version, until the recovered copy had passed the lost one.
+eviction during the hold). A forced recovery of a group lowers versions too, within one epoch.
 
-**Cause.** `KnownVersions` kept the highest version of a resource, and a recovery lowers it.
+**Cause.** `KnownVersions` and a held request kept the highest version of a resource, and storage accepted any version above its evicted receipts.
 
-**Fix.** An entry has its copy's epoch. A later epoch replaces it, and a write to a later epoch does not use it. A write that is already
-held during the recovery keeps its version.
+**Fix.** An entry of `KnownVersions` has its copy's epoch. A later epoch replaces it, and a write to a later epoch does not use it.
+Storage refuses a write that names a version above the copy's, once it has confirmed that it is the leader. The gateway continues with the copy's version,
+also after an unanswered attempt, because a lower version only makes storage check more receipts.
 
-**Test.** `RouterTest.writeAfterARecoveryNamesNoVersionOfTheLostCopy` fails without the fix.
+**Tests.** `AdmissionTest.requestThatNamesAVersionLostInARecoveryIsRefused`; in `RouterTest`, `writeAfterARecoveryNamesNoVersionOfTheLostCopy` and `writeHeldAcrossARecoveryContinuesWithTheLowerVersion`.
 
-**Cost.** A gateway's first write after a move may ask for the version first. Not measured.
+**Cost.** A gateway's first write after a move may ask for the version first, and a write after a recovery may be sent twice. An older gateway reports
+an unknown outcome for a write that it has held across a recovery after an unanswered attempt. Not measured.

@@ -111,6 +111,23 @@ class RouterTest {
   }
 
   @Test
+  void writeHeldAcrossARecoveryContinuesWithTheLowerVersion() throws IOException {
+    cluster.source.versionReply = replyWith(Status.RECEIPT_EVICTED, 100);
+    cluster.source.setReplies(
+        () -> {
+          cluster.advanceRoute(RESOURCE_ID, DESTINATION);
+          return failWith(RpcException.Status.INTERNAL).produceResponse();
+        });
+    cluster.destination.setReplies(replyWith(Status.RECEIPT_EVICTED, 10), replyWith(Status.OK, 11));
+
+    sendWrite();
+
+    assertThat(cluster.destination.writes)
+        .extracting(WriteRequest::getKnownVersion)
+        .containsExactly(100L, 10L);
+  }
+
+  @Test
   void followsAMoveBackToTheFirstNamespace() throws IOException {
     Route returned = Route.newBuilder().setNamespace("ns-1").setEpoch(3).build();
     cluster.source.setReplies(replyWith(Status.MOVED, SEALED), replyWith(Status.OK, 8));

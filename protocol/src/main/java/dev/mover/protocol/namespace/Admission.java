@@ -80,7 +80,10 @@ public final class Admission {
     if (receipt.isPresent()) {
       return new Replayed(receipt.get());
     }
-    if (!receipts.isCompleteAfter(request.getKnownVersion())) {
+    // After a recovery has lowered the version, the request's receipt would precede the one that
+    // it names, and could be evicted unnoticed.
+    if (!receipts.isCompleteAfter(request.getKnownVersion())
+        || request.getKnownVersion() > copy.getVersion()) {
       return new Refused(Status.RECEIPT_EVICTED);
     }
     if (copy.getState() == CopyState.PAUSED) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * This class keeps three rules:
  *
  * <ol>
- *   <li>After an attempt that may have been applied, the known version changes only by {@link
+ *   <li>After an attempt that may have been applied, the known version rises only by {@link
  *       #raiseKnownVersion}. Storage then either finds the attempt's receipt or refuses the replay.
  *   <li>After such an attempt, every failure is reported as an unknown outcome, except FENCED:
  *       storage looks for the receipt first, and a fence is never lowered.
@@ -160,7 +160,8 @@ public final class ReplayProcedure {
 
   private Action advanceKnownVersion(long version) {
     holdReason = "storage has evicted the receipts after version " + knownVersion;
-    if (mayBeApplied) {
+    // A recovery can lower the version, and a lower one only makes storage check more receipts.
+    if (mayBeApplied && version >= knownVersion) {
       return createFailure(FailureReason.UNKNOWN_OUTCOME, "please retry: " + holdReason);
     }
     knownVersion = version;

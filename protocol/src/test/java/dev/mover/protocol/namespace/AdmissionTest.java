@@ -38,6 +38,12 @@ final class AdmissionTest {
   }
 
   @Test
+  void requestThatNamesAVersionLostInARecoveryIsRefused() {
+    assertThat(checkWrite(WriteRequest.newBuilder().setKnownVersion(2)))
+        .isEqualTo(new Admission.Refused(Status.RECEIPT_EVICTED));
+  }
+
+  @Test
   void requestWithoutVersionIsRefusedBeforeAnyEviction() {
     assertThat(checkWrite(WriteRequest.newBuilder().setKnownVersion(ReplayProcedure.NO_VERSION)))
         .isEqualTo(new Admission.Refused(Status.RECEIPT_EVICTED));

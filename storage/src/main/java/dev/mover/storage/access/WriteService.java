@@ -108,6 +108,11 @@ public final class WriteService {
     }
     group.checkLeader();
     CopyRecord record = CopyLookup.awaitWriteBase(state, replicas, request);
+    if (Copies.isCurrent(record) && record.getVersion() < request.getKnownVersion()) {
+      // Either a recovery has lowered the version, or this member lags.
+      group.getLog().awaitReadIndex();
+      record = CopyLookup.awaitWriteBase(state, replicas, request);
+    }
     try {
       Optional<AccessResponse> earlyResponse = checkBeforeBody(request, record);
       deadline.respond(

@@ -25,9 +25,11 @@ import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.server.RpcServer;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.runtime.time.Deadline;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -82,7 +84,7 @@ final class AuditRecorderTest {
                 Durability.REQUIRED,
                 () -> {
                   setDirectoryAvailable(true);
-                  openRecorder().forwardEvents();
+                  forwardEvents(openRecorder());
                   return listEvents();
                 });
 
@@ -98,7 +100,7 @@ final class AuditRecorderTest {
     recorder.runRecorded(request, EVENT, Durability.REQUIRED, () -> "");
     answersCommands = true;
 
-    recorder.forwardEvents();
+    forwardEvents(recorder);
 
     assertThat(listEvents()).hasSize(1);
   }
@@ -120,7 +122,7 @@ final class AuditRecorderTest {
                     }))
         .isSameAs(refusal);
     setDirectoryAvailable(true);
-    recorder.forwardEvents();
+    forwardEvents(recorder);
 
     assertThat(listEvents())
         .extracting(AuditEvent::getAction)
@@ -145,7 +147,7 @@ final class AuditRecorderTest {
 
     Files.delete(queueDirectory);
     setDirectoryAvailable(true);
-    recorder.forwardEvents();
+    forwardEvents(recorder);
     assertThat(listEvents()).hasSize(1);
   }
 
@@ -154,6 +156,21 @@ final class AuditRecorderTest {
         new DirectoryClient(client, List.of(server.getAddress())),
         queueDirectory,
         InstantSource.system());
+  }
+
+  /** Repeats a call that has timed out on a loaded host, as the gateway's periodic task does. */
+  private static void forwardEvents(AuditRecorder recorder) throws IOException {
+    Deadline deadline = Deadline.after(Duration.ofSeconds(30));
+    while (true) {
+      try {
+        recorder.forwardEvents();
+        return;
+      } catch (RpcException e) {
+        if (deadline.isExpired()) {
+          throw e;
+        }
+      }
+    }
   }
 
   private void setDirectoryAvailable(boolean isAvailable) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
 import dev.mover.faults.injection.FaultCluster;
+import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
 import dev.mover.runtime.config.NodeRole;
 import dev.mover.runtime.config.Settings;
@@ -13,6 +14,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Actions that take effect while the directory does not answer. */
 final class AuditOutageTest extends RecoveryTestBase {
@@ -42,6 +45,28 @@ final class AuditOutageTest extends RecoveryTestBase {
     assertThat(holdDuration).isLessThan(UNSHARED_CALL_TIMEOUT);
     waitUntil("the deletion is in the audit log", () -> !listActions(name).isEmpty());
     assertThat(listActions(name)).containsExactly("repository.delete");
+  }
+
+  /**
+   * The first fails the creation of the queue, and the second the fsync after the event's rename.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"file.sync", "file.sync@audit"})
+  void failedFsyncOfTheQueueRefusesOnlyItsAction(String failpoint) throws IOException {
+    TestResource repository = createResource(Kind.REPOSITORY, source, 100);
+    String gatewayId = cluster.getNodeIds(NodeRole.GATEWAY).getFirst();
+    TestGroup directory = new TestGroup(cluster, FaultCluster.DIRECTORY_GROUP);
+    directory.forEachMember(cluster::killNode);
+    cluster.getFailpoints(gatewayId).setAction(failpoint, Action.THROW);
+
+    HttpResponse<String> response =
+        gateway.tryPostJson("/repositories/delete", Map.of("name", repository.getName()));
+
+    assertThat(response.body()).contains("was not attempted", failpoint);
+    assertThat(getDataDirectory(gatewayId).resolve("audit").toFile().list()).isNullOrEmpty();
+    cluster.getFailpoints(gatewayId).clearAction(failpoint);
+    directory.startMembers();
+    repository.assertContent();
   }
 
   private List<String> listActions(String subject) {

@@ -59,13 +59,23 @@ public final class DurableFiles {
     haltsOnSyncFailure = true;
   }
 
-  /** Like {@link #replace}, for a file whose loss is harmless: a failed fsync does not halt. */
+  /** Like {@link #replace}, for a file that holds no stored data: a failed fsync only throws. */
   public static void replaceWithoutHalt(Path file, byte[] content) throws IOException {
     ScopedValue.where(HALT_SUPPRESSED, true)
         .call(
             () -> {
               replace(file, content);
               return file;
+            });
+  }
+
+  /** Like {@link #createDirectories}, but a failed fsync throws instead of halting. */
+  public static void createDirectoriesWithoutHalt(Path directory) throws IOException {
+    ScopedValue.where(HALT_SUPPRESSED, true)
+        .call(
+            () -> {
+              createDirectories(directory);
+              return directory;
             });
   }
 

@@ -154,10 +154,12 @@ public final class AuditRecorder {
       if (!hasCapacity) {
         throw new IOException(MAX_QUEUED_EVENT_COUNT + " events are queued");
       }
-      DurableFiles.createDirectories(queueDirectory);
-      DurableFiles.replace(file, dated.build().toByteArray());
+      DurableFiles.createDirectoriesWithoutHalt(queueDirectory);
+      DurableFiles.replaceWithoutHalt(file, dated.build().toByteArray());
     } catch (IOException e) {
       if (durability == Durability.REQUIRED) {
+        // The file exists if only the fsync of its directory has failed.
+        var _ = file.toFile().delete();
         throw HttpError.unavailable(
             "%s was not attempted: the directory does not answer, and the gateway cannot store the audit event: %s"
                 .formatted(event.getAction(), e.getMessage()));

@@ -2,6 +2,7 @@ package dev.mover.replication.store;
 
 import dev.mover.runtime.file.DirectIo;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.runtime.file.FileDescriptors;
 import dev.mover.runtime.file.FullDisk;
 import java.io.Closeable;
 import java.io.IOException;
@@ -137,9 +138,13 @@ final class SegmentPool implements Closeable {
   }
 
   private SegmentFile createFile(Path path) throws IOException {
-    SegmentFile file = openFile(path);
-    DurableFiles.syncDirectory(directory);
-    return file;
+    SegmentFile file = FileDescriptors.retryOpen(path, () -> openFile(path));
+    return FileDescriptors.retryOpen(
+        directory,
+        () -> {
+          DurableFiles.syncDirectory(directory);
+          return file;
+        });
   }
 
   private SegmentFile openFile(Path path) throws IOException {

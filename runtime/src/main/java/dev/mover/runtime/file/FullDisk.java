@@ -32,8 +32,9 @@ public final class FullDisk {
   }
 
   /**
-   * Repeats {@code write} while it fails for lack of space. It must not throw the failure of an
-   * fsync, after which a second fsync of the same file would prove nothing.
+   * Repeats {@code write} while it fails for lack of space or {@linkplain FileDescriptors
+   * descriptors}. It must not throw the failure of an fsync, after which a second fsync of the same
+   * file would prove nothing.
    */
   public static void retryWrite(Path path, Write write) throws IOException {
     retryWrite(path, write, new AtomicInteger());
@@ -42,7 +43,7 @@ public final class FullDisk {
   /** Like {@link #retryWrite(Path, Write)}, and counts in {@code waiterCount} while it waits. */
   public static void retryWrite(Path path, Write write, AtomicInteger waiterCount)
       throws IOException {
-    Optional<IOException> failure = attemptWrite(write);
+    Optional<IOException> failure = attemptWrite(path, write);
     if (failure.isEmpty()) {
       return;
     }
@@ -51,17 +52,21 @@ public final class FullDisk {
       LOG.warn("Waiting for disk space to write {}: {}", path, failure.get().getMessage());
       do {
         Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
-      } while (attemptWrite(write).isPresent());
+      } while (attemptWrite(path, write).isPresent());
     } finally {
       waiterCount.decrementAndGet();
     }
   }
 
   /** Returns a failure for lack of space, and throws any other. */
-  private static Optional<IOException> attemptWrite(Write write) throws IOException {
+  private static Optional<IOException> attemptWrite(Path path, Write write) throws IOException {
     try {
-      write.run();
-      return Optional.empty();
+      return FileDescriptors.retryOpen(
+          path,
+          () -> {
+            write.run();
+            return Optional.empty();
+          });
     } catch (IOException e) {
       if (!isNoSpaceError(e)) {
         throw e;

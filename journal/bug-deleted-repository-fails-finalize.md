@@ -6,10 +6,10 @@
 
 **Cause.** The check of a finalized source for late writes required a live destination.
 
-**Fix.** If the destination is deleted and the source has no write that was not imported, the result is FINALIZED, with a warning. The state directory records the deletion, so that this holds after the purge.
-If no run saw the deletion before the purge, the source still fails, and the message says to leave it out: an unknown id may as well mean a lost repository or the wrong cluster.
+**Fix.** If the destination is deleted and the source has no write that was not imported, the result is FINALIZED, with a warning. After the purge, [the directory's record](bug-export-prunes-lost-repositories.md) shows the deletion,
+or a marker that an earlier run has left in the state directory. Without either the source fails, because its repository may be lost or in another cluster.
 
-**Test.** `SourceIdentityTest.finalizedSourceOfADeletedRepositoryFailsOnlyIfItHasChanged`, which fails without the fix. A purge after such a run was checked with real processes only.
-`PurgedDestinationTest`, in which no run precedes the purge, is expected to fail.
+**Test.** `SourceIdentityTest.finalizedSourceOfADeletedRepositoryFailsOnlyIfItHasChanged`, which fails without the fix.
+`PurgedDestinationTest` covers the purge and a loss.
 
 **Cost.** Two more requests for each finalized source; not measured.

@@ -53,6 +53,24 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/Resource'}}}
         default: {$ref: '#/components/responses/Error'}
+  /repositories/deletion:
+    get:
+      operationId: showRepositoryDeletion
+      summary: Tell whether a repository was deleted, also after its purge
+      description: False for one that was lost with its namespace, for an unknown id, and for one that was purged before a directory rebuild.
+      parameters:
+      - {name: id, in: query, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [deleted]
+                properties:
+                  deleted: {type: boolean}
+        default: {$ref: '#/components/responses/Error'}
   /repositories/set-head:
     post:
       operationId: setRepositoryHead

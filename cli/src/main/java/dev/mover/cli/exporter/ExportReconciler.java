@@ -26,8 +26,8 @@ import java.util.stream.Collectors;
 /**
  * Gives each export the current name of its repository. Only the export of a deleted repository, or
  * a second one of the same repository, enters the archive, where a restore does not look. Names are
- * compared without case, as a restore compares them. One of {@link ForeignExports} enters it only
- * for a repository with refs.
+ * compared without case, as a restore compares them. An export without a recorded deletion, as of a
+ * lost repository or one of {@link ForeignExports}, enters it only for a repository with refs.
  */
 final class ExportReconciler {
   /** Followed by its id, the name of an export that waits for its own, as in an exchange. */
@@ -45,8 +45,15 @@ final class ExportReconciler {
     boolean hasRefs(RepositoryIdentity repository) throws IOException;
   }
 
+  /** Tells whether the cluster records the deletion of an export's repository. */
+  @FunctionalInterface
+  interface DeletionCheck {
+    boolean isDeleted(RepositoryIdentity export) throws IOException;
+  }
+
   private final ExportDirectory output;
   private final RefCheck refCheck;
+  private final DeletionCheck deletionCheck;
   private final Set<String> foreignIds = new HashSet<>();
   private final Consumer<String> warnings;
   private final List<ExportResult> results = new ArrayList<>();
@@ -59,7 +66,12 @@ final class ExportReconciler {
   private final SetMultimap<String, String> misnamedIdsByName = HashMultimap.create();
   private Map<String, RepositoryIdentity> repositoriesById = Map.of();
 
-  ExportReconciler(ExportDirectory output, RefCheck refCheck, Consumer<String> warnings) {
+  ExportReconciler(
+      ExportDirectory output,
+      RefCheck refCheck,
+      DeletionCheck deletionCheck,
+      Consumer<String> warnings) {
+    this.deletionCheck = deletionCheck;
     this.refCheck = refCheck;
     this.output = output;
     this.warnings = warnings;
@@ -186,25 +198,28 @@ final class ExportReconciler {
       Set<String> requiredNames,
       boolean archivesObsolete) {
     RepositoryIdentity owner = ownersByName.get(normalizeName(export));
-    boolean isForeign = foreignIds.contains(export.id());
     Path path = output.getPath(export);
     ExportResult obsolete = ExportResult.create(export, path, ExportResult.Status.OBSOLETE);
-    if (owner == null && (!archivesObsolete || isForeign)) {
-      if (archivesObsolete) {
-        warnings.accept(
-            "%s is not pruned, because it may be another cluster's export that is not yet restored; restore it, or move it out of the directory"
-                .formatted(path));
-      }
+    if (owner == null && !archivesObsolete) {
       return obsolete;
     }
-    if (owner != null && isForeign) {
-      try {
+    try {
+      if (foreignIds.contains(export.id()) || !deletionCheck.isDeleted(export)) {
+        if (owner == null) {
+          warnings.accept(
+              "%s is not pruned, because the cluster records no deletion of its repository, which may be lost or another cluster's; restore it, or move it out of the directory"
+                  .formatted(path));
+          return obsolete;
+        }
         requireRestored(export, owner);
-      } catch (IOException e) {
-        return requiredNames.contains(normalizeName(owner))
-            ? ExportResult.createFailure(owner, output.getPath(owner), e)
-            : obsolete;
       }
+    } catch (IOException e) {
+      if (owner == null) {
+        return ExportResult.createFailure(export, path, e);
+      }
+      return requiredNames.contains(normalizeName(owner))
+          ? ExportResult.createFailure(owner, output.getPath(owner), e)
+          : obsolete;
     }
     try {
       ExportResult result = output.archiveExport(export);

@@ -3,6 +3,7 @@ package dev.mover.cli.exporter;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.api.ApiException;
+import dev.mover.cli.api.RepositoryDeletions;
 import dev.mover.cli.exporter.ExportResult.Status;
 import dev.mover.git.wire.ImportRequest;
 import dev.mover.runtime.concurrent.ParallelTasks;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Brings the exports in an output directory up to date with the cluster. */
 public final class RepositoryExporter {
@@ -122,10 +124,12 @@ public final class RepositoryExporter {
       throws IOException {
     JsonNode shown;
     try {
-      shown =
-          client.get("/repositories/show", Map.of("name", repository.name(), "replicas", false));
+      shown = findRepository(client, repository.name());
     } catch (ApiException e) {
-      return e.getStatus() == HttpURLConnection.HTTP_NOT_FOUND;
+      return false;
+    }
+    if (shown == null) {
+      return true;
     }
     List<String> states = shown.path("copies").findValuesAsText("state");
     return !shown.path("id").asText().equals(repository.id())
@@ -136,7 +140,8 @@ public final class RepositoryExporter {
   private List<ExportResult> reconcileExports(
       List<RepositoryIdentity> repositories, boolean archivesObsolete, boolean isSameCluster)
       throws IOException {
-    ExportReconciler reconciler = new ExportReconciler(output, this::hasRefs, warnings);
+    ExportReconciler reconciler =
+        new ExportReconciler(output, this::hasRefs, this::isDeleted, warnings);
     List<ExportResult> results =
         reconciler.reconcileExports(
             repositories,
@@ -172,6 +177,29 @@ public final class RepositoryExporter {
                     repository,
                     pending.includes(repository) || renamedIds.contains(repository.id()))));
     return results;
+  }
+
+  /** The lookup by name is for a gateway of 0.2.0, which knows a deletion only until the purge. */
+  private boolean isDeleted(RepositoryIdentity export) throws IOException {
+    if (RepositoryDeletions.isRecorded(client, export.id())) {
+      return true;
+    }
+    JsonNode shown = findRepository(client, export.name());
+    return shown != null
+        && shown.path("id").asText().equals(export.id())
+        && shown.path("closed").asBoolean();
+  }
+
+  private static @Nullable JsonNode findRepository(ApiClient client, String name)
+      throws IOException {
+    try {
+      return client.get("/repositories/show", Map.of("name", name, "replicas", false));
+    } catch (ApiException e) {
+      if (e.getStatus() != HttpURLConnection.HTTP_NOT_FOUND) {
+        throw e;
+      }
+      return null;
+    }
   }
 
   private boolean hasRefs(RepositoryIdentity repository) throws IOException {

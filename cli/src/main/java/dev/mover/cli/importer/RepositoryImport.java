@@ -61,11 +61,21 @@ final class RepositoryImport {
   /** The result of a successful run. */
   record Outcome(Status status, String resourceId) {}
 
+  /**
+   * What the final step has recorded in the source.
+   *
+   * @param hasSameName the destination then had {@link #name}
+   * @param refsFingerprint of the verified refs
+   */
+  private record Finalization(
+      SourceFence.Destination destination, boolean hasSameName, @Nullable String refsFingerprint) {}
+
   Outcome runImport() throws IOException {
     Path commonDirectory = SourceRepository.findCommonDirectory(gitDirectory);
     ImportOptions.FinalStep finalStep = options.finalStep();
     boolean isSecondary = isSecondaryWorkTree(commonDirectory);
-    SourceFence.Destination deleted = isSecondary ? null : findDeletedDestination(commonDirectory);
+    Finalization finalization = findFinalization(commonDirectory, isSecondary);
+    SourceFence.Destination deleted = findDeletedDestination(finalization);
     if (deleted != null) {
       DurableFiles.replace(getDeletionMarker(deleted), new byte[0]);
       if (finalStep != null) {
@@ -76,7 +86,7 @@ final class RepositoryImport {
       warnings.accept("it was deleted in mover after the final step");
       return new Outcome(Status.FINALIZED, deleted.resourceId());
     }
-    String movedId = isSecondary ? null : findMovedId(commonDirectory);
+    String movedId = findMovedId(finalization);
     String resourceId =
         movedId != null ? movedId : remote.createIfAbsent(options.namespace(), versionCheck);
     try (ImportWriter writer = openWriter(resourceId)) {
@@ -84,17 +94,14 @@ final class RepositoryImport {
       if (options.adopt() || !writer.requiresSourceId()) {
         SourceIdentity.assignId(commonDirectory);
       }
+      if (finalization != null) {
+        Files.deleteIfExists(getDeletionMarker(finalization.destination()));
+      }
       if (isSecondary) {
-        if (!RefProtection.isProtected(commonDirectory)) {
-          requireAllFinalizedValues(writer);
-        }
-        var _ = updateDestination(writer);
+        updateSecondaryWorkTree(commonDirectory, writer, resourceId);
         return new Outcome(Status.FINALIZED, resourceId);
       }
       SourceFence.Destination move = SourceFence.findDestination(commonDirectory);
-      if (move != null) {
-        Files.deleteIfExists(getDeletionMarker(move));
-      }
       if (move == null || !move.resourceId().equals(resourceId)) {
         requireNotMoved(commonDirectory);
         boolean isChanged = updateDestination(writer);
@@ -124,22 +131,70 @@ final class RepositoryImport {
         && !remote.hasId(move.resourceId());
   }
 
+  private void updateSecondaryWorkTree(Path commonDirectory, ImportWriter writer, String resourceId)
+      throws IOException {
+    if (!RefProtection.isProtected(commonDirectory)) {
+      requireAllFinalizedValues(writer);
+    }
+    String refsFingerprint;
+    try (SourceRepository source = SourceRepository.open(gitDirectory)) {
+      refsFingerprint = source.refs().computeFingerprint();
+    }
+    var _ = updateDestination(writer);
+    ImportOptions.FinalStep finalStep = options.finalStep();
+    if (finalStep != null) {
+      try (SourceFence _ = new SourceFence(commonDirectory)) {
+        new FinalizedWorkTree(formatPublicUrl(finalStep), resourceId, refsFingerprint)
+            .writeTo(SourceFence.getWorkTreeFile(commonDirectory, gitDirectory, name));
+      }
+    }
+  }
+
+  private String formatPublicUrl(ImportOptions.FinalStep finalStep) {
+    return finalStep.publicUrl() + "/" + name + ".git";
+  }
+
+  /** Returns null unless a final step has recorded a destination for this source. */
+  private @Nullable Finalization findFinalization(Path commonDirectory, boolean isSecondary)
+      throws IOException {
+    if (isSecondary) {
+      FinalizedWorkTree workTree =
+          FinalizedWorkTree.readFrom(
+              SourceFence.getWorkTreeFile(commonDirectory, gitDirectory, name));
+      return workTree == null
+          ? null
+          : new Finalization(
+              new SourceFence.Destination(workTree.url(), workTree.resourceId()),
+              /* hasSameName= */ true,
+              workTree.refsFingerprint());
+    }
+    SourceFence.Destination move = SourceFence.findDestination(commonDirectory);
+    return move == null
+        ? null
+        : new Finalization(
+            move,
+            SourceFence.wasFinalizedAs(commonDirectory, name),
+            SourceFence.findVerifiedFingerprint(commonDirectory));
+  }
+
   /**
    * Returns null unless the source is finalized and its destination is deleted. Throws if the
-   * source has changed since its last import. Without the marker of an earlier run, a purged
-   * destination cannot be told from a lost one, or from one in another cluster.
+   * source has changed since its last import. The marker of an earlier run shows a deletion that a
+   * rebuilt directory no longer records.
    */
-  private SourceFence.@Nullable Destination findDeletedDestination(Path commonDirectory)
-      throws IOException {
-    SourceFence.Destination move = SourceFence.findDestination(commonDirectory);
-    if (move == null || !SourceFence.wasFinalizedAs(commonDirectory, name)) {
+  private SourceFence.@Nullable Destination findDeletedDestination(
+      @Nullable Finalization finalization) throws IOException {
+    if (finalization == null || !finalization.hasSameName()) {
       return null;
     }
+    SourceFence.Destination move = finalization.destination();
     String id = move.resourceId();
     RemoteRepository destination = remote.hasId(id) ? remote : names.findRepository(id);
-    if (destination == null && !DurableFiles.exists(getDeletionMarker(move))) {
+    if (destination == null
+        && !DurableFiles.exists(getDeletionMarker(move))
+        && !names.isDeletionRecorded(id)) {
       throw new IOException(
-          "the source has already moved to %s (id %s), which this cluster does not have; if that was deleted and purged, leave the source out or delete it, and otherwise make it writable as docs/migration.md describes"
+          "the source has already moved to %s (id %s), which this cluster neither has nor records as deleted; if it was deleted, leave the source out or delete it, and otherwise make it writable as docs/migration.md describes"
               .formatted(move.url(), id));
     }
     if (destination != null && !destination.isDeleted(id)) {
@@ -147,7 +202,7 @@ final class RepositoryImport {
     }
     BaselineFile.Content stored = BaselineFile.readContent(options.stateDirectory(), id);
     try (SourceRepository source = SourceRepository.open(gitDirectory)) {
-      if (!SourceFence.wereVerified(commonDirectory, source.refs())
+      if (!source.refs().computeFingerprint().equals(finalization.refsFingerprint())
           && (stored == null || !stored.baseline().common().equals(source.refs().toValueMap()))) {
         throw new IOException(
             "the source changed after its verification, but its repository is deleted in mover; run 'repo restore' and repeat the command, or leave the source out");
@@ -164,16 +219,14 @@ final class RepositoryImport {
    * Returns null unless the source is finalized. Throws unless {@link #name} is its destination's
    * current name, or the name that it had in the final step.
    */
-  private @Nullable String findMovedId(Path commonDirectory) throws IOException {
-    SourceFence.Destination move = SourceFence.findDestination(commonDirectory);
-    if (move == null) {
+  private @Nullable String findMovedId(@Nullable Finalization finalization) throws IOException {
+    if (finalization == null) {
       return null;
     }
+    SourceFence.Destination move = finalization.destination();
     if (!remote.hasId(move.resourceId())) {
       RemoteRepository renamed =
-          SourceFence.wasFinalizedAs(commonDirectory, name)
-              ? names.findRepository(move.resourceId())
-              : null;
+          finalization.hasSameName() ? names.findRepository(move.resourceId()) : null;
       if (renamed == null) {
         throw createMovedError(move);
       }
@@ -213,7 +266,7 @@ final class RepositoryImport {
       requireNotMoved(commonDirectory);
       Path blockFile =
           fence.blockWrites(
-              new SourceFence.Destination(finalStep.publicUrl() + "/" + name + ".git", resourceId),
+              new SourceFence.Destination(formatPublicUrl(finalStep), resourceId),
               finalStep.blockTimeout());
       var _ = updateDestination(writer);
       fence.commitBlock(
@@ -226,11 +279,12 @@ final class RepositoryImport {
    */
   boolean checkPendingUpdates(SourceRepository source) throws IOException {
     Path commonDirectory = SourceRepository.findCommonDirectory(gitDirectory);
-    boolean isSecondary = isSecondaryWorkTree(commonDirectory);
-    if (!isSecondary && findDeletedDestination(commonDirectory) != null) {
+    Finalization finalization =
+        findFinalization(commonDirectory, isSecondaryWorkTree(commonDirectory));
+    if (findDeletedDestination(finalization) != null) {
       return false;
     }
-    String movedId = isSecondary ? null : findMovedId(commonDirectory);
+    String movedId = findMovedId(finalization);
     String resourceId = movedId != null ? movedId : remote.findId();
     if (resourceId == null) {
       return true;

@@ -1,6 +1,7 @@
 package dev.mover.cli.importer;
 
 import dev.mover.cli.api.ApiClient;
+import dev.mover.cli.api.RepositoryDeletions;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,6 +14,10 @@ final class RepositoryNames {
 
   RepositoryNames(ApiClient client) {
     this.client = client;
+  }
+
+  boolean isDeletionRecorded(String resourceId) throws IOException {
+    return RepositoryDeletions.isRecorded(client, resourceId);
   }
 
   synchronized @Nullable RemoteRepository findRepository(String resourceId) throws IOException {

@@ -1,5 +1,6 @@
 package dev.mover.cli.importer;
 
+import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.runtime.RandomIds;
@@ -36,6 +37,7 @@ final class SourceFence implements Closeable {
   static final String VERIFIED_FILE = "verified";
   private static final String WRITE_ID_FILE = "verified-write-id";
   private static final String NAME_FILE = "name";
+  private static final String WORK_TREES_DIRECTORY = "work-trees";
   private static final String BLOCK_PREFIX = "block.";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
@@ -73,8 +75,12 @@ final class SourceFence implements Closeable {
 
   /** Returns whether {@code refs} are those that the final step verified. */
   static boolean wereVerified(Path gitDirectory, SourceRefs refs) throws IOException {
+    return refs.computeFingerprint().equals(findVerifiedFingerprint(gitDirectory));
+  }
+
+  static @Nullable String findVerifiedFingerprint(Path gitDirectory) throws IOException {
     Path file = gitDirectory.resolve(DIRECTORY).resolve(VERIFIED_FILE);
-    return DurableFiles.exists(file) && Files.readString(file).equals(refs.computeFingerprint());
+    return DurableFiles.exists(file) ? Files.readString(file) : null;
   }
 
   /** Returns the destination's last import at the verification, or null after one by 0.2.0. */
@@ -94,6 +100,15 @@ final class SourceFence implements Closeable {
     return DurableFiles.exists(file)
         ? Files.readString(file).equals(name)
         : move.url().replaceFirst("^\\w+://[^/]*/", "").equals(name + ".git");
+  }
+
+  /** Returns the path of the {@link FinalizedWorkTree} of {@code workTree} as {@code name}. */
+  static Path getWorkTreeFile(Path gitDirectory, Path workTree, String name) throws IOException {
+    String key = workTree.toRealPath().getFileName() + "/" + name;
+    return gitDirectory
+        .resolve(DIRECTORY)
+        .resolve(WORK_TREES_DIRECTORY)
+        .resolve(Hashing.sha256().hashString(key, StandardCharsets.UTF_8) + ".json");
   }
 
   /** Follows a {@link #commitBlock}, whose process may have been killed before its fsync. */
@@ -131,6 +146,8 @@ final class SourceFence implements Closeable {
   /** Makes the block permanent, or throws if a write may have passed since it was created. */
   void commitBlock(Path blockFile, SourceRefs verifiedRefs, String writeId, String name)
       throws IOException {
+    // They belong to an earlier final step, which an operator has undone.
+    DurableFiles.deleteRecursively(directory.resolve(WORK_TREES_DIRECTORY));
     DurableFiles.replace(directory.resolve(NAME_FILE), name.getBytes(StandardCharsets.US_ASCII));
     DurableFiles.replace(
         directory.resolve(WRITE_ID_FILE), writeId.getBytes(StandardCharsets.US_ASCII));

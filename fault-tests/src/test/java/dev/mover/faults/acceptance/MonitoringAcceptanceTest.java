@@ -153,7 +153,10 @@ class MonitoringAcceptanceTest extends ClusterTestBase {
     checkPost("/drains/plan", Map.of("namespace", "ns-2"));
     checkPost("/rebalances", Map.of("namespace", "ns-2", "to", List.of("ns-1"), "dryRun", true));
     Map<String, String> queries =
-        Map.of("/repositories/show", "?name=acme/web", "/volumes/show", "?name=acme/volume");
+        Map.of(
+            "/repositories/show", "?name=acme/web",
+            "/repositories/deletion", "?id=unknown",
+            "/volumes/show", "?name=acme/volume");
     description
         .get("paths")
         .forEachEntry(

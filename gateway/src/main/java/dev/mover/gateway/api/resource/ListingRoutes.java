@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 
 /** Listing and inspection of repositories and volumes. */
 public final class ListingRoutes {
+  record DeletionView(boolean deleted) {}
+
   private final DirectoryClient directory;
   private final Topology topology;
   private final CopyInspector inspector;
@@ -28,10 +30,22 @@ public final class ListingRoutes {
   }
 
   public List<ApiRoute> getRoutes() {
-    return Stream.concat(
+    return Stream.of(
             createRoutes("/repositories", ResourceKind.REPOSITORY),
-            createRoutes("/volumes", ResourceKind.VOLUME))
+            createRoutes("/volumes", ResourceKind.VOLUME),
+            Stream.of(ApiRoute.forGet("/repositories/deletion", this::showDeletion, "id")))
+        .flatMap(routes -> routes)
         .toList();
+  }
+
+  /** A purged resource's record keeps {@code closed}, which the loss of a namespace never sets. */
+  private DeletionView showDeletion(ApiRequest request) throws IOException {
+    DirectoryQuery.Builder query = DirectoryQuery.newBuilder();
+    query.getResourceIdsBuilder().addIds(request.parameters().getString("id"));
+    return new DeletionView(
+        directory.query(query.build()).getResourcesList().stream()
+            .filter(resource -> resource.getSpec().getKind() == ResourceKind.REPOSITORY)
+            .anyMatch(ResourceRecord::getClosed));
   }
 
   private Stream<ApiRoute> createRoutes(String path, ResourceKind kind) {

@@ -135,6 +135,42 @@ final class BackupRestoreTest extends ImportTestBase {
   }
 
   @Test
+  void keepsARestoredExportUntilItsSuccessorIsComplete() throws Exception {
+    Path selected = importRepository("selected");
+    Path other = importRepository("other");
+    exportAll("--prefix " + prefix);
+    // The exports get ids that this cluster has never had, as after a restore.
+    runScript(
+        backup.resolve(prefix),
+        """
+        digit=1
+        for name in selected other; do
+          sed -i -E "s|(.id.:.)[0-9a-f]{32}|\\1$(printf %032d $digit)|" $name.git/mover-export.json
+          digit=2
+        done
+        """);
+    pushCommit(selected, "selected");
+
+    exportAll(prefix + "selected");
+
+    assertExportMatches("selected", selected);
+    assertExportMatches("other", other);
+    try (ImportProxy proxy = new ImportProxy(getGatewayUrl())) {
+      proxy.replaceInResponses("/" + prefix + "other.git/git-upload-pack", "PACK", "XXXX");
+      String command =
+          "repo export %sother --to %s --url %s".formatted(prefix, backup, proxy.getUrl());
+      assertThat(runner.runCommand(command).exitStatus()).isOne();
+    }
+    assertExportMatches("other", other);
+    pushCommit(other, "other");
+    assertThat(runner.runJson("repo export --to " + backup).findValuesAsText("status"))
+        .containsOnlyOnce("ARCHIVED")
+        .doesNotContain("OBSOLETE");
+    assertExportMatches("other", other);
+    assertThat(restoreBackup(backup.resolve(prefix))).containsExactly("other", "selected");
+  }
+
+  @Test
   void exportsARepositoryThatOnlyTheListingCallsDeleted() throws Exception {
     Path source = importRepository("restored");
     exportAll("");

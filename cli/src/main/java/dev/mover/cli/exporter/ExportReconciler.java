@@ -1,6 +1,8 @@
 package dev.mover.cli.exporter;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
@@ -64,7 +66,10 @@ final class ExportReconciler {
   private final Map<String, RepositoryIdentity> misnamedExports = new LinkedHashMap<>();
 
   private final SetMultimap<String, String> misnamedIdsByName = HashMultimap.create();
+  private final ListMultimap<String, RepositoryIdentity> predecessorsByOwnerId =
+      ArrayListMultimap.create();
   private Map<String, RepositoryIdentity> repositoriesById = Map.of();
+  private Set<String> exportIds = Set.of();
 
   ExportReconciler(
       ExportDirectory output,
@@ -97,8 +102,7 @@ final class ExportReconciler {
     repositoriesById = firstListing;
     Set<String> requiredNames = collectNames(repositories);
     ForeignExports stored = ForeignExports.readFrom(output.getForeignExportsFile());
-    Set<String> exportIds =
-        exports.stream().map(RepositoryIdentity::id).collect(Collectors.toSet());
+    exportIds = exports.stream().map(RepositoryIdentity::id).collect(Collectors.toSet());
     Set<String> ownIds = Sets.difference(exportIds, stored.ids());
     boolean mayBeOtherCluster =
         !isSameCluster && !ownIds.isEmpty() && Collections.disjoint(ownIds, firstListing.keySet());
@@ -211,7 +215,15 @@ final class ExportReconciler {
                   .formatted(path));
           return obsolete;
         }
+        boolean isOwnerExported = exportIds.contains(owner.id());
+        if (!isOwnerExported && !requiredNames.contains(normalizeName(owner))) {
+          return obsolete;
+        }
         requireRestored(export, owner);
+        if (!isOwnerExported) {
+          predecessorsByOwnerId.put(owner.id(), export);
+          return obsolete;
+        }
       }
     } catch (IOException e) {
       if (owner == null) {
@@ -222,16 +234,31 @@ final class ExportReconciler {
           : obsolete;
     }
     try {
-      ExportResult result = output.archiveExport(export);
-      if (owner != null) {
-        warnings.accept(
-            "%s now names another repository; the previous export is kept in %s"
-                .formatted(export.name(), result.path()));
-      }
-      return result;
+      return owner == null ? output.archiveExport(export) : archivePredecessor(export);
     } catch (IOException e) {
       return ExportResult.createFailure(export, output.getPath(export), e);
     }
+  }
+
+  /**
+   * Returns the exports with the name of {@code owner} that may be the only backup of its content.
+   * They are reported as OBSOLETE, and stay until the first export of {@code owner} is complete.
+   */
+  List<RepositoryIdentity> getPredecessors(RepositoryIdentity owner) {
+    return predecessorsByOwnerId.get(owner.id());
+  }
+
+  /** Thread-safe. */
+  ExportResult archivePredecessor(RepositoryIdentity export) throws IOException {
+    ExportResult result = output.archiveExport(export);
+    warnings.accept(
+        "%s now names another repository; the previous export is kept in %s"
+            .formatted(export.name(), result.path()));
+    return result;
+  }
+
+  static RepositoryIdentity createTemporaryIdentity(String id) {
+    return new RepositoryIdentity(id, TEMPORARY_NAME_PREFIX + id);
   }
 
   /** An import creates an empty repository, and then writes all its refs at once. */
@@ -258,7 +285,7 @@ final class ExportReconciler {
     RepositoryIdentity current = Objects.requireNonNull(repositoriesById.get(id));
     renameExport(
         misnamedIdsByName.containsKey(normalizeName(current))
-            ? new RepositoryIdentity(id, TEMPORARY_NAME_PREFIX + id)
+            ? createTemporaryIdentity(id)
             : current);
   }
 

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,7 +22,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Brings the exports in an output directory up to date with the cluster. */
+/** Brings the exports in an output directory up to date with the cluster, in one run. */
 public final class RepositoryExporter {
   private static final int MAX_ATTEMPT_COUNT = 3;
   private static final int LOOKUP_CONCURRENCY = 16;
@@ -31,15 +30,15 @@ public final class RepositoryExporter {
   private final ApiClient client;
   private final ExportDirectory output;
   private final ExportTasks tasks;
-  private final Consumer<String> warnings;
-  private final Set<String> renamedIds = new HashSet<>();
+  private final ExportReconciler reconciler;
+  private final Map<Path, ExportResult> archivedByFormerPath = new ConcurrentHashMap<>();
 
   public RepositoryExporter(
       ApiClient client, ExportDirectory output, ExportTasks tasks, Consumer<String> warnings) {
     this.client = client;
     this.output = output;
     this.tasks = tasks;
-    this.warnings = warnings;
+    reconciler = new ExportReconciler(output, this::hasRefs, this::isDeleted, warnings);
   }
 
   /** Returns the repositories with {@code names}, each once. */
@@ -140,15 +139,12 @@ public final class RepositoryExporter {
   private List<ExportResult> reconcileExports(
       List<RepositoryIdentity> repositories, boolean archivesObsolete, boolean isSameCluster)
       throws IOException {
-    ExportReconciler reconciler =
-        new ExportReconciler(output, this::hasRefs, this::isDeleted, warnings);
     List<ExportResult> results =
         reconciler.reconcileExports(
             repositories,
             () -> listRepositories(client, Map.of()),
             archivesObsolete,
             isSameCluster);
-    renamedIds.addAll(reconciler.getRenamedIds());
     List<RepositoryIdentity> additional = reconciler.getAdditionalRepositories();
     return additional.isEmpty()
         ? results
@@ -175,7 +171,13 @@ public final class RepositoryExporter {
             repository ->
                 exportRepository(
                     repository,
-                    pending.includes(repository) || renamedIds.contains(repository.id()))));
+                    pending.includes(repository)
+                        || reconciler.getRenamedIds().contains(repository.id()))));
+    results.replaceAll(
+        result ->
+            result.status() == Status.OBSOLETE
+                ? archivedByFormerPath.getOrDefault(Path.of(result.path()), result)
+                : result);
     return results;
   }
 
@@ -218,6 +220,9 @@ public final class RepositoryExporter {
 
   private ExportResult exportRepository(RepositoryIdentity repository, boolean isPending) {
     try {
+      if (!reconciler.getPredecessors(repository).isEmpty()) {
+        return replacePredecessors(repository);
+      }
       RepositoryIdentity owner = output.findPathOwner(repository).orElse(null);
       if (repository.equals(owner) && !isPending) {
         Path path = output.getPath(repository);
@@ -238,6 +243,21 @@ public final class RepositoryExporter {
     } catch (IOException | RuntimeException e) {
       return ExportResult.createFailure(repository, output.getPath(repository), e);
     }
+  }
+
+  /** At every moment, a restore finds the predecessors or the complete new export. */
+  private ExportResult replacePredecessors(RepositoryIdentity repository) throws IOException {
+    RepositoryIdentity temporary = ExportReconciler.createTemporaryIdentity(repository.id());
+    ExportResult result =
+        output.unarchiveExport(temporary)
+            ? updateExport(repository, output.getPath(temporary))
+            : output.createExport(temporary, directory -> updateExport(repository, directory));
+    for (RepositoryIdentity predecessor : reconciler.getPredecessors(repository)) {
+      archivedByFormerPath.put(
+          output.getPath(predecessor), reconciler.archivePredecessor(predecessor));
+    }
+    output.renameExport(temporary, repository);
+    return result;
   }
 
   /** A gateway holds a request during an election, but cannot resume a response that has begun. */

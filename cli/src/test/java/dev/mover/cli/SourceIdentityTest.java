@@ -69,6 +69,36 @@ final class SourceIdentityTest extends ImportTestBase {
   }
 
   @Test
+  void mirrorsASourceWhoseEmptyRefDirectoriesWereRemoved() throws Exception {
+    String housekeeping = "git pack-refs --all; find refs -mindepth 1 -type d -empty -delete";
+    runScript(source, "git branch new trunk; " + housekeeping);
+    runner.runJson(command);
+    assertReplicaMatches(name, source);
+    runScript(source, "git tag v2 trunk; git branch -D topic");
+    runner.runJson(command);
+
+    runScript(source, "git tag -d v1; " + housekeeping);
+
+    runner.assertFailure(command, 1, "create it again");
+    runScript(source, "mkdir refs/tags");
+    runner.runJson(command + " --finalize");
+    assertReplicaMatches(name, source);
+  }
+
+  @Test
+  void leavesAnImportedReplicaUnmodified() throws Exception {
+    Path replica = getReplicaPath(name);
+    String replicaCommand =
+        command.replace(source.toString(), replica.toString()).replace(name, name + "-copy");
+
+    runner.runJson(replicaCommand);
+    runner.runJson(replicaCommand);
+
+    assertThat(replica.resolve("mover-source-id")).doesNotExist();
+    assertReplicaMatches(name + "-copy", source);
+  }
+
+  @Test
   void refusesAPartlyDeletedSourceWithABaselineOfThePreviousRelease() throws Exception {
     removeIdentityFromBaseline();
     runScript(source, "rm -r refs");

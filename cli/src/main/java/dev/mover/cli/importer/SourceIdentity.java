@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -34,7 +35,13 @@ record SourceIdentity(
 
   private static final String ID_FILE = "mover-source-id";
 
-  /** Neither git nor the importer removes one of these, except in a conversion to reftables. */
+  /** Every replica of mover has this file. A further file would make its move DIVERGED. */
+  private static final String REPLICA_STATE_FILE = "mover-state";
+
+  /**
+   * Neither git nor the importer removes one of these, except in a conversion to reftables.
+   * GitLab's housekeeping removes an empty directory below refs/.
+   */
   private static final ImmutableList<String> PERMANENT_PATHS =
       ImmutableList.of(
           Constants.CONFIG,
@@ -71,10 +78,13 @@ record SourceIdentity(
         : attributes.creationTime().toMillis();
   }
 
-  /** Stores a random id in a source that has none, unless it is read-only or an export. */
+  /**
+   * Stores a random id in a source that has none, unless it is read-only, an export or a replica.
+   */
   static void assignId(Path commonDirectory) throws IOException {
     Path idFile = commonDirectory.resolve(ID_FILE);
     if (DurableFiles.exists(idFile)
+        || DurableFiles.exists(commonDirectory.resolve(REPLICA_STATE_FILE))
         || DurableFiles.exists(commonDirectory.resolve(ExportMarker.FILE_NAME))) {
       return;
     }
@@ -125,9 +135,17 @@ record SourceIdentity(
                       ? "resource id"
                       : "file " + ID_FILE));
     }
-    Set<String> missingPaths = Sets.difference(permanentPaths, current.permanentPaths());
-    if (!missingPaths.isEmpty() && !source.usesReftable()) {
-      return Optional.of("it no longer has " + String.join(", ", missingPaths));
+    if (!source.usesReftable()) {
+      for (String path : Sets.difference(permanentPaths, current.permanentPaths())) {
+        if (!path.startsWith(Constants.R_REFS)) {
+          return Optional.of("it no longer has " + path);
+        }
+        if (hasDroppedValueBelow(source, baseline, path)) {
+          return Optional.of(
+              "it no longer has %s, and has lost refs there (if housekeeping has only removed that empty directory, create it again)"
+                  .formatted(path));
+        }
+      }
     }
     if (!id.isEmpty()) {
       return Optional.empty();
@@ -141,6 +159,17 @@ record SourceIdentity(
             ? currentTimeMillis != creationTimeMillis
             : currentTimeMillis > baselineTimeMillis;
     return isReplaced ? Optional.of("its git directory was created anew") : Optional.empty();
+  }
+
+  private static boolean hasDroppedValueBelow(
+      SourceRepository source, Baseline baseline, String directory) throws IOException {
+    for (Map.Entry<String, String> ref : baseline.common().entrySet()) {
+      if (ref.getKey().startsWith(directory + "/")
+          && source.hasDroppedValue(ref.getKey(), ref.getValue())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean sharesHistory(

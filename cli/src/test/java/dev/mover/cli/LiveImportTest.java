@@ -236,12 +236,18 @@ final class LiveImportTest extends ImportTestBase {
     runScript(directory, "sed -i 's/find/find -H/' dispatch");
 
     runner.runJson(command.formatted(directory, "source"));
+    String listHooks = "ls -ilR --full-time shared/[pr]* shared.mover-original";
+    String installedHooks = runScript(directory, listHooks);
     runner.runJson(command.formatted(directory, "second"));
 
+    assertThat(runScript(directory, listHooks)).isEqualTo(installedHooks);
+    assertThat(directory.resolve("shared.mover-original/pre-receive"))
+        .hasSameTextualContentAs(directory.resolve("dispatch"));
     assertThat(runPush("HEAD:refs/heads/allowed")).contains("has moved to", "status=1");
     String push = "git -C work push ../other.git HEAD:refs/heads/";
     assertThat(runScript(directory, push + "allowed"))
-        .contains("ran pre-receive", "ran reference-transaction");
+        .containsOnlyOnce("ran pre-receive")
+        .contains("ran reference-transaction");
     assertThat(runScript(directory, "! " + push + "forbidden")).contains("hook declined");
   }
 

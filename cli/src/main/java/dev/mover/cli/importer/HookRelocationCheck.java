@@ -2,13 +2,20 @@ package dev.mover.cli.importer;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -16,54 +23,104 @@ import java.util.regex.Pattern;
  * sees its siblings as symbolic links, which find(1) neither enters nor matches with "-type f".
  */
 final class HookRelocationCheck {
-  private static final Pattern COMMENT = Pattern.compile("(^|\\h)#.*");
+  /** A number sign before a quote may be inside a string. */
+  private static final Pattern COMMENT = Pattern.compile("^\\h*#.*|\\h#[^\"']*$");
 
   /** Matches a command line or an argument list, but not a message such as "cannot find $ref". */
-  private static final Pattern FIND_WITHOUT_LINKS =
+  private static final Pattern FIND_CALL =
       Pattern.compile(
-          "(?<![.\\w-])(?<!not |n't |\\bto )find(\\h++(?!-[HL])([-\"'`$%{\\\\]|\\w*[./])|[\"'],\\h*+(?![\"']-[HL]))");
+          "(?<![.\\w-])(?<!not |n't |\\bto )g?find(?=\\h++([-\"'`$%{\\\\*~]|[\\w-]*+[./]|[\\w-]++(\\h*+\\||\\h++-\\w))|[\"'],)"
+              + "|(?<=[(`;&|]|^)\\h*+(\\S*bin/)?find(?=\\h*+[|)`]|\\h++[\\w-]++\\h*+[)`])"
+              + "|\\$\\{?FIND\\b\\}?\"?");
+
+  /** The option -H follows only the start point, which must then be an entry of the directory. */
+  private static final Pattern FOLLOWS_LINKS =
+      Pattern.compile(
+          "[\\h\"',]*+(-L|-H[\"'],|-H\\h(?>.*?(?=\\h-|\\h*+[|;]|$))(?<=[./][\\w-]{1,255}/?[\"')`]{0,3}))");
 
   private static final Pattern OWN_DIRECTORY =
-      Pattern.compile("dirname\\W+(0|BASH_SOURCE)|\\$\\{(0|BASH_SOURCE\\S*)%");
+      Pattern.compile("dirname|%/\\*|__file__|__dir__|FindBin", Pattern.CASE_INSENSITIVE);
+
+  /** A segment of a path, or the argument of a shell's "." or "source". */
+  private static final Pattern FILE_NAME =
+      Pattern.compile("(/|(?<![^\\s;])(\\.|source)\\h+\"?)(?<name>[^\\s/\"'`;|&<>()]+)");
 
   private HookRelocationCheck() {}
 
-  /** Throws if {@code hook}, or a file that it names in its directory, calls find on the links. */
+  /**
+   * Throws if {@code hook} calls find on the links, or a file in its directory that it names, also
+   * through other such files, or one of its chain in HOOK.d.
+   */
   static void requireRelocatable(Path hookDirectory, Path hook) throws IOException {
     if (!Files.isRegularFile(hook) || !Files.isExecutable(hook)) {
       return;
     }
-    String script = readScript(hook);
-    List<Path> entries = MoreFiles.listFiles(hookDirectory);
-    List<Path> subdirectories =
-        entries.stream()
-            .filter(entry -> !entry.endsWith(FenceHooks.PARENT_MIRROR_DIRECTORY))
-            .filter(entry -> Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS))
-            .toList();
-    if (subdirectories.isEmpty() && !OWN_DIRECTORY.matcher(script).find()) {
-      return;
-    }
-    requireNoFindCall(hook, script);
-    List<Path> candidates = new ArrayList<>(entries);
-    for (Path subdirectory : subdirectories) {
-      if (Files.isReadable(subdirectory)) {
-        candidates.addAll(MoreFiles.listFiles(subdirectory));
+    List<Path> entries = listEntries(hookDirectory);
+    boolean hasSubdirectory =
+        entries.stream().anyMatch(entry -> Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS));
+    Map<Path, String> scripts = readReachableScripts(hook, entries);
+    if (hasSubdirectory || scripts.values().stream().anyMatch(OWN_DIRECTORY.asPredicate())) {
+      for (Map.Entry<Path, String> script : scripts.entrySet()) {
+        requireNoFindCall(script.getKey(), script.getValue());
       }
     }
-    for (Path file : candidates) {
-      if (Files.isRegularFile(file) && script.contains("/" + hookDirectory.relativize(file))) {
-        requireNoFindCall(file, readScript(file));
+    Path chainDirectory = hook.resolveSibling(hook.getFileName() + ".d");
+    for (Path file : entries) {
+      if (file.startsWith(chainDirectory) && Files.isRegularFile(file)) {
+        String script = readScript(file);
+        if (OWN_DIRECTORY.matcher(script).find()) {
+          requireNoFindCall(file, script);
+        }
       }
     }
+  }
+
+  /** Lists the tree below {@code directory}, without the mirror of its parent. */
+  private static List<Path> listEntries(Path directory) throws IOException {
+    List<Path> entries = new ArrayList<>();
+    for (Path entry : MoreFiles.listFiles(directory)) {
+      if (!entry.endsWith(FenceHooks.PARENT_MIRROR_DIRECTORY)) {
+        entries.add(entry);
+        if (Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS) && Files.isReadable(entry)) {
+          entries.addAll(listEntries(entry));
+        }
+      }
+    }
+    return entries;
+  }
+
+  private static Map<Path, String> readReachableScripts(Path hook, List<Path> entries)
+      throws IOException {
+    ListMultimap<String, Path> entriesByName =
+        Multimaps.index(entries, entry -> String.valueOf(entry.getFileName()));
+    Map<Path, String> scripts = new LinkedHashMap<>();
+    Deque<Path> pending = new ArrayDeque<>(List.of(hook));
+    while (!pending.isEmpty()) {
+      Path file = pending.remove();
+      if (!scripts.containsKey(file)) {
+        String script = readScript(file);
+        scripts.put(file, script);
+        FILE_NAME
+            .matcher(script)
+            .results()
+            .flatMap(match -> entriesByName.get(match.group("name")).stream())
+            .filter(Files::isRegularFile)
+            .forEach(pending::add);
+      }
+    }
+    return scripts;
   }
 
   private static void requireNoFindCall(Path file, String script) throws IOException {
     List<String> lines = script.lines().toList();
     for (int index = 0; index < lines.size(); index++) {
-      if (FIND_WITHOUT_LINKS.matcher(COMMENT.matcher(lines.get(index)).replaceFirst("")).find()) {
-        throw new IOException(
-            "cannot block writes: line %d of %s calls find, which would skip the files beside the hook once they are symbolic links; make it call 'find -L' and repeat the command"
-                .formatted(index + 1, file));
+      String line = COMMENT.matcher(lines.get(index)).replaceFirst("");
+      for (Matcher call = FIND_CALL.matcher(line); call.find(); ) {
+        if (!FOLLOWS_LINKS.matcher(line).region(call.end(), line.length()).lookingAt()) {
+          throw new IOException(
+              "cannot block writes: line %d of %s calls find, which would skip the files beside the hook once they are symbolic links; make it call 'find -L' and repeat the command"
+                  .formatted(index + 1, file));
+        }
       }
     }
   }

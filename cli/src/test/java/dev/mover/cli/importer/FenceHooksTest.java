@@ -81,7 +81,11 @@ final class FenceHooksTest {
         "#!/usr/bin/python3\nexit('cannot find any ref update')\n",
         "#!/usr/bin/python3\nrun(['find', '-L', directory]); name.find ('/')\n",
         "#!/bin/sh\necho \"could not find $ref\" # or find $0.d\n",
-        "#!/bin/sh\nfind -L \"$0.d\" -type f\n"
+        "#!/bin/sh\nfind -L \"$0.d\" -type f\n",
+        "#!/bin/sh\nfor check in $(find -H \"$0.d\"); do $check; done\n",
+        "#!/bin/sh\nfind -H \"$(dirname \"$0\")/lib\" -type f | sort\n",
+        "#!/bin/sh\nFIND=/usr/bin/find\n\"$FIND\" -L \"$0.d\"\n",
+        "#!/bin/sh\necho \"You can find the policy in the wiki\"\n"
       })
   void movesTheOriginalFileUnmodified(String script, @TempDir Path root) throws IOException {
     Path hook = createHook(root, script);
@@ -100,13 +104,24 @@ final class FenceHooksTest {
       strings = {
         "#!/bin/sh\nname=${0##*/}; LC_ALL=C /usr/bin/find \"$0.d\" -type f\n",
         "#!/usr/bin/python3\nrun(['find', sys.argv[0] + '.d'])\n",
-        "#!/bin/sh\n. \"${0%/*}/lib/chain.sh\"\n"
+        "#!/bin/sh\n. \"${0%/*}/lib/chain.sh\"\n",
+        "#!/bin/sh\nlibrary=${0%/*}/lib; . \"$library/chain.sh\"\n",
+        "#!/bin/sh\n. \"${0%/*}/lib/common.sh\"\n",
+        "#!/bin/sh\ncd \"${0%/*}\"; find pre-receive.d\n",
+        "#!/bin/sh\ncd \"${0%/*}\"; find lib -type f\n",
+        "#!/bin/sh\ncd \"${0%/*}\"; for check in $(find lib); do $check; done\n",
+        "#!/bin/sh\ncd \"${0%/*}\"; find * -type f\n",
+        "#!/bin/sh\ncd \"${0%/*}\"\nfind | sort\n",
+        "#!/bin/sh\nFIND=/usr/bin/find\n$FIND \"$0.d\" -type f\n",
+        "#!/bin/sh\necho \"check #1\"; find \"$0.d\" -type f\n",
+        "#!/bin/sh\nfind -H \"$(dirname \"$0\")\" -type f -name '*.sh'\n"
       })
   void refusesAHookThatCallsFindBeforeChangingAny(String script, @TempDir Path root)
       throws IOException {
     Path hook = createHook(root, script);
     Path library = Files.createDirectory(hook.resolveSibling("lib"));
     Files.writeString(library.resolve("chain.sh"), "find $0.d -type f\n");
+    Files.writeString(library.resolve("common.sh"), "cd \"${0%/*}/lib\"; source chain.sh\n");
 
     assertThatIOException()
         .isThrownBy(() -> FenceHooks.installHooks(root))
@@ -117,8 +132,21 @@ final class FenceHooksTest {
   }
 
   @Test
-  void refusesAHookThatSearchesItsOwnDirectory(@TempDir Path root) throws IOException {
-    createHook(root, "#!/bin/sh\nfind \"$(dirname \"$0\")\" -type f -name 'policy-*'\n");
+  void refusesAChainedHookThatSearchesItsOwnDirectory(@TempDir Path root) throws IOException {
+    Path hook = createHook(root, "#!/bin/sh\nfor check in \"$0\".d/*; do $check; done\n");
+    Path chain = Files.createDirectory(hook.resolveSibling("pre-receive.d"));
+    Files.writeString(chain.resolve("policy"), "find \"$(dirname \"$0\")\" -name '*.rule'\n");
+
+    assertThatIOException()
+        .isThrownBy(() -> FenceHooks.installHooks(root))
+        .withMessageContaining("pre-receive.d/policy");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"$0\"", "\"$(readlink -f \"$0\")\""})
+  void refusesAHookThatSearchesItsOwnDirectory(String hookPath, @TempDir Path root)
+      throws IOException {
+    createHook(root, "#!/bin/sh\nfind \"$(dirname " + hookPath + ")\" -type f -name 'policy-*'\n");
 
     assertThatIOException()
         .isThrownBy(() -> FenceHooks.installHooks(root))

@@ -8,8 +8,12 @@
 
 **Fix.** The final step also makes the git directory and `worktrees/` read-only.
 
-Root remains. Nothing that the server's user may do excludes it: a lock file cannot cover a ref that does not exist yet, the immutable attribute needs a capability,
-and a format that git refuses would also end the fetches, which must continue. A later import sends such writes and exits with 1.
+Root remains. Nothing that the server's user may do excludes it: a lock file cannot cover a ref that does not exist yet,
+and a format that git refuses would also end the fetches, which must continue. Such a write stays in the source; a later import sends it and exits with 1.
+
+The immutable attribute was tried with `chattr +i` on the git directory and those below `refs/`, and not built in. It made `git tag` fail for root, and fetches continued. But root without
+`CAP_LINUX_IMMUTABLE` could not set it, and could still write. Where it was set, the documented commands that make a source writable or delete it failed, and `rm -rf` removed every object
+but left the refs.
 
 **Test.** `LiveImportTest.finalizedSourceRefusesAChangeOfHeadThatRunsNoHooks`. `finalizedSourceRefusesAWriteByRootThatRunsNoHooks` is expected to fail.
 

@@ -7,7 +7,7 @@
 **Cause.** A fork shares the history, which was the only evidence for a read-only source or a baseline of 0.2.0. A ref file that `rm` has unlinked looks like a ref that git has deleted.
 
 **Fix.** For a source without an id, the baseline records the birth time of the git directory. If it has none, the directory must be older than the baseline's file.
-On a file system without birth times, no evidence is left, because inode numbers are reused.
+On a file system without birth times, a clone that replaces a deleted source can reuse its inode number, and then equals the source after a mirrored force push.
 
 The stalled `rm` has no fix. Its order is that of the directories, so a loose ref may be the first file, and the source then has exactly the files that `git branch -D` leaves.
 No wait separates them, and refusing both would stop mirroring deletions. Mover keeps the objects of a deleted ref.

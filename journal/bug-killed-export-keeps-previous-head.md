@@ -9,7 +9,8 @@
 **Fix.** `RefSwitch` makes both files symbolic links through one link, replaces that link, and makes them regular files again. Git accepts a link at HEAD
 only if it starts with `refs/`, and follows it if the target is not a ref name, so the target starts with `refs/..`. An exchange of directories was rejected, because NFS lacks it.
 
-Without symbolic links, no operation changes two files at once, so that case remains. There, `PendingHead` records the new HEAD with the hash of its refs; a restore reads it, and the next export applies it.
+Without symbolic links, no operation changes two files at once, so that case remains. Removing HEAD meanwhile would turn the stale HEAD into an export that stock git cannot open.
+There, `PendingHead` records the new HEAD with the hash of its refs; a restore reads it, and the next export applies it.
 
 **Test.** `RefSwitchTest`, whose case without symbolic links is expected to fail, and `BackupRestoreTest.restoresTheHeadOfAnExportThatWasInterruptedBeforeWritingIt`.
 

@@ -14,4 +14,5 @@ before one returns.
 **Test.** `BackupServiceTest.releaseAndCancellationSurviveTwoErasures`, which replaces the expected failure in `RebuildPlannerTest`.
 
 **Cost.** A release or cancellation writes one entry in every namespace, and another when the move ends. It waits up to 5 s for a
-namespace that has just become silent. New fields at feature level 3. Not measured.
+namespace that has just become silent: beside a frozen one, a release and a cancellation took 5.0 s each, and a release 20 s after the freeze took 0.04 s.
+That wait stays, because answering after the first namespace would lose a request if that one is lost with the directory. New fields at feature level 3.

@@ -15,6 +15,7 @@ import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.Route;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.namespace.ReclaimRules;
 import dev.mover.protocol.namespace.RecoveryRules;
 import dev.mover.protocol.plan.CurrentCopyCheck;
 import dev.mover.rpc.RpcException;
@@ -91,7 +92,7 @@ final class CommandService {
               id,
               copy -> copy.getAttributes().getClosedAtMillis(),
               request.getPurge().getNotBeforeMillis());
-      case WRITE, RESTAGE, VERIFY, APPEND, FAST_FORWARD, OPERATION_NOT_SET ->
+      case WRITE, RESTAGE, VERIFY, APPEND, FAST_FORWARD, HOLD_CLIENTS, OPERATION_NOT_SET ->
           checkValid(false, "only the leader proposes " + request.getOperationCase());
     }
     return group.propose(command);
@@ -172,11 +173,10 @@ final class CommandService {
           .setRejection(rejection.get())
           .build();
     }
-    command
-        .getReclaimBuilder()
-        .clear()
-        .addAllReports(inspection.getReportsList())
-        .addAllMembers(group.getStatus().members().stream().map(NodeAddress::getNodeId).toList());
+    command.setReclaim(
+        ReclaimRules.createReclaim(
+            inspection.getReportsList(),
+            group.getStatus().members().stream().map(NodeAddress::getNodeId).toList()));
     CommandResult result = group.propose(command);
     if (result.getRecord().getState() == CopyState.DIVERGED) {
       // Has each member rename its replica out of quarantine before the caller reports the paths.

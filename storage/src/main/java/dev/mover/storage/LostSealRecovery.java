@@ -2,10 +2,11 @@ package dev.mover.storage;
 
 import com.google.common.collect.Iterables;
 import dev.mover.protocol.CopyIds;
-import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryQuery;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.GroupPosition;
+import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.Route;
@@ -34,8 +35,10 @@ import org.slf4j.LoggerFactory;
  * resource keeps two current copies. Each leader of such a group compares its records with the
  * directory once.
  *
- * <p>The survivor of a rebuild serves no client until then; its start needs the directory anyway. A
- * forced group does not wait, because it must serve during an outage of the directory.
+ * <p>The survivor of a rebuild serves no client until then; its start needs the directory anyway.
+ * The source of an open move also waits for its destination, under a hold in the log that binds
+ * later leaders too. A forced group does not wait, because it must serve during an outage of the
+ * directory.
  */
 final class LostSealRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(LostSealRecovery.class);
@@ -101,6 +104,8 @@ final class LostSealRecovery {
     if (historyId == checkedHistoryId) {
       return;
     }
+    // An earlier leader's holds must be applied, or this pass would not end them.
+    group.getLog().awaitReadIndex();
     Set<String> silentNamespaces = new HashSet<>();
     boolean isSettled = true;
     for (List<CopyRecord> page :
@@ -121,8 +126,9 @@ final class LostSealRecovery {
         }
       }
     }
-    // A destination that does not answer takes no write either.
-    holdsClients = false;
+    if (isSettled && (silentNamespaces.isEmpty() || canLogHolds())) {
+      holdsClients = false;
+    }
     if (isSettled && silentNamespaces.isEmpty()) {
       checkedHistoryId = historyId;
     }
@@ -131,27 +137,39 @@ final class LostSealRecovery {
   /** Returns false if a concurrent command has interfered. */
   private boolean recoverSeal(
       CopyRecord listed, ResourceRecord resource, Set<String> silentNamespaces) throws IOException {
-    Optional<Route> successor =
-        LostSealPlanner.findCommittedSuccessor(listed, resource)
-            .or(() -> findActivatedDestination(listed, resource, silentNamespaces));
+    Optional<Route> successor = LostSealPlanner.findCommittedSuccessor(listed, resource);
+    Optional<Route> destination =
+        successor.isPresent() ? Optional.empty() : findOpenDestination(listed, resource);
+    if (destination.isPresent()) {
+      Route route = destination.get();
+      if (holdsClients && canLogHolds() && listed.getUnconfirmedMoveEpoch() != route.getEpoch()) {
+        LOG.info(
+            "{} serves no client until namespace {} shows whether its move was sealed",
+            resource.getName(),
+            route.getNamespace());
+        proposeHold(listed, route.getEpoch());
+      }
+      if (isActivated(listed, route, silentNamespaces)) {
+        successor = destination;
+      } else if (silentNamespaces.contains(route.getNamespace())) {
+        return true;
+      }
+    }
     if (successor.isEmpty()) {
+      if (state.getRecords().getRecord(listed.getId()).getUnconfirmedMoveEpoch() != 0) {
+        proposeHold(listed, 0);
+      }
       return true;
     }
     // In an ordinary move, the Seal has been applied by now.
     group.getLog().awaitReadIndex();
     CopyRecord copy = state.getRecords().getRecord(listed.getId());
     if (Copies.isCurrent(copy)) {
-      boolean isListed =
-          resource.getCopiesList().stream()
-              .anyMatch(location -> location.getRoute().getEpoch() == copy.getId().getEpoch());
       LOG.warn(
-          "Copy {} of {} has lost the Seal of its move to {}; it is sealed again and {}",
+          "Copy {} of {} has lost the Seal of its move to {}; it is sealed again and kept as DIVERGED",
           Copies.formatId(copy.getId()),
           resource.getName(),
-          successor.get().getNamespace(),
-          isListed
-              ? "kept as DIVERGED"
-              : "never deleted, because the directory no longer lists it; `audit` reports it");
+          successor.get().getNamespace());
     }
     for (NamespaceCommand command : LostSealPlanner.planCommands(copy, resource, successor.get())) {
       if (!group.propose(command.toBuilder()).getRejection().isEmpty()) {
@@ -161,33 +179,55 @@ final class LostSealRecovery {
     return true;
   }
 
-  /** The coordinator may have stopped between Activate and CommitMove. */
-  private Optional<Route> findActivatedDestination(
-      CopyRecord source, ResourceRecord resource, Set<String> silentNamespaces) {
-    for (CopyLocation location : resource.getCopiesList()) {
-      Route route = location.getRoute();
-      if (location.getRole() != CopyLocation.Role.STAGING
-          || silentNamespaces.contains(route.getNamespace())) {
-        continue;
-      }
-      CopyIds ids =
-          CopyIds.newBuilder().addIds(Copies.createId(resource.getId(), route.getEpoch())).build();
-      try {
-        CopyRecord destination =
-            namespaces
-                .getClient(route.getNamespace())
-                .call(StorageMethods.GET_COPIES, ids, NamespaceGroup.CALL_TIMEOUT)
-                .getRecords(0);
-        if (Copies.wasActivated(destination)
-            && Copies.getPredecessorId(destination).equals(source.getId())) {
-          return Optional.of(route);
-        }
-      } catch (RpcException e) {
-        LOG.debug("Namespace {} did not answer", route.getNamespace(), e);
-        silentNamespaces.add(route.getNamespace());
-      }
+  /** Returns the destination of the open move, unless it can never be, or stay, activated. */
+  private Optional<Route> findOpenDestination(CopyRecord source, ResourceRecord resource)
+      throws IOException {
+    if (resource.getOpenMoveId().isEmpty() || !Copies.isCurrent(source)) {
+      return Optional.empty();
     }
-    return Optional.empty();
+    DirectoryQuery.Builder query = DirectoryQuery.newBuilder();
+    query.getMoveIdsBuilder().addIds(resource.getOpenMoveId());
+    return directory.query(query.build()).getMovesList().stream()
+        .filter(move -> !move.getDestinationLost())
+        .map(MoveRecord::getDestination)
+        .filter(route -> route.getEpoch() > source.getId().getEpoch())
+        .filter(route -> !Copies.isAbortedFor(source, route.getEpoch()))
+        .findAny();
+  }
+
+  /** The coordinator may have stopped between Activate and CommitMove. */
+  private boolean isActivated(CopyRecord source, Route route, Set<String> silentNamespaces) {
+    if (silentNamespaces.contains(route.getNamespace())) {
+      return false;
+    }
+    CopyIds ids =
+        CopyIds.newBuilder()
+            .addIds(Copies.createId(source.getId().getResourceId(), route.getEpoch()))
+            .build();
+    try {
+      CopyRecord destination =
+          namespaces
+              .getClient(route.getNamespace())
+              .call(StorageMethods.GET_COPIES, ids, NamespaceGroup.CALL_TIMEOUT)
+              .getRecords(0);
+      return Copies.wasActivated(destination)
+          && Copies.getPredecessorId(destination).equals(source.getId());
+    } catch (RpcException e) {
+      LOG.debug("Namespace {} did not answer", route.getNamespace(), e);
+      silentNamespaces.add(route.getNamespace());
+      return false;
+    }
+  }
+
+  /** A rejection means that the move was sealed or aborted meanwhile, which needs no hold. */
+  private void proposeHold(CopyRecord copy, long moveEpoch) throws IOException {
+    NamespaceCommand.Builder command = NamespaceCommand.newBuilder().setCopy(copy.getId());
+    command.getHoldClientsBuilder().setMoveEpoch(moveEpoch);
+    var _ = group.propose(command);
+  }
+
+  private boolean canLogHolds() {
+    return group.getStatus().featureLevel() >= FeatureLevel.RELEASE_0_3;
   }
 
   private boolean isRebuilt() {

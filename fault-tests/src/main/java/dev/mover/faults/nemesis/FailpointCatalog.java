@@ -111,11 +111,12 @@ final class FailpointCatalog {
     };
   }
 
-  /** Omits RESOLVE and FAST_FORWARD, which require a DIVERGED copy and a lost namespace. */
+  /** Omits the commands that require a DIVERGED copy, a lost namespace or a rebuilt group. */
   private static List<String> listCommands() {
     return EnumSet.complementOf(
             EnumSet.of(
                 NamespaceCommand.OperationCase.FAST_FORWARD,
+                NamespaceCommand.OperationCase.HOLD_CLIENTS,
                 NamespaceCommand.OperationCase.RESOLVE,
                 NamespaceCommand.OperationCase.OPERATION_NOT_SET))
         .stream()

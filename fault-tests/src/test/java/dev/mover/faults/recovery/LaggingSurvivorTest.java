@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** A group is rebuilt from a member that lacks the last entries. */
@@ -24,12 +26,7 @@ final class LaggingSurvivorTest extends RecoveryTestBase {
     List<String> movePaths =
         List.of(
             moveResource(resources.getFirst()), moveResource(resources.getLast()), uncommittedPath);
-    String failpoint = "coordinator.before.CommitMove";
-    cluster.getFailpoints(COORDINATOR_ID).setAction(failpoint, Action.BLOCK);
-    gateway.postJson(uncommittedPath + "/release", Map.of());
-    awaitFailpoint(COORDINATOR_ID, failpoint);
-    cluster.killNode(COORDINATOR_ID);
-    cluster.getFailpoints(COORDINATOR_ID).clearAction(failpoint);
+    activateWithoutCommit(uncommittedPath);
     uncommitted.completeWrite();
 
     rebuildGroup(source, survivorId);
@@ -53,6 +50,71 @@ final class LaggingSurvivorTest extends RecoveryTestBase {
       resource.completeWrite();
       resource.assertContent();
     }
+  }
+
+  @Test
+  void sourceHoldsItsClientsUntilADestinationThatIsCutOffAnswers() throws IOException {
+    TestResource other = createResource(TestResource.Kind.REPOSITORY, source, 4096);
+    TestResource moved = createResource(TestResource.Kind.REPOSITORY, source, 4096);
+    String movePath = holdMove(moved);
+    String survivorId = stopCurrentFollower(source);
+    activateWithoutCommit(movePath);
+    moved.completeWrite();
+    source.forEachMember(cluster::killNode);
+    network.partitionNodes(source.getMemberIds(), destination.getMemberIds());
+    // A gateway that restarts routes by the directory, which still names the source.
+    cluster.killNode("gateway-1");
+    cluster.startNode("gateway-1");
+    AtomicBoolean isRebuilt = new AtomicBoolean();
+    CompletableFuture<Boolean> isAcknowledged =
+        CompletableFuture.supplyAsync(
+            () -> {
+              while (!isRebuilt.get()) {
+                if (moved.tryWrite()) {
+                  return true;
+                }
+              }
+              return false;
+            });
+
+    try {
+      rebuildGroup(source, survivorId);
+      other.completeWrite();
+    } finally {
+      isRebuilt.set(true);
+    }
+
+    assertThat(isAcknowledged.join()).as("a write during the rebuild is acknowledged").isFalse();
+    cluster.killNode(survivorId);
+    gateway.postJson(movePath + "/cancel", Map.of());
+    cluster.startNode(COORDINATOR_ID);
+    other.completeWrite();
+    assertThat(moved.tryWrite()).as("the next leader acknowledges a write").isFalse();
+    network.healAllLinks();
+    awaitMove(movePath, "SWITCHED");
+    moved.completeWrite();
+    moved.assertContent();
+  }
+
+  @Test
+  void sourceServesOnceADestinationThatWasCutOffShowsNoActivation() throws IOException {
+    TestResource resource = createResource(TestResource.Kind.REPOSITORY, source, 4096);
+    String movePath = holdMove(resource);
+    String survivorId = stopCurrentFollower(source);
+    cluster.killNode(COORDINATOR_ID);
+    network.partitionNodes(source.getMemberIds(), destination.getMemberIds());
+    rebuildGroup(source, survivorId);
+    awaitLogMessage(survivorId, resource.getName() + " serves no client until");
+
+    network.healAllLinks();
+
+    resource.completeWrite();
+    gateway.postJson(movePath + "/cancel", Map.of());
+    cluster.startNode(COORDINATOR_ID);
+    waitUntil(
+        "the move is aborted",
+        () -> gateway.getJson(movePath).get("state").asText().equals("ABORTED"));
+    resource.assertContent();
   }
 
   @Test
@@ -156,6 +218,16 @@ final class LaggingSurvivorTest extends RecoveryTestBase {
     assertThat(gateway.postJson("/sweeps", Map.of()).toString()).doesNotContain(resource.getName());
     resource.completeWrite();
     resource.assertContent();
+  }
+
+  /** Releases a held move, and kills the coordinator between Activate and CommitMove. */
+  private void activateWithoutCommit(String movePath) throws IOException {
+    String failpoint = "coordinator.before.CommitMove";
+    cluster.getFailpoints(COORDINATOR_ID).setAction(failpoint, Action.BLOCK);
+    gateway.postJson(movePath + "/release", Map.of());
+    awaitFailpoint(COORDINATOR_ID, failpoint);
+    cluster.killNode(COORDINATOR_ID);
+    cluster.getFailpoints(COORDINATOR_ID).clearAction(failpoint);
   }
 
   /** Rebuilds the source from a disk image that precedes the move. */

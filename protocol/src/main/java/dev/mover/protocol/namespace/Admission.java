@@ -48,6 +48,7 @@ public final class Admission {
   /** Checks a gateway's read against a record that was read after ReadIndex. */
   public static Status checkReadRequest(CopyRecord copy, ReadRequest request) {
     return Copies.isCurrent(copy)
+            && !isHeld(copy)
             && isFormerName(
                 copy.getAttributes(), request.hasExpectedName(), request.getExpectedName())
         ? Status.CLOSED
@@ -58,6 +59,9 @@ public final class Admission {
   public static Status checkRead(CopyRecord copy, long attachment) {
     if (!Copies.isCurrent(copy)) {
       return checkOwnership(copy);
+    }
+    if (isHeld(copy)) {
+      return Status.RETRY;
     }
     if (copy.getAttributes().getClosed()) {
       return Status.CLOSED;
@@ -76,6 +80,9 @@ public final class Admission {
     if (!Copies.isCurrent(copy)) {
       return new Refused(checkOwnership(copy));
     }
+    if (isHeld(copy)) {
+      return new Refused(Status.RETRY);
+    }
     Optional<Receipt> receipt = receipts.findReceipt(request.getRequestId());
     if (receipt.isPresent()) {
       return new Replayed(receipt.get());
@@ -93,6 +100,11 @@ public final class Admission {
     return status == Status.OK
         ? new Accepted(computeAttributes(copy, request, nowMillis))
         : new Refused(status);
+  }
+
+  /** Returns whether the destination of a move may own the resource. See HoldClients. */
+  public static boolean isHeld(CopyRecord copy) {
+    return copy.getUnconfirmedMoveEpoch() != 0;
   }
 
   /** Returns whether a volume was attached after its last close or import. */

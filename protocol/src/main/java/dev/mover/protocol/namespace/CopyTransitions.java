@@ -65,8 +65,9 @@ final class CopyTransitions {
       case ACTIVATE -> applyActivate(command.getActivate());
       case RECOVER -> applyRecover(command);
       case FAST_FORWARD -> applyFastForward(command.getFastForward());
+      case HOLD_CLIENTS -> applyHoldClients(command.getHoldClients().getMoveEpoch());
       case RETIRE -> applyRetire(command);
-      case ABORT -> applyAbort(command.getAbort().getMoveEpoch());
+      case ABORT -> applyAbort(command.getAbort());
       case DISCARD -> applyDiscard();
       case QUARANTINE -> applyQuarantine(command);
       case RECLAIM -> applyReclaim(command.getReclaim());
@@ -197,7 +198,17 @@ final class CopyTransitions {
     return applyIf(
         Copies.isPinnedBy(copy, seal.getDestination().getEpoch()) && matchesDestination,
         "Seal needs a copy pinned by its move, with the destination's version and digest",
-        enterState(SEALED).setSuccessor(seal.getDestination()).setDigest(seal.getDigest()));
+        enterState(SEALED)
+            .setSuccessor(seal.getDestination())
+            .setDigest(seal.getDigest())
+            .clearUnconfirmedMoveEpoch());
+  }
+
+  private CommandResult applyHoldClients(long moveEpoch) {
+    return applyIf(
+        moveEpoch == 0 || (Copies.isCurrent(copy) && !Copies.isAbortedFor(copy, moveEpoch)),
+        "HoldClients needs a current copy and a move that is not aborted",
+        copy.toBuilder().setUnconfirmedMoveEpoch(moveEpoch));
   }
 
   private CommandResult applyActivate(NamespaceCommand.Activate activate) {
@@ -271,12 +282,19 @@ final class CopyTransitions {
         enterState(RETIRED).clearPinEpoch().setRetiredAtMillis(timeMillis));
   }
 
-  private CommandResult applyAbort(long moveEpoch) {
+  private CommandResult applyAbort(NamespaceCommand.Abort abort) {
+    long moveEpoch = abort.getMoveEpoch();
     boolean holdsPin = Copies.isCurrent(copy) && copy.getPinEpoch() == moveEpoch;
     CopyRecord.Builder next = holdsPin ? enterState(ACTIVE).clearPinEpoch() : copy.toBuilder();
+    boolean isUnconfirmed =
+        !abort.getLacksDestination()
+            && copy.getUnconfirmedMoveEpoch() != 0
+            && moveEpoch >= copy.getUnconfirmedMoveEpoch();
     return applyIf(
-        !hasState(ABSENT) && !Copies.isSealedFor(copy, moveEpoch),
-        "Abort needs a recorded copy that is not sealed for its move",
+        !hasState(ABSENT) && !Copies.isSealedFor(copy, moveEpoch) && !isUnconfirmed,
+        isUnconfirmed
+            ? "Abort needs an answer from the destination, because the source was rebuilt"
+            : "Abort needs a recorded copy that is not sealed for its move",
         next.setAbortedEpoch(Math.max(copy.getAbortedEpoch(), moveEpoch)));
   }
 

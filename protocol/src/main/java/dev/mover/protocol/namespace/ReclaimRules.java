@@ -3,9 +3,11 @@ package dev.mover.protocol.namespace;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.NamespaceCommand.Reclaim;
 import dev.mover.protocol.ReplicaReport;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Decides from members' reports whether the files of an old copy may be unlinked.
@@ -16,6 +18,20 @@ import java.util.List;
  */
 public final class ReclaimRules {
   private ReclaimRules() {}
+
+  /**
+   * Returns the entry for {@code reports}. It needs an answer from each of {@code memberIds}, and
+   * from each member that was removed after it was asked, whose silence would count as a mismatch.
+   */
+  public static Reclaim createReclaim(List<ReplicaReport> reports, List<String> memberIds) {
+    return Reclaim.newBuilder()
+        .addAllReports(reports)
+        .addAllMembers(
+            Stream.concat(memberIds.stream(), reports.stream().map(ReplicaReport::getNodeId))
+                .distinct()
+                .toList())
+        .build();
+  }
 
   /** A missing replica, or an unmodified one at an older version, holds nothing to lose. */
   static boolean isMismatch(CopyRecord copy, ReplicaReport report) {

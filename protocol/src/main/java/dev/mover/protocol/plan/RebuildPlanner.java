@@ -90,7 +90,10 @@ public final class RebuildPlanner {
             route.getNamespace(),
             NamespaceCommand.newBuilder()
                 .setCopy(current.getId())
-                .setAbort(NamespaceCommand.Abort.newBuilder().setMoveEpoch(current.getPinEpoch()))
+                .setAbort(
+                    NamespaceCommand.Abort.newBuilder()
+                        .setMoveEpoch(current.getPinEpoch())
+                        .setLacksDestination(true))
                 .build()));
   }
 

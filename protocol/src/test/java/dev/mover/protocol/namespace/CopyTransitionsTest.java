@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.ReplicaReport;
+import dev.mover.protocol.WriteRequest;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +33,46 @@ final class CopyTransitionsTest {
     source.expectRejected(formatWrite(2));
     source.expectAccepted(formatSeal(1, "d"));
     source.expectRejected(formatWrite(2), "resume { pause_number: 1 }", ABORT);
+  }
+
+  @Test
+  void heldCopyServesNoClientAndCannotAbortUntilTheHoldEnds() {
+    source.expectAccepted(PIN, "hold_clients { move_epoch: 2 }");
+    source.expectRejected(ABORT);
+    assertThat(Admission.checkRead(source.getRecord(), 0)).isEqualTo(AccessResponse.Status.RETRY);
+    assertThat(
+            Admission.checkWrite(
+                source.getRecord(),
+                source.state.getReceipts(source.id),
+                WriteRequest.getDefaultInstance(),
+                0))
+        .isEqualTo(new Admission.Refused(AccessResponse.Status.RETRY));
+    source.expectAccepted("hold_clients {}", ABORT);
+    assertThat(Admission.checkRead(source.getRecord(), 0)).isEqualTo(AccessResponse.Status.OK);
+    source.expectRejected("hold_clients { move_epoch: 2 }");
+  }
+
+  @Test
+  void holdYieldsToSealAndToAMoveWithoutADestination() {
+    source.expectAccepted("hold_clients { move_epoch: 2 }", PIN, formatSeal(1, "d"));
+    assertThat(source.getRecord().getUnconfirmedMoveEpoch()).isZero();
+    destination.expectAccepted(
+        "create { spec { kind: REPOSITORY } }",
+        "hold_clients { move_epoch: 3 }",
+        "abort { move_epoch: 3 lacks_destination: true }");
+  }
+
+  @Test
+  void silenceOfAMemberThatWasRemovedSinceIsNoDivergence() {
+    quarantineSource();
+    ReplicaReport.Builder report = ReplicaReport.newBuilder();
+    List<ReplicaReport> reports =
+        List.of(
+            report.setNodeId("a").setCondition(ReplicaReport.Condition.MISSING).build(),
+            report.setNodeId("removed").setCondition(ReplicaReport.Condition.UNREACHABLE).build());
+
+    source.expectRejected(
+        "reclaim { %s }".formatted(ReclaimRules.createReclaim(reports, List.of("a"))));
   }
 
   @Test

@@ -17,7 +17,10 @@ final class AccessResponses {
     return AccessResponse.newBuilder()
         .setStatus(status)
         .setRecord(record)
-        .setMessage(Objects.toString(message, ""))
+        .setMessage(
+            status == AccessResponse.Status.RETRY && Admission.isHeld(record)
+                ? "its rebuilt namespace waits for an answer from the destination of its move"
+                : Objects.toString(message, ""))
         .build();
   }
 

@@ -158,6 +158,9 @@ class RollingRestartAcceptanceTest {
       writer.pushCommit(index % 10 == 0 ? 1 << 20 : 100);
     }
     writer.pushCommit(128 << 20);
+    // The pack does not fit this spool, and so is streamed.
+    Settings settings = launcher.getNodes(NodeRole.GATEWAY).getFirst().getConfig().settings();
+    restartGateway(settings.with("gateway.maxSpoolSize", "1MiB"));
     GitClient reader = new GitClient(directory.resolve("resumed"));
     Process clone = reader.startTracedClone(gateway.getRepositoryUrl("acme/resumed"));
     try (InputStream pack = clone.getErrorStream()) {
@@ -170,6 +173,7 @@ class RollingRestartAcceptanceTest {
       assertThat(clone.waitFor()).isZero();
     } finally {
       clone.destroy();
+      restartGateway(settings);
     }
 
     assertThat(reader.getHead()).isEqualTo(writer.getHead());
@@ -177,6 +181,35 @@ class RollingRestartAcceptanceTest {
     assertThat(launcher.getNodes(NodeRole.GATEWAY).getFirst().getLogFile())
         .content()
         .contains("resumes at byte");
+  }
+
+  @Test
+  void cloneThatReceivesItsPackNeedsNoStorageNode() throws Exception {
+    GitClient writer = createRepository("acme/spooled", "ns-1");
+    writer.pushCommit(128 << 20);
+    GitClient reader = new GitClient(directory.resolve("spooled"));
+    Process clone = reader.startTracedClone(gateway.getRepositoryUrl("acme/spooled"));
+    try (InputStream pack = clone.getErrorStream()) {
+      pack.skipNBytes(1 << 20);
+      for (LocalNode member : launcher.getNamespaceNodes("ns-1")) {
+        launcher.killNode(member.getId());
+      }
+      pack.transferTo(OutputStream.nullOutputStream());
+      assertThat(clone.waitFor()).isZero();
+    } finally {
+      clone.destroy();
+      launcher.start();
+    }
+
+    assertThat(reader.getHead()).isEqualTo(writer.getHead());
+    reader.runGit("fsck", "--strict");
+  }
+
+  private void restartGateway(Settings settings) throws IOException {
+    LocalNode node = launcher.getNodes(NodeRole.GATEWAY).getFirst();
+    launcher.killNode(node.getId());
+    node.updateConfig(config -> config.setSettings(settings));
+    launcher.start();
   }
 
   @Test

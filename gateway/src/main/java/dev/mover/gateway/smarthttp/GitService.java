@@ -17,12 +17,16 @@ import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceRoute;
 import dev.mover.storage.spi.AccessException;
 import dev.mover.storage.spi.ResourceAccess;
+import java.io.ByteArrayInputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.eclipse.jetty.http.HttpHeader;
+import org.jspecify.annotations.Nullable;
 
 /** Git's smart HTTP protocol at /NAME.git and /NAME. Storage produces the response bodies. */
 public final class GitService implements HttpService {
@@ -181,7 +185,7 @@ public final class GitService implements HttpService {
     admitRequest(exchange, request, repository);
     try {
       switch (request.path().endpoint()) {
-        case ADVERTISEMENT -> serveAdvertisement(exchange, request.service(), repository);
+        case ADVERTISEMENT -> serveAdvertisement(exchange, request, repository);
         case UPLOAD_PACK -> serveFetch(exchange, repository, request.claims());
         case RECEIVE_PACK -> pushes.servePush(exchange, repository, request.claims());
         case IMPORT_RECORD -> imports.serveRecord(exchange, repository);
@@ -247,19 +251,18 @@ public final class GitService implements HttpService {
         : GitRequests.encodeUploadPackAdvertisement(getProtocolVersion(exchange));
   }
 
-  private void serveAdvertisement(Exchange exchange, String service, ResourceRoute repository)
-      throws IOException {
-    ResourceAccess.RequestBody request = prepareAdvertisement(exchange, service);
+  private void serveAdvertisement(
+      Exchange exchange, GitRequest gitRequest, ResourceRoute repository) throws IOException {
+    ResourceAccess.RequestBody request = prepareAdvertisement(exchange, gitRequest.service());
     ResumableRead.Source source = () -> router.readRepository(repository, request);
     try (InputStream response = openFirstResponse(exchange, repository, request)) {
       byte[] head = response.readNBytes(SMALL_ADVERTISEMENT_BYTES);
       if (head.length < SMALL_ADVERTISEMENT_BYTES) {
         exchange.finishResponse(head);
       } else {
-        ResumableRead read =
-            new ResumableRead(exchange.getResponseBody(), exchange.describeForLog());
-        read.sendBytes(head, 0, head.length);
-        read.sendRemainder(response, source);
+        createRead(exchange, repository, gitRequest.claims(), /* largeRequest= */ null)
+            .sendResponse(
+                new SequenceInputStream(new ByteArrayInputStream(head), response), source);
         exchange.finishResponse(new byte[0]);
       }
     }
@@ -276,16 +279,24 @@ public final class GitService implements HttpService {
           GitRequests.encodeUploadPack(getProtocolVersion(exchange), spool);
       ResumableRead.Source source = () -> router.readRepository(repository, request);
       try (InputStream response = openFirstResponse(exchange, repository, request)) {
-        if (spool.getSizeBytes() > MAX_RESUMABLE_REQUEST_BYTES) {
-          spool.discardContent();
-          response.transferTo(exchange.getResponseBody());
-        } else {
-          new ResumableRead(exchange.getResponseBody(), exchange.describeForLog())
-              .sendRemainder(response, source);
-        }
+        boolean isLarge = spool.getSizeBytes() > MAX_RESUMABLE_REQUEST_BYTES;
+        createRead(exchange, repository, claims, isLarge ? spool::discardContent : null)
+            .sendResponse(response, source);
       }
     }
     exchange.finishResponse(new byte[0]);
+  }
+
+  private ResumableRead createRead(
+      Exchange exchange,
+      ResourceRoute repository,
+      Claims claims,
+      @Nullable Closeable largeRequest) {
+    return new ResumableRead(
+        exchange.getResponseBody(),
+        exchange.describeForLog(),
+        client -> spools.createResponseSpool(repository, claims, client),
+        largeRequest);
   }
 
   private static String parseService(Exchange exchange, GitPath.Endpoint endpoint)

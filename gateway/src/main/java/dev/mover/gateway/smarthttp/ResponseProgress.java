@@ -2,6 +2,7 @@ package dev.mover.gateway.smarthttp;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
@@ -11,8 +12,11 @@ import java.util.zip.CRC32C;
  * depends on timing. Not thread-safe.
  */
 final class ResponseProgress {
-  private static final byte[] KEEPALIVE = "0005\1".getBytes(US_ASCII);
-  private static final int LENGTH_BYTES = 4;
+  static final ByteString KEEPALIVE = ByteString.copyFrom("0005\1", US_ASCII);
+  static final int LENGTH_BYTES = 4;
+  static final long UNFRAMED_LENGTH = Long.MAX_VALUE;
+
+  private static final byte[] KEEPALIVE_BYTES = KEEPALIVE.toByteArray();
 
   /** Two polynomials give 64 bits, and the processor computes both. */
   private final CRC32 firstChecksum = new CRC32();
@@ -20,7 +24,7 @@ final class ResponseProgress {
   private final CRC32C secondChecksum = new CRC32C();
 
   /** The start of a packet that may still turn out to be a keepalive. */
-  private final byte[] header = new byte[KEEPALIVE.length];
+  private final byte[] header = new byte[KEEPALIVE_BYTES.length];
 
   private int headerBytes;
   private long checksummedBytes;
@@ -62,22 +66,22 @@ final class ResponseProgress {
 
   private void addHeaderByte(byte value) {
     header[headerBytes++] = value;
-    if (Arrays.equals(header, 0, headerBytes, KEEPALIVE, 0, headerBytes)) {
-      headerBytes %= KEEPALIVE.length;
+    if (Arrays.equals(header, 0, headerBytes, KEEPALIVE_BYTES, 0, headerBytes)) {
+      headerBytes %= KEEPALIVE_BYTES.length;
     } else if (headerBytes >= LENGTH_BYTES) {
-      remainingPacketBytes = Math.max(0, parsePacketLength() - headerBytes);
+      remainingPacketBytes = Math.max(0, parsePacketLength(header) - headerBytes);
       updateChecksums(header, 0, headerBytes);
       headerBytes = 0;
     }
   }
 
   /** Without a side band, a pack has no framing and extends to the end of the response. */
-  private long parsePacketLength() {
+  static long parsePacketLength(byte[] header) {
     long length = 0;
     for (int index = 0; index < LENGTH_BYTES; index++) {
       int digit = Character.digit(header[index], 16);
       if (digit < 0) {
-        return Long.MAX_VALUE;
+        return UNFRAMED_LENGTH;
       }
       length = 16 * length + digit;
     }

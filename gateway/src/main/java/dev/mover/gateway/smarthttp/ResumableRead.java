@@ -1,9 +1,13 @@
 package dev.mover.gateway.smarthttp;
 
 import dev.mover.rpc.RpcException;
+import dev.mover.runtime.BulkOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -11,8 +15,8 @@ import org.slf4j.LoggerFactory;
  * Forwards a streamed response, and continues it if its storage node stops.
  *
  * <p>The request is sent again, and the new response is used only if it starts with what the client
- * has received. The client thus gets exactly the answer of the last attempt, or a failure. See
- * journal/resumed-reads.md.
+ * has received, which a {@link ResponseSpool} keeps short. The client thus gets exactly the answer
+ * of the last attempt, or a failure. See journal/resumed-reads.md.
  */
 final class ResumableRead {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResumableRead.class);
@@ -31,34 +35,50 @@ final class ResumableRead {
   private final ResponseProgress sent = new ResponseProgress();
   private final OutputStream client;
   private final String description;
+  private final ResponseSpool spool;
+  private final @Nullable Closeable largeRequest;
 
-  ResumableRead(OutputStream client, String description) {
+  /**
+   * @param spoolFactory creates a spool that writes to the given stream
+   * @param largeRequest is closed before a slow client can retain it, which ends the resumption
+   */
+  ResumableRead(
+      OutputStream client,
+      String description,
+      Function<OutputStream, ResponseSpool> spoolFactory,
+      @Nullable Closeable largeRequest) {
     this.client = client;
     this.description = description;
+    this.largeRequest = largeRequest;
+    spool = spoolFactory.apply(new ClientStream());
   }
 
-  /** Does not buffer, so progress messages and keepalives reach the client at once. */
-  void sendBytes(byte[] source, int offset, int length) throws IOException {
-    sent.addBytes(source, offset, length);
-    client.write(source, offset, length);
+  /** Sends {@code firstResponse}, which came from {@code source}, and closes it. */
+  void sendResponse(InputStream firstResponse, Source source) throws IOException {
+    try (spool) {
+      readResponse(firstResponse, source);
+      spool.sendContent();
+    }
   }
 
-  /** Sends the rest of {@code firstResponse}, which came from {@code source}, and closes it. */
-  void sendRemainder(InputStream firstResponse, Source source) throws IOException {
+  private void readResponse(InputStream firstResponse, Source source) throws IOException {
     for (int resumeCount = 0; ; resumeCount++) {
       try (InputStream response = resumeCount == 0 ? firstResponse : source.openResponse()) {
         if (resumeCount > 0) {
           skipSentBytes(response);
         }
-        response.transferTo(new ClientStream());
+        response.transferTo(spool);
         return;
       } catch (RpcException e) {
         boolean isNodeFailure =
             e.getStatus() == RpcException.Status.DISCONNECTED
                 || e.getStatus() == RpcException.Status.TIMEOUT;
-        if (!isNodeFailure || resumeCount == MAX_RESUME_COUNT) {
+        if (!isNodeFailure
+            || resumeCount == MAX_RESUME_COUNT
+            || (largeRequest != null && spool.isStreaming())) {
           throw e;
         }
+        spool.discardContent();
         LOGGER.info("{} resumes at byte {}: {}", description, sent.getPosition(), e.getMessage());
       }
     }
@@ -80,15 +100,14 @@ final class ResumableRead {
     }
   }
 
-  private final class ClientStream extends OutputStream {
-    @Override
-    public void write(int value) throws IOException {
-      sendBytes(new byte[] {(byte) value}, 0, 1);
-    }
-
+  private final class ClientStream extends BulkOutputStream {
     @Override
     public void write(byte[] source, int offset, int length) throws IOException {
-      sendBytes(source, offset, length);
+      if (largeRequest != null && spool.isStreaming()) {
+        largeRequest.close();
+      }
+      sent.addBytes(source, offset, length);
+      client.write(source, offset, length);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.mover.gateway.smarthttp;
 
+import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Bytes;
 import dev.mover.gateway.auth.SharedLimit;
 import dev.mover.gateway.http.HttpError;
@@ -22,14 +23,15 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A request body that can be replayed. Its start is in memory, and the rest in a file that is
- * unlinked when it is opened, so a crash leaves nothing behind. One thread uses a spool, and one of
- * its streams at a time.
+ * A request or response body that can be replayed. Its start is in memory, and the rest in a file
+ * that is unlinked when it is opened, so a crash leaves nothing behind. One thread uses a spool,
+ * and one of its streams at a time.
  */
 final class Spool implements ResourceAccess.RequestBody, Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Spool.class);
@@ -41,12 +43,15 @@ final class Spool implements ResourceAccess.RequestBody, Closeable {
   private final Path directory;
   private final MemoryAccount account;
   private final SharedLimit.Usage disk;
+  private final LongPredicate canAppend;
   private @Nullable MemoryReservation memory;
   private byte[] head = new byte[0];
   private @Nullable FileChannel tail;
   private long sizeBytes;
 
-  Spool(Path directory, MemoryAccount account, SharedLimit.Usage disk) {
+  /** {@code canAppend} tests the total size that a {@link #tryAppend} would reach. */
+  Spool(Path directory, MemoryAccount account, SharedLimit.Usage disk, LongPredicate canAppend) {
+    this.canAppend = canAppend;
     this.directory = directory;
     this.account = account;
     this.disk = disk;
@@ -85,6 +90,20 @@ final class Spool implements ResourceAccess.RequestBody, Closeable {
     }
   }
 
+  /** Returns false if there is no space, after which only {@link #writeTo} may use the content. */
+  boolean tryAppend(byte[] source, int offset, int length) {
+    if (!canAppend.test(sizeBytes + length)) {
+      return false;
+    }
+    try {
+      appendToTail(ByteBuffer.wrap(source, offset, length));
+    } catch (HttpError e) {
+      return false;
+    }
+    sizeBytes += length;
+    return true;
+  }
+
   long getSizeBytes() {
     return sizeBytes;
   }
@@ -109,8 +128,10 @@ final class Spool implements ResourceAccess.RequestBody, Closeable {
     output.write(head);
     if (tail != null) {
       byte[] buffer = new byte[(int) Math.min(sizeBytes, BUFFER_BYTES)];
-      tail.position(0);
-      for (int length; (length = tail.read(ByteBuffer.wrap(buffer))) > 0; ) {
+      // A failed append may have left a part of its bytes in the file.
+      InputStream content =
+          ByteStreams.limit(Channels.newInputStream(tail.position(0)), sizeBytes - head.length);
+      for (int length; (length = content.read(buffer)) > 0; ) {
         output.write(buffer, 0, length);
       }
     }

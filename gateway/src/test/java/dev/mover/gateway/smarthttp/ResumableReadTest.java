@@ -4,13 +4,25 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mover.gateway.auth.SharedLimit;
 import dev.mover.rpc.RpcException;
+import dev.mover.runtime.memory.MemoryAccount;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,7 +36,13 @@ final class ResumableReadTest {
 
   private static final String RAW_PACK = "PACK" + KEEPALIVE + "\377";
 
+  private static final String OTHER_PACK = "000e\1PACKother0000";
+  private static final String OTHER_RESPONSE = PREAMBLE + OTHER_PACK;
+  private static final int SPOOL_BYTES = 1024;
+  private static final Duration LONG_INTERVAL = Duration.ofDays(1);
+
   private final ByteArrayOutputStream client = new ByteArrayOutputStream();
+  @TempDir Path directory;
 
   @ParameterizedTest
   @ValueSource(strings = {FRAMED_PACK, RAW_PACK})
@@ -71,22 +89,103 @@ final class ResumableReadTest {
         };
 
     assertThatThrownBy(
-            () ->
-                new ResumableRead(client, "test")
-                    .sendRemainder(createFailingStream(PREAMBLE, status), source))
+            () -> createStreamedRead().sendResponse(createFailingStream(PREAMBLE, status), source))
         .isInstanceOf(RpcException.class);
 
     assertThat(requestCount).hasValue(expectedCount);
     assertThat(client.toString(ISO_8859_1)).isEqualTo(PREAMBLE);
   }
 
+  @Test
+  void replacesASpooledPackAtEveryOffset() throws IOException {
+    String first = PREAMBLE + "0009\2text" + FRAMED_PACK;
+    for (int offset = 0; offset <= first.length(); offset++) {
+      ResumableRead read = createRead(SPOOL_BYTES, LONG_INTERVAL, /* largeRequest= */ null);
+
+      assertThat(resumeRead(read, first.substring(0, offset), OTHER_RESPONSE))
+          .isEqualTo(OTHER_RESPONSE);
+    }
+  }
+
+  @Test
+  void replacesASpooledRefListingAtEveryOffset() throws IOException {
+    String first = "0008old\n00010008end\n0000";
+    String second = "0009next\n0000";
+    for (int offset = 0; offset <= first.length(); offset++) {
+      ResumableRead read = createRead(SPOOL_BYTES, LONG_INTERVAL, /* largeRequest= */ null);
+
+      assertThat(resumeRead(read, first.substring(0, offset), second)).isEqualTo(second);
+    }
+  }
+
+  @Test
+  void sendsKeepalivesWhileAPackIsSpooled() throws IOException {
+    ResumableRead read = createRead(SPOOL_BYTES, Duration.ofNanos(-1), /* largeRequest= */ null);
+
+    assertThat(resumeRead(read, PREAMBLE + FRAMED_PACK, OTHER_RESPONSE))
+        .matches(PREAMBLE + "(" + KEEPALIVE + "){2,}" + OTHER_PACK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {FRAMED_PACK, RAW_PACK})
+  void resumesAtEveryOffsetWithEverySpoolSize(String pack) throws IOException {
+    String response = PREAMBLE + pack;
+    for (int spoolBytes = 0; spoolBytes <= response.length(); spoolBytes++) {
+      for (int offset = 0; offset <= response.length(); offset++) {
+        ResumableRead read = createRead(spoolBytes, LONG_INTERVAL, /* largeRequest= */ null);
+
+        assertThat(resumeRead(read, response.substring(0, offset), response)).isEqualTo(response);
+      }
+    }
+  }
+
+  @Test
+  void retainsALargeRequestOnlyWhileTheResponseIsSpooled() throws IOException {
+    AtomicInteger closeCount = new AtomicInteger();
+    ResumableRead spooled = createRead(SPOOL_BYTES, LONG_INTERVAL, closeCount::incrementAndGet);
+
+    spooled.sendResponse(
+        createFailingStream(PREAMBLE + FRAMED_PACK, RpcException.Status.DISCONNECTED),
+        () -> {
+          assertThat(closeCount).hasValue(0);
+          return new ByteArrayInputStream(OTHER_RESPONSE.getBytes(ISO_8859_1));
+        });
+
+    assertThat(closeCount).hasPositiveValue();
+    ResumableRead streamed = createRead(0, LONG_INTERVAL, closeCount::incrementAndGet);
+    assertThatThrownBy(() -> resumeRead(streamed, PREAMBLE, OTHER_RESPONSE))
+        .isInstanceOf(RpcException.class);
+  }
+
   private String resumeRead(String truncatedResponse, String secondResponse) throws IOException {
+    return resumeRead(createStreamedRead(), truncatedResponse, secondResponse);
+  }
+
+  private String resumeRead(ResumableRead read, String truncatedResponse, String secondResponse)
+      throws IOException {
     client.reset();
-    new ResumableRead(client, "test")
-        .sendRemainder(
-            createFailingStream(truncatedResponse, RpcException.Status.DISCONNECTED),
-            () -> new ByteArrayInputStream(secondResponse.getBytes(ISO_8859_1)));
+    read.sendResponse(
+        createFailingStream(truncatedResponse, RpcException.Status.DISCONNECTED),
+        () -> new ByteArrayInputStream(secondResponse.getBytes(ISO_8859_1)));
     return client.toString(ISO_8859_1);
+  }
+
+  private ResumableRead createStreamedRead() {
+    return createRead(0, LONG_INTERVAL, /* largeRequest= */ null);
+  }
+
+  private ResumableRead createRead(
+      long spoolBytes, Duration keepaliveInterval, @Nullable Closeable largeRequest) {
+    MemoryAccount memory = new MemoryBudget(0).getAccount(MemoryPool.HTTP_BODIES, "ns-1", "web");
+    Supplier<Spool> spoolSupplier =
+        () ->
+            new Spool(
+                directory, memory, new SharedLimit(spoolBytes).createUsage(List.of()), _ -> true);
+    return new ResumableRead(
+        client,
+        "test",
+        output -> new ResponseSpool(output, spoolSupplier, /* bufferBytes= */ 1, keepaliveInterval),
+        largeRequest);
   }
 
   private static InputStream createFailingStream(String content, RpcException.Status status) {

@@ -10,11 +10,14 @@ import dev.mover.protocol.ResourceRoute;
 import dev.mover.runtime.memory.MemoryBudget;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SpoolFactoryTest {
   private static final int DISK_BYTES = 1 << 20;
@@ -67,6 +70,27 @@ final class SpoolFactoryTest {
 
     assertThat(tryStoreBody("web", createClaims("web"), DISK_BYTES)).isTrue();
     assertThat(tryStoreBody("other", createClaims("other"), 1)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4 * BODY_BYTES, DISK_BYTES * 5 / 8, DISK_BYTES * 7 / 8})
+  void responsesLeaveAQuarterOfTheSpoolToRequests(int responseBytes) throws IOException {
+    for (int index = 0; index < 64; index++) {
+      String resourceId = "repository-" + index;
+      ResponseSpool response =
+          closer.register(
+              spools.createResponseSpool(
+                  ResourceRoute.newBuilder().setId(resourceId).build(),
+                  createClaims(resourceId),
+                  OutputStream.nullOutputStream()));
+      response.write(ResponseProgress.KEEPALIVE.toByteArray());
+      response.write(new byte[responseBytes]);
+      if (index == 0) {
+        assertThat(response.isStreaming()).isEqualTo(responseBytes > DISK_BYTES * 3 / 4);
+      }
+    }
+
+    assertThat(tryStoreBody("web", createClaims("web"), DISK_BYTES / 4)).isTrue();
   }
 
   private void fillSpool(String resourceId, Claims claims) throws IOException {

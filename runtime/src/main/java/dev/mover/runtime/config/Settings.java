@@ -182,7 +182,7 @@ public final class Settings {
           "gateway.maxSpoolSize",
           "64GiB",
           Sizes::parse,
-          "Disk space that one gateway uses for the bodies of requests in progress.");
+          "Disk space that one gateway uses for git requests and responses in progress.");
 
   public static final Setting<Integer> GATEWAY_MAX_REQUESTS =
       define(

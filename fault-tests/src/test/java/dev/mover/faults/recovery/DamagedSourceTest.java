@@ -1,5 +1,8 @@
 package dev.mover.faults.recovery;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.faults.recovery.TestResource.Kind;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,7 +31,9 @@ final class DamagedSourceTest extends RecoveryTestBase {
   void moveAbortsIfTheRepairOfEqualDamageFails(Kind kind) throws IOException {
     TestResource resource = createDamagedResource(kind, 0);
 
-    awaitMove(startMove(resource, destination), "ABORTED");
+    JsonNode move = awaitMove(startMove(resource, destination), "ABORTED");
+
+    assertThat(move.get("detail").asText()).containsPattern("damaged|does not match");
   }
 
   private TestResource createDamagedResource(Kind kind, int distanceBytes) throws IOException {

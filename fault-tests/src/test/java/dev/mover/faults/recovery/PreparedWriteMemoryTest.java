@@ -22,7 +22,8 @@ final class PreparedWriteMemoryTest extends RecoveryTestBase {
     CompletableFuture<Void> push =
         CompletableFuture.runAsync(() -> repository.writeData(PUSH_BYTES));
 
-    waitUntil("the push has reserved memory", () -> readPreparedBytes() >= PUSH_BYTES);
+    // By then the push has released what it reserved for reading.
+    awaitFailpoint(source.awaitLeader(), FAILPOINT);
 
     assertThat(readPreparedBytes()).isGreaterThanOrEqualTo(2.0 * PUSH_BYTES);
     source.clearFailpoint(FAILPOINT);

@@ -39,7 +39,14 @@ final class SyncFailureTest extends RecoveryTestBase {
     Files.createFile(getDataDirectory(nodeId).resolve("unflushed"));
     cluster.getFailpoints(nodeId).setAction("file.sync@unflushed", Action.THROW);
 
-    source.startMembers();
+    // On a loaded host, syncfs may end a start's flush before the walk reaches the file.
+    waitUntil(
+        "a start of " + nodeId + " fails to flush the file",
+        () -> {
+          cluster.killNode(nodeId);
+          source.startMembers();
+          return readLog(nodeId).contains("unflushed; discarding its cached content");
+        });
 
     awaitCompleteReplicas(repository, source);
     assertThat(readLog(nodeId))

@@ -2,15 +2,19 @@
 
 **Found by** a review by a model.
 
-**Symptom.** One wrong byte in `tombstones` went unnoticed until the member's next start, which it refused.
+**Symptom.** One wrong byte in `tombstones` went unnoticed until a lookup halted the member, or its next start was refused. It then had to be erased.
 
-**Cause.** Nothing read the file again.
+**Cause.** Nothing read the file again, and nothing repaired it.
 
 **Fix.** The scrub reads it from the device. It rewrites each damaged entry with the record of that copy from another member; the index in memory still has the entry's hash and size.
-Damage that a start or a lookup meets first still stops the member, which an operator then erases, as for a damaged checkpoint.
+A lookup that meets damage waits for the same repair, and halts only if that fails.
 
-A start has no index to repair from, and a lookup cannot wait for another member on the apply thread. A repair of either was not attempted.
+A start has no index to repair from. It renames the file to `tombstones.damaged`, and copies every tombstone from a checkpoint that is at least as new as its own and as
+the state of a ready member. Lookups wait meanwhile. The log already runs: restarted members serve nothing until every voter has answered them, so a repair before the log's start would
+never end after a restart of the whole group. The renamed file marks the repair as unfinished across restarts.
 
-**Test.** `ModifiedReplicaTest.scrubRepairsDamagedTombstones`. `DamagedTombstonesTest` is expected to fail at a start.
+If the member had a replica of a copy that was created after its checkpoint and deleted since, the copied tombstone precedes the redo. The sweep then reports that directory as unexplained.
 
-**Cost.** One read of the file for each scrub.
+**Test.** `ModifiedReplicaTest.scrubRepairsDamagedTombstones`, `DamagedTombstonesTest`, and `CheckpointStoreTest.incompleteStoreAnswersOnlyAfterItHasTheTombstonesOfAPeer`.
+
+**Cost.** One read of the file for each scrub. A member that repairs its tombstones applies no entry that needs one until another member has supplied them.

@@ -343,6 +343,13 @@ public final class StorageNode implements Closeable {
             DISK_PROBE_INTERVAL,
             () -> diskWatchdog.checkDisk(server)));
     List<PeriodicTask> frequentTasks = List.copyOf(tasks);
+    if (!state.getTombstones().isComplete()) {
+      tasks.add(
+          PeriodicTask.start(
+              "tombstone-repair",
+              HOUSEKEEPING_INTERVAL,
+              state.getTombstoneRepairer()::completeTombstones));
+    }
     tasks.addAll(probes.startTasks());
     Duration scrubInterval = settings.get(Settings.SCRUB_INTERVAL);
     tasks.add(
@@ -352,7 +359,7 @@ public final class StorageNode implements Closeable {
             scrubInterval,
             () -> {
               if (group.isReady()) {
-                state.scrubTombstones();
+                state.getTombstoneRepairer().scrubTombstones();
               }
               scrubber.scrubReplicas();
             }));

@@ -1,29 +1,89 @@
 package dev.mover.faults.recovery;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
+import dev.mover.protocol.CopyIds;
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.CopyState;
+import dev.mover.rpc.service.StorageMethods;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A member starts with damage in {@code tombstones} that no scrub has repaired. */
+/** A start or a lookup meets damage in {@code tombstones} that no scrub has repaired. */
 final class DamagedTombstonesTest extends RecoveryTestBase {
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class, value = "damaged-tombstones-not-repaired")
-  void startRepairsDamagedTombstonesFromAnotherMember() throws IOException {
-    String nodeId = source.awaitFollower();
-    Path file = getDataDirectory(nodeId).resolve("tombstones");
-    sweepOldCopy(moveResource(createResource(TestResource.Kind.VOLUME, source, 4096)), "COMPLETED");
-    waitUntil(nodeId + " has stored the tombstone", () -> Files.size(file) > 0);
-    // A later entry forces a checkpoint that requires the tombstone.
-    var _ = createResource(TestResource.Kind.VOLUME, source, 4096);
+  private static final int ENTRY_HEADER_BYTES = 8;
+
+  /** Restarted members serve nothing until the damaged one has answered them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startRepairsDamagedTombstonesFromAnotherMember(boolean restartsAll) throws IOException {
+    String nodeId = source.awaitLeader();
+    byte[] entry = storeTombstone(nodeId);
+    TestResource resource = createResource(TestResource.Kind.VOLUME, source, 4096);
+    // The checkpoint then requires the tombstone.
     source.awaitTruncation();
-    cluster.killNode(nodeId);
+    // The redo of a Create looks for a tombstone.
+    blockCheckpoints(nodeId);
+    for (String stoppedId : restartsAll ? source.getMemberIds() : List.of(nodeId)) {
+      cluster.killNode(stoppedId);
+    }
 
-    TestResource.invertByte(file, Files.size(file) - 1);
+    source.clearFailpoint("storage.writeCheckpoint");
+    TestResource.invertByte(getFile(nodeId), Files.size(getFile(nodeId)) - 1);
+    source.startMembers();
 
-    assertThatCode(source::startMembers).doesNotThrowAnyException();
+    awaitLogMessage(nodeId, "Repaired the tombstones");
+    assertThat(Bytes.indexOf(Files.readAllBytes(getFile(nodeId)), entry)).isNotNegative();
+    assertThat(getDataDirectory(nodeId).resolve("tombstones.damaged")).doesNotExist();
+    resource.writeData(4096);
+    awaitCompleteReplicas(resource, source);
+  }
+
+  @Test
+  void lookupRepairsADamagedTombstone() throws IOException {
+    String nodeId = source.awaitLeader();
+    byte[] entry = storeTombstone(nodeId);
+    source.awaitTruncation();
+    CopyRecord tombstone =
+        CopyRecord.parseFrom(Arrays.copyOfRange(entry, ENTRY_HEADER_BYTES, entry.length));
+    TestResource.invertByte(getFile(nodeId), Files.size(getFile(nodeId)) - 1);
+
+    List<CopyRecord> records =
+        cluster
+            .getRpcClient()
+            .call(
+                cluster.getGroupStatus(nodeId).getNode().getAddress(),
+                StorageMethods.GET_COPIES,
+                CopyIds.newBuilder().addIds(tombstone.getId()).build(),
+                Duration.ofMinutes(1))
+            .getRecordsList();
+
+    assertThat(tombstone.getState()).isEqualTo(CopyState.DELETED);
+    assertThat(records).containsExactly(tombstone);
+    assertThat(readLog(nodeId)).contains("Repaired the tombstones").doesNotContain("Halting");
+  }
+
+  /** Returns the entry that a new old copy leaves at the end of the file of {@code nodeId}. */
+  private byte[] storeTombstone(String nodeId) throws IOException {
+    int offset = (int) Files.size(getFile(nodeId));
+    sweepOldCopy(moveResource(createResource(TestResource.Kind.VOLUME, source, 4096)), "COMPLETED");
+    waitUntil(nodeId + " has stored the tombstone", () -> Files.size(getFile(nodeId)) > offset);
+    byte[] content = Files.readAllBytes(getFile(nodeId));
+    int length = ENTRY_HEADER_BYTES + ByteBuffer.wrap(content).getInt(offset);
+    assertThat(content).hasSize(offset + length);
+    return Arrays.copyOfRange(content, offset, offset + length);
+  }
+
+  private Path getFile(String nodeId) throws IOException {
+    return getDataDirectory(nodeId).resolve("tombstones");
   }
 }

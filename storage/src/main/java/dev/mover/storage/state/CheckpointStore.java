@@ -1,5 +1,7 @@
 package dev.mover.storage.state;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import dev.mover.protocol.CopyCheckpoint;
@@ -20,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -43,7 +46,7 @@ final class CheckpointStore {
     Files.deleteIfExists(receivedFile);
     repairFile = dataDirectory.resolve("checkpoint.repair");
     Files.deleteIfExists(repairFile);
-    tombstones = new TombstoneStore(dataDirectory, readHeader(file).getTombstoneBytes());
+    tombstones = TombstoneStore.open(dataDirectory, readHeader(file).getTombstoneBytes());
   }
 
   /** Returns the header of a checkpoint file, or the default one if the file does not exist. */
@@ -70,12 +73,15 @@ final class CheckpointStore {
         readCheckpoint(file, file.toString(), id -> isLocal || layout.isQuarantined(id)));
   }
 
-  void saveCheckpoint(NamespaceCheckpoint checkpoint) throws IOException {
+  synchronized void saveCheckpoint(NamespaceCheckpoint checkpoint) throws IOException {
     DurableFiles.replace(file, checkpoint.toBytes(tombstones.getExtent().sizeBytes()));
   }
 
   /** Writes the stored checkpoint and every tombstone, in the format that all builds read. */
   void sendCheckpoint(OutputStream output) throws IOException {
+    if (!tombstones.isComplete()) {
+      throw new IOException("the tombstones of this member are being repaired");
+    }
     List<CopyCheckpoint> copies = new ArrayList<>();
     CheckpointHeader header =
         CheckpointFormat.read(
@@ -118,14 +124,57 @@ final class CheckpointStore {
     }
   }
 
-  /** Repairs the tombstones from what {@link #sendCheckpoint} wrote. One caller at a time. */
+  /** Repairs the tombstones in place from what {@link #sendCheckpoint} wrote. */
   void repairTombstones(InputStream input, String origin) throws IOException {
+    // A lookup that starts a repair may hold this monitor already, so no other lock will do.
+    synchronized (tombstones) {
+      try {
+        Files.copy(input, repairFile, StandardCopyOption.REPLACE_EXISTING);
+        tombstones.repairEntries(MoreFiles.asByteSource(repairFile), origin);
+      } finally {
+        Files.deleteIfExists(repairFile);
+      }
+    }
+  }
+
+  /**
+   * Completes the tombstones from what {@link #sendCheckpoint} wrote at the index of the stored
+   * checkpoint or a later one. It omits the copies that the stored checkpoint lists, whose deletion
+   * this member has yet to apply or finish.
+   */
+  synchronized void completeTombstones(InputStream input, String origin) throws IOException {
+    NamespaceCheckpoint stored = readStoredCheckpoint();
+    Set<CopyId> listedIds =
+        stored.copies().stream().map(copy -> copy.getRecord().getId()).collect(toSet());
+    List<CopyRecord> batch = new ArrayList<>();
     try {
       Files.copy(input, repairFile, StandardCopyOption.REPLACE_EXISTING);
-      tombstones.repairEntries(MoreFiles.asByteSource(repairFile), origin);
+      CheckpointFormat.read(
+          MoreFiles.asByteSource(repairFile),
+          origin,
+          copy -> {
+            CopyRecord record = copy.getRecord();
+            if (record.getState() == CopyState.DELETED && !listedIds.contains(record.getId())) {
+              batch.add(record);
+            }
+            if (batch.size() == TOMBSTONE_BATCH_SIZE) {
+              tombstones.addTombstones(batch);
+              batch.clear();
+            }
+          });
     } finally {
       Files.deleteIfExists(repairFile);
     }
+    tombstones.addTombstones(batch);
+    // The header has the size of the damaged file.
+    saveCheckpoint(stored);
+    tombstones.markComplete();
+  }
+
+  private NamespaceCheckpoint readStoredCheckpoint() throws IOException {
+    List<CopyCheckpoint> copies = new ArrayList<>();
+    return NamespaceCheckpoint.fromHeader(
+        CheckpointFormat.read(MoreFiles.asByteSource(file), file.toString(), copies::add), copies);
   }
 
   /** Moves each DELETED copy to the tombstones, unless it {@code needsUnlink}. */

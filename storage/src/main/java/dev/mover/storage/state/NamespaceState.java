@@ -31,7 +31,6 @@ import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.storage.payload.PayloadCollector;
 import dev.mover.storage.payload.PayloadReplicator;
 import dev.mover.storage.payload.PayloadStore;
-import dev.mover.storage.peer.CheckpointHeader;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.replica.DiskSpace;
@@ -49,8 +48,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Connects the namespace's log to its records and to this member's replicas.
@@ -59,7 +56,6 @@ import org.slf4j.LoggerFactory;
  * crash the records restart from that file, and each replica skips the changes that it has.
  */
 public final class NamespaceState implements ReplicatedStateMachine<CommandResult> {
-  private static final Logger LOG = LoggerFactory.getLogger(NamespaceState.class);
   private static final int MIN_SHARED_COMMAND_BYTES = 1 << 20;
 
   private final CheckpointStore checkpoints;
@@ -71,6 +67,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   private final DiskSpace diskSpace;
   private final UnflushedReplicas unflushedReplicas;
   private final MissingReplicas missingReplicas;
+  private final TombstoneRepairer tombstoneRepairer;
   private final AtomicLong writeCount = new AtomicLong();
   private final Map<CopyId, Cutover> cutovers = new ConcurrentHashMap<>();
   private final Map<CopyId, CopyRecord> pendingDeletions = new ConcurrentHashMap<>();
@@ -103,6 +100,8 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     this.unflushedReplicas = new UnflushedReplicas(group, MemoryBudget.PROCESS);
     records.setTombstoneLookup(getTombstones()::findTombstone);
     checkpoints.loadCheckpoint().ifPresent(this::installCheckpoint);
+    tombstoneRepairer = new TombstoneRepairer(group, checkpoints, () -> durableIndex);
+    getTombstones().enableRepair(tombstoneRepairer::scrubTombstones);
   }
 
   /** Returns the log index of a stopped member's checkpoint, or 0. */
@@ -141,12 +140,17 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   /** Returns whether the log has held state, which only a confirmed incarnation can write. */
   public boolean isEstablished() {
     return !records.getRecords().isEmpty()
+        || !getTombstones().isComplete()
         || getTombstones().getExtent().entryCount() > 0
         || !records.getBackup().getDirectoryId().isEmpty();
   }
 
   public TombstoneStore getTombstones() {
     return checkpoints.getTombstones();
+  }
+
+  public TombstoneRepairer getTombstoneRepairer() {
+    return tombstoneRepairer;
   }
 
   /** Returns a live view of the DELETED copies whose replica this member has yet to unlink. */
@@ -263,7 +267,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   @Override
   public void transferState(NodeAddress peer, long minimumIndex) throws IOException {
     NamespaceCheckpoint checkpoint;
-    try (RpcCall<Empty> call = fetchCheckpoint(peer, minimumIndex)) {
+    try (RpcCall<Empty> call = TombstoneRepairer.fetchCheckpoint(group, peer, minimumIndex)) {
       call.awaitResponse();
       checkpoint =
           checkpoints.receiveCheckpoint(
@@ -281,42 +285,6 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   @Override
   public List<String> listMissingData() throws IOException {
     return missingReplicas.listCopyIds();
-  }
-
-  /** Repairs damaged tombstones from the other members. A start would refuse them. */
-  public void scrubTombstones() {
-    try {
-      repairTombstones();
-    } catch (IOException e) {
-      LOG.error("Cannot read the tombstones: {}", e.toString());
-    }
-  }
-
-  private void repairTombstones() throws IOException {
-    if (getTombstones().isIntact()) {
-      return;
-    }
-    for (NodeAddress peer : group.getPeers()) {
-      try (RpcCall<Empty> call = fetchCheckpoint(peer, 0)) {
-        call.awaitResponse();
-        checkpoints.repairTombstones(call.getResponseBody(), peer.getNodeId());
-      } catch (IOException e) {
-        LOG.warn("Cannot repair the tombstones from node {}: {}", peer.getNodeId(), e.toString());
-      }
-      if (getTombstones().isIntact()) {
-        LOG.info("Repaired the tombstones from node {}", peer.getNodeId());
-        return;
-      }
-    }
-    LOG.error("The tombstones are damaged, and no other member can supply them");
-  }
-
-  private RpcCall<Empty> fetchCheckpoint(NodeAddress peer, long minimumIndex) throws RpcException {
-    CheckpointHeader request = CheckpointHeader.newBuilder().setIndex(minimumIndex).build();
-    return group
-        .getClient()
-        .open(
-            peer.getAddress(), PeerMethods.FETCH_CHECKPOINT, request, NamespaceGroup.CALL_TIMEOUT);
   }
 
   /** The bodies of a large write share the entry's memory. Its receipts, which are kept, do not. */

@@ -13,6 +13,7 @@ import dev.mover.protocol.namespace.Copies;
 import dev.mover.runtime.failure.Fatal;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.file.PageCache;
+import dev.mover.storage.replica.DeviceErrors;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
@@ -31,8 +32,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The records of the DELETED copies of which this member has no replica, kept for ever in an
@@ -41,8 +46,14 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>The file may be ahead of the checkpoint. Redo then finds the tombstone in place of the copy's
  * earlier states, and its guards reject the entries that led to it.
+ *
+ * <p>A start renames a damaged file to {@code tombstones.damaged}. While that exists, the store is
+ * <i>incomplete</i>: lookups wait until {@link TombstoneRepairer} has copied the entries.
  */
 public final class TombstoneStore {
+  private static final Logger LOG = LoggerFactory.getLogger(TombstoneStore.class);
+  private static final String FILE_NAME = "tombstones";
+  private static final String DAMAGED_FILE_NAME = "tombstones.damaged";
   private static final int ENTRY_HEADER_BYTES = 2 * Integer.BYTES;
   private static final int MAX_RECORD_BYTES = 64 << 20;
 
@@ -59,6 +70,8 @@ public final class TombstoneStore {
   }
 
   private final Path path;
+  private final Path damagedPath;
+  private final CompletableFuture<Void> completion = new CompletableFuture<>();
 
   /** Unlike a channel, these files stay open when a thread that uses them is interrupted. */
   private final RandomAccessFile reader;
@@ -66,17 +79,49 @@ public final class TombstoneStore {
   private final RandomAccessFile writer;
   private final TombstoneIndex index = new TombstoneIndex();
   private volatile Extent extent = new Extent(0, 0);
+  private volatile @Nullable Runnable repairAction;
 
-  /**
-   * Opens the file and drops a torn end, whose deletions the checkpoint or the log still has.
-   *
-   * @param requiredBytes the size when the checkpoint was written
-   */
-  TombstoneStore(Path dataDirectory, long requiredBytes) throws IOException {
-    path = dataDirectory.resolve("tombstones");
+  /** Opens an existing store, or an incomplete one if its file is damaged. */
+  static TombstoneStore open(Path dataDirectory, long requiredBytes) throws IOException {
+    Path path = dataDirectory.resolve(FILE_NAME);
+    Path damagedPath = dataDirectory.resolve(DAMAGED_FILE_NAME);
+    if (!DurableFiles.exists(damagedPath)) {
+      TombstoneStore store = new TombstoneStore(dataDirectory);
+      try {
+        if (store.loadEntries(requiredBytes)) {
+          store.completion.complete(null);
+          return store;
+        }
+      } catch (IOException e) {
+        if (!DeviceErrors.isDeviceError(e)) {
+          throw e;
+        }
+      }
+      store.reader.close();
+      store.writer.close();
+      DurableFiles.rename(path, damagedPath);
+    }
+    LOG.error("The tombstones in {} are damaged; copying them from another member", damagedPath);
+    Files.deleteIfExists(path);
+    TombstoneStore store = new TombstoneStore(dataDirectory);
+    DurableFiles.syncDirectory(dataDirectory);
+    return store;
+  }
 
+  private TombstoneStore(Path dataDirectory) throws IOException {
+    path = dataDirectory.resolve(FILE_NAME);
+    damagedPath = dataDirectory.resolve(DAMAGED_FILE_NAME);
     writer = new RandomAccessFile(path.toFile(), "rw");
     reader = new RandomAccessFile(path.toFile(), "r");
+  }
+
+  /**
+   * Drops a torn end, whose deletions the checkpoint or the log still has.
+   *
+   * @param requiredBytes the size when the checkpoint was written
+   * @return false if an entry within {@code requiredBytes} is damaged
+   */
+  private boolean loadEntries(long requiredBytes) throws IOException {
     rewriteTail(requiredBytes);
     AtomicLong entryCount = new AtomicLong();
     long sizeBytes =
@@ -89,31 +134,74 @@ public final class TombstoneStore {
               return true;
             });
     if (sizeBytes < requiredBytes) {
-      throw new IOException(
-          "%s is damaged at byte %d; the checkpoint needs its first %d bytes"
-              .formatted(path, sizeBytes, requiredBytes));
+      return false;
     }
     writer.setLength(sizeBytes);
     writer.getFD().sync();
-    DurableFiles.syncDirectory(dataDirectory);
+    DurableFiles.syncDirectory(DurableFiles.getParent(path));
     extent = new Extent(sizeBytes, entryCount.get());
+    return true;
   }
 
-  /** Halts on a read failure, since a guard that misses a tombstone could revive its copy. */
+  /**
+   * Precedes the start of the log. Earlier lookups only load the checkpoint, whose own records need
+   * no tombstone, so they do not wait.
+   *
+   * @param action repairs the entries of a complete store in place
+   */
+  void enableRepair(Runnable action) {
+    repairAction = action;
+  }
+
+  public boolean isComplete() {
+    return completion.isDone();
+  }
+
+  /** Follows the addition of every tombstone of another member. */
+  void markComplete() throws IOException {
+    Files.deleteIfExists(damagedPath);
+    DurableFiles.syncDirectory(DurableFiles.getParent(path));
+    completion.complete(null);
+  }
+
+  /**
+   * Waits for the repair of damage, and halts if that fails, since a guard that misses a tombstone
+   * could revive its copy.
+   */
   public Optional<CopyRecord> findTombstone(CopyId id) {
-    synchronized (index) {
-      try {
-        for (long offset : index.findOffsets(computeHash(id))) {
-          reader.seek(offset);
-          CopyRecord record = readEntry(reader).orElseThrow(() -> createDamageException(offset));
-          if (record.getId().equals(id)) {
-            return Optional.of(record);
-          }
-        }
-        return Optional.empty();
-      } catch (IOException e) {
-        throw Fatal.halt("cannot read " + path, e);
+    if (repairAction != null) {
+      completion.join();
+    }
+    return findStoredTombstone(id);
+  }
+
+  private Optional<CopyRecord> findStoredTombstone(CopyId id) {
+    Runnable action = repairAction;
+    try {
+      return readTombstone(id);
+    } catch (IOException e) {
+      if (action != null && isComplete()) {
+        LOG.warn("Cannot read {}: {}", path, e.toString());
+        action.run();
       }
+    }
+    try {
+      return readTombstone(id);
+    } catch (IOException e) {
+      throw Fatal.halt("cannot read " + path, e);
+    }
+  }
+
+  private Optional<CopyRecord> readTombstone(CopyId id) throws IOException {
+    synchronized (index) {
+      for (long offset : index.findOffsets(computeHash(id))) {
+        reader.seek(offset);
+        CopyRecord record = readEntry(reader).orElseThrow(() -> createDamageException(offset));
+        if (record.getId().equals(id)) {
+          return Optional.of(record);
+        }
+      }
+      return Optional.empty();
     }
   }
 
@@ -134,7 +222,7 @@ public final class TombstoneStore {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     Map<Long, CopyId> idsByOffset = new HashMap<>();
     for (CopyRecord record : records) {
-      if (!findTombstone(record.getId()).equals(Optional.of(record))) {
+      if (!findStoredTombstone(record.getId()).equals(Optional.of(record))) {
         idsByOffset.put(extent.sizeBytes() + bytes.size(), record.getId());
         bytes.write(encodeEntry(record));
       }

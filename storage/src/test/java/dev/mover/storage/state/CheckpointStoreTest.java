@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.ByteSource;
+import com.google.common.util.concurrent.Futures;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyCheckpoint;
 import dev.mover.protocol.CopyRecord;
@@ -12,6 +13,7 @@ import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.Route;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.namespace.NamespaceStateMachine;
+import dev.mover.runtime.time.Conditions;
 import dev.mover.storage.peer.CheckpointHeader;
 import dev.mover.storage.replica.ReplicaLayout;
 import java.io.ByteArrayInputStream;
@@ -20,13 +22,16 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 final class CheckpointStoreTest {
@@ -66,7 +71,7 @@ final class CheckpointStoreTest {
   }
 
   @Test
-  void tornEndIsDroppedAndDamageBeforeTheCheckpointIsRefused() throws IOException {
+  void tornEndIsDroppedAndDamageBeforeTheCheckpointLeavesTheStoreIncomplete() throws IOException {
     CheckpointStore store = openStore(directory);
     CopyRecord required = createRecord(1, CopyState.DELETED);
     CopyRecord torn = createRecord(2, CopyState.DELETED);
@@ -78,9 +83,10 @@ final class CheckpointStoreTest {
     byte[] bytes = Files.readAllBytes(file);
 
     for (int length = 0; length < bytes.length; length++) {
+      Files.deleteIfExists(directory.resolve("tombstones.damaged"));
       Files.write(file, Arrays.copyOf(bytes, length));
       if (length < requiredBytes) {
-        assertThatThrownBy(() -> openStore(directory)).hasMessageContaining("is damaged at byte");
+        assertThat(openStore(directory).getTombstones().isComplete()).isFalse();
       } else {
         assertThat(openStore(directory).getTombstones().readPage(0, 9).records())
             .containsExactly(required);
@@ -88,7 +94,44 @@ final class CheckpointStoreTest {
     }
     bytes[20] ^= 1;
     Files.write(file, bytes);
-    assertThatThrownBy(() -> openStore(directory)).hasMessageContaining("is damaged at byte 0");
+    assertThat(openStore(directory).getTombstones().isComplete()).isFalse();
+    assertThat(directory.resolve("tombstones.damaged")).hasBinaryContent(bytes);
+  }
+
+  @Test
+  @Timeout(300)
+  void incompleteStoreAnswersOnlyAfterItHasTheTombstonesOfAPeer(@TempDir Path peerDirectory)
+      throws IOException {
+    CopyRecord lost = createRecord(1, CopyState.DELETED);
+    CopyRecord unapplied = createRecord(2, CopyState.DELETED);
+    CheckpointStore peer = openStore(peerDirectory);
+    peer.getTombstones().addTombstones(List.of(lost, unapplied));
+    peer.saveCheckpoint(createCheckpoint());
+    ByteArrayOutputStream sent = new ByteArrayOutputStream();
+    peer.sendCheckpoint(sent);
+    CheckpointStore original = openStore(directory);
+    original.getTombstones().addTombstones(List.of(lost.toBuilder().setVersion(1).build(), lost));
+    NamespaceCheckpoint checkpoint = createCheckpoint(createRecord(2, CopyState.ACTIVE));
+    original.saveCheckpoint(checkpoint);
+    Files.delete(directory.resolve("tombstones"));
+    // Neither a checkpoint nor a restart hides the damage.
+    openStore(directory).saveCheckpoint(checkpoint);
+    CheckpointStore store = openStore(directory);
+    store.getTombstones().enableRepair(() -> {});
+    assertThatThrownBy(() -> store.sendCheckpoint(OutputStream.nullOutputStream()))
+        .hasMessageContaining("being repaired");
+    FutureTask<Optional<CopyRecord>> lookup =
+        new FutureTask<>(() -> store.getTombstones().findTombstone(lost.getId()));
+    Thread thread = Thread.startVirtualThread(lookup);
+    Conditions.waitUntil(
+        () -> thread.getState() == Thread.State.WAITING || lookup.isDone(), Duration.ofMinutes(1));
+
+    store.completeTombstones(new ByteArrayInputStream(sent.toByteArray()), "peer");
+
+    assertThat(Futures.getUnchecked(lookup)).contains(lost);
+    TombstoneStore reopened = openStore(directory).getTombstones();
+    assertThat(reopened.isComplete()).isTrue();
+    assertThat(reopened.readPage(0, 9).records()).containsExactly(lost);
   }
 
   @Test

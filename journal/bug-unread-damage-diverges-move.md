@@ -8,7 +8,7 @@
 
 **Fix.** None is possible without a risk of loss. Damage before `Seal` and another program's write after it leave the same bytes, and the second must be kept.
 Only a read of every source replica at the instant of `Seal` tells them apart, and that does not fit a pause; an earlier read only moves the interval.
-The image's change time does not help: the member's own last writes, which can follow `Seal`, set it too. Nothing is lost, and `move resolve` ends the move.
+The image's change time does not help: the member's own last writes, which can follow `Seal`, set it too. Nothing is lost, and `move resolve` ends the move. The same holds for a repository's [`config`](bug-damaged-config-diverges-move.md).
 
 **Test.** `CorruptionRepairTest.volumeDamageThatTheMoveDoesNotReadIsRepaired` is expected to fail.
 

@@ -2,6 +2,7 @@ package dev.mover.faults.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import dev.mover.faults.fixture.GitClient;
 import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -288,6 +290,27 @@ final class ModifiedReplicaTest extends RecoveryTestBase {
 
     awaitLogMessage(nodeId, "Repaired the tombstones");
     assertThat(Files.readAllBytes(file)).startsWith(expected);
+  }
+
+  @Test
+  void scrubRewritesADamagedConfigSoThatTheNextMoveCompletes() throws IOException {
+    TestResource resource = createResource(Kind.REPOSITORY, source, 4096);
+    awaitCompleteReplicas(resource, source);
+    String nodeId = source.awaitFollower();
+    Path replica = locateReplica(resource, nodeId);
+    Path config = replica.resolve("config");
+    byte[] expected = Files.readAllBytes(config);
+
+    TestResource.invertByte(config, 10);
+
+    awaitLogMessage(nodeId, "Rewrote " + config);
+    assertThat(config).hasBinaryContent(expected);
+    expected[10] = (byte) ~expected[10];
+    Path savedDirectory = getDataDirectory(nodeId).resolve("saved").resolve(replica.getFileName());
+    assertThat(MoreFiles.listFiles(savedDirectory))
+        .singleElement(InstanceOfAssertFactories.PATH)
+        .hasBinaryContent(expected);
+    sweepOldCopy(moveResource(resource), "COMPLETED");
   }
 
   @Override

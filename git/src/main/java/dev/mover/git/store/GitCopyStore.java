@@ -27,6 +27,7 @@ import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.ProgressListener;
 import dev.mover.storage.spi.ReadFallback;
+import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.storage.spi.WriteDecision;
@@ -212,6 +213,11 @@ final class GitCopyStore implements BufferingCopyStore {
     try (AppliedState.View view = applied.openView()) {
       ForeignFiles.list(directory).verifyRedundant(view.reader());
     }
+  }
+
+  @Override
+  public void restoreConfiguration(SavedDataTarget target) throws IOException {
+    RepositoryFiles.restoreConfig(directory, target.directory());
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.mover.git.proto.StateRecord;
 import dev.mover.git.refs.RefFiles;
 import dev.mover.git.refs.RefTable;
 import dev.mover.git.refs.RefUpdate;
+import dev.mover.runtime.RandomIds;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.file.PageCache;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -25,6 +27,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The durable state of a replica: a bare repository and its state file. Not thread-safe.
@@ -38,6 +42,8 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 final class RepositoryFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(RepositoryFiles.class);
+
   /**
    * With preciousObjects, `git gc` does not replace the packs that the state file lists. By default
    * `git pack-refs` would unlink loose refs before packed-refs is durable.
@@ -77,6 +83,24 @@ final class RepositoryFiles {
     return attributes.isRegularFile()
         && attributes.size() <= MAX_CONFIG_BYTES
         && CONFIG.lines().toList().containsAll(Files.readAllLines(file, ISO_8859_1));
+  }
+
+  /** Replaces a config that has other lines, after linking it into {@code savedDirectory}. */
+  static void restoreConfig(Path directory, Path savedDirectory) throws IOException {
+    Path file = directory.resolve("config");
+    BasicFileAttributes attributes =
+        DurableFiles.findAttributes(file, LinkOption.NOFOLLOW_LINKS).orElse(null);
+    if (attributes == null || !attributes.isRegularFile() || isOwnConfig(file, attributes)) {
+      return;
+    }
+    Path savedFile = savedDirectory.resolve("config-" + RandomIds.generateId().substring(0, 8));
+    // Unlike another temporary name, a lock file that a crash leaves is no foreign file.
+    Path lockFile = Files.writeString(directory.resolve("config.lock"), CONFIG);
+    DurableFiles.createDirectories(savedDirectory);
+    Files.createLink(savedFile, file);
+    DurableFiles.syncDirectory(savedDirectory);
+    DurableFiles.syncAndRename(lockFile, file);
+    LOG.warn("Rewrote {}, and saved its unexpected content as {}", file, savedFile);
   }
 
   Path getDirectory() {

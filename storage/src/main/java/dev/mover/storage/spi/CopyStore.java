@@ -142,6 +142,12 @@ public interface CopyStore extends Closeable {
   default void discardOverwrittenData(long maxVersion) throws IOException {}
 
   /**
+   * Rewrites a damaged or edited configuration file, after saving it in {@code target}. The caller
+   * has just learned that the copy is not sealed.
+   */
+  default void restoreConfiguration(SavedDataTarget target) throws IOException {}
+
+  /**
    * Checks what checksums cannot show, such as the links between a repository's objects. It costs
    * far more CPU time than {@link #verify}.
    */

@@ -2,6 +2,7 @@ package dev.mover.storage.replica;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.runtime.file.FileSystemUsage;
+import dev.mover.storage.spi.InsufficientSpaceException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,6 +28,7 @@ public final class DiskSpace {
   private static final long MAX_CRITICAL_BYTES = 256L << 20;
   private static final long MAX_UNMEASURED_BYTES = 128 << 10;
   private static final long MAX_SMALL_ENTRY_BYTES = 128 << 10;
+  private static final long MAX_SMALL_SAVED_BYTES = 1 << 20;
   private static final long RESERVED_BYTES_PER_INODE = 16 << 10;
   private static final long INODES_PER_SMALL_REPLICA = 14;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
@@ -147,6 +149,23 @@ public final class DiskSpace {
               + " bytes of disk space are free, and "
               + usableInodeCount
               + " inodes");
+    }
+  }
+
+  /**
+   * Throws unless a repair may save {@code byteCount} bytes, which are never deleted. They must fit
+   * above the reserve, except for a few chunks, which must not make the space critical.
+   */
+  void checkSpaceForSavedData(long byteCount) throws InsufficientSpaceException {
+    expectBytes(byteCount);
+    boolean fits =
+        byteCount <= MAX_SMALL_SAVED_BYTES
+            ? !isCritical() && usableBytes - byteCount >= criticalBytes
+            : hasSpaceFor(byteCount);
+    if (!fits) {
+      throw new InsufficientSpaceException(
+          "saving its unexpected data needs %d bytes above storage.reservedSpace, but %d are free"
+              .formatted(byteCount, getFreeBytes()));
     }
   }
 

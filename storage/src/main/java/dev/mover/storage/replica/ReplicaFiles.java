@@ -17,9 +17,11 @@ import dev.mover.storage.spi.BufferingCopyStore;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.DivergedReplica;
+import dev.mover.storage.spi.InsufficientSpaceException;
 import dev.mover.storage.spi.ResourceStore;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SavedReplicas;
+import dev.mover.storage.spi.SnapshotSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -220,6 +222,7 @@ final class ReplicaFiles {
       LongPredicate isSufficient,
       long sourceVersion,
       long redoBaseVersion,
+      @Nullable SnapshotSource source,
       ReplicaRewriter.Restore restore)
       throws IOException {
     closeStore();
@@ -234,13 +237,13 @@ final class ReplicaFiles {
     switch (before.decideRestore(storedVersion, sourceVersion, redoBaseVersion, isSufficient)) {
       case KEEP -> {}
       case REPLACE -> {
-        saveDirectoryIfUnopenable();
-        saveModifiedData();
+        saveDirectoryIfUnopenable(source);
+        saveModifiedData(source);
         context.incompleteMarkers().addMarker(replica.getId());
         state.applyTransition(ReplicaState::invalidateFiles);
         finishRestore(restore.run(getFormat(), getPath(), before.isCorrupt()));
       }
-      case REBASE -> finishRestore(rebaseFiles(sourceVersion, restore));
+      case REBASE -> finishRestore(rebaseFiles(sourceVersion, source, restore));
       case REFUSE ->
           throw state.createUnavailable(
               "it needs version %d, but the source has %d"
@@ -258,10 +261,18 @@ final class ReplicaFiles {
    * program wrote. The store is closed. EIO is no sign of such a write.
    */
   void saveDirectoryIfUnopenable() throws IOException {
+    saveDirectoryIfUnopenable(null);
+  }
+
+  /** A restore from {@code source} then needs the space of a second replica. */
+  private void saveDirectoryIfUnopenable(@Nullable SnapshotSource source) throws IOException {
     try {
       openDirectory().ifPresent(CopyStore::close);
     } catch (CorruptCopyException e) {
       if (!DeviceErrors.isDeviceError(e)) {
+        if (source != null) {
+          context.diskSpace().checkSpaceForSavedData(getFormat().fetchSizeBytes(source));
+        }
         state.applyTransition(ReplicaState::invalidateFiles);
         SavedReplicas.saveByRename(getPath(), String.valueOf(e.getMessage()));
       }
@@ -271,15 +282,20 @@ final class ReplicaFiles {
   SavedDataTarget getSavedDataTarget() {
     return new SavedDataTarget(
         context.layout().getSavedDataPath(replica.getId()),
-        context.diskSpace()::checkSpaceForReplication);
+        context.diskSpace()::checkSpaceForSavedData);
   }
 
-  private void saveModifiedData() throws IOException {
+  SavedDataTarget.SpaceCheck getUndoSpaceCheck() {
+    return context.diskSpace()::checkSpaceForReplication;
+  }
+
+  private void saveModifiedData(@Nullable SnapshotSource source) throws IOException {
     getFormat()
         .saveModifiedData(
             getPath(),
             replica.getRecord().getSpec(),
             state.getState().isCorrupt(),
+            source,
             getSavedDataTarget());
   }
 
@@ -333,7 +349,9 @@ final class ReplicaFiles {
     try {
       openDirectory().ifPresent(CopyStore::close);
       getFormat().saveForeignData(getPath(), replica.getRecord().getSpec());
-      saveModifiedData();
+      saveModifiedData(null);
+    } catch (InsufficientSpaceException e) {
+      throw e;
     } catch (IOException e) {
       SavedReplicas.saveByRename(getPath(), e.toString());
       return;
@@ -342,7 +360,8 @@ final class ReplicaFiles {
   }
 
   /** The damaged files are not modified until their replacement is verified and durable. */
-  private CopyStore rebaseFiles(long sourceVersion, ReplicaRewriter.Restore restore)
+  private CopyStore rebaseFiles(
+      long sourceVersion, @Nullable SnapshotSource source, ReplicaRewriter.Restore restore)
       throws IOException {
     RebaseDirectory rebases = context.rebaseDirectory();
     Path basePath = rebases.preparePath(replica.getId());
@@ -350,7 +369,7 @@ final class ReplicaFiles {
       restore.run(getFormat(), basePath, true).close();
       addLaterWrites(basePath, sourceVersion);
       getFormat().saveForeignData(getPath(), replica.getRecord().getSpec());
-      saveModifiedData();
+      saveModifiedData(source);
     } catch (IOException | RuntimeException e) {
       rebases.discardReplica(replica.getId());
       throw e;

@@ -7,12 +7,14 @@ import dev.mover.runtime.failure.Failpoints;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.ResourceStore;
 import dev.mover.storage.spi.SavedDataTarget;
+import dev.mover.storage.spi.SnapshotSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Restores and repairs the files of one {@link Replica}, and checks an old copy's files before they
@@ -86,13 +88,22 @@ public final class ReplicaRewriter {
    * decision.
    *
    * @param sourceVersion the lowest version that {@code restore} can produce
+   * @param source what {@code restore} copies from. Local data that equals it is not saved
    */
-  public void restore(LongPredicate isSufficient, long sourceVersion, Restore restore)
+  public void restore(
+      LongPredicate isSufficient,
+      long sourceVersion,
+      @Nullable SnapshotSource source,
+      Restore restore)
       throws IOException {
     runExclusively(
         () -> {
           files.restore(
-              isSufficient, sourceVersion, applier.findRedoBaseVersion(sourceVersion), restore);
+              isSufficient,
+              sourceVersion,
+              applier.findRedoBaseVersion(sourceVersion),
+              source,
+              restore);
           replica.recordUse();
         });
     replica.applyPendingChanges();
@@ -100,6 +111,11 @@ public final class ReplicaRewriter {
 
   public SavedDataTarget getSavedDataTarget() {
     return files.getSavedDataTarget();
+  }
+
+  /** Unlike saved data, what a reversible restore keeps is temporary and may use the reserve. */
+  public SavedDataTarget.SpaceCheck getUndoSpaceCheck() {
+    return files.getUndoSpaceCheck();
   }
 
   /** Runs {@code patch} while the store serves requests, and clears the damage if none remains. */

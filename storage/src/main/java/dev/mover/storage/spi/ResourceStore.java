@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The on-disk format of one kind of resource. Each replica of a copy lives in a directory of its
@@ -86,10 +87,21 @@ public interface ResourceStore {
    * would overwrite in place.
    *
    * @param isCorrupt otherwise a restore that trusts the files overwrites only outdated data
+   * @param source the source of the restore, if known. Data that it has too is not unexpected
+   * @throws InsufficientSpaceException if the data does not fit, and then copies none
    */
   default void saveModifiedData(
-      Path directory, ResourceSpec spec, boolean isCorrupt, SavedDataTarget target)
+      Path directory,
+      ResourceSpec spec,
+      boolean isCorrupt,
+      @Nullable SnapshotSource source,
+      SavedDataTarget target)
       throws IOException {}
+
+  /** Returns the size of a replica of {@code source}, or 0 if the format cannot ask for it. */
+  default long fetchSizeBytes(SnapshotSource source) throws IOException {
+    return 0;
+  }
 
   /**
    * Brings the intact, older replica in {@code baseDirectory} to the version of the one in {@code

@@ -84,13 +84,14 @@ final class RemoteSnapshot {
     }
     Failpoints.reach("storage.beforeRestore");
     ResourceSpec spec = replica.getRecord().getSpec();
-    SavedDataTarget.SpaceCheck spaceCheck = replica.getRewriter().getSavedDataTarget().spaceCheck();
+    SavedDataTarget.SpaceCheck spaceCheck = replica.getRewriter().getUndoSpaceCheck();
     try {
       replica
           .getRewriter()
           .restore(
               isSufficient,
               snapshot.getVersion(),
+              source,
               (format, directory, recheckExisting) ->
                   Copies.isCurrent(replica.getRecord()) && !recheckExisting
                       ? format.restoreReversibly(directory, spec, source, spaceCheck)

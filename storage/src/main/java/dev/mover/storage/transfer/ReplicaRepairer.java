@@ -20,6 +20,7 @@ import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.ReplicaUnavailableException;
+import dev.mover.storage.spi.InsufficientSpaceException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,6 +68,8 @@ public final class ReplicaRepairer {
   private final Semaphore permits = new Semaphore(CONCURRENCY);
   private final Set<Replica> runningRepairs = ConcurrentHashMap.newKeySet();
   private final Map<Replica, Long> retryNanos = new MapMaker().weakKeys().makeMap();
+  private final Set<Replica> reportedShortages =
+      Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
   private final Queue<CopyId> scheduledChecks = new ConcurrentLinkedQueue<>();
 
   /** Tried first, so that a silent member does not delay the repair of every replica. */
@@ -133,7 +136,7 @@ public final class ReplicaRepairer {
   /**
    * Makes each replica durable at the version of its record in {@code records} or a later one,
    * copying from {@code peer} only those that are behind. A replica that the peer cannot supply
-   * either, or whose files cannot be overwritten, is returned for a later repair.
+   * either, or whose files cannot be saved or overwritten, is returned for a later repair.
    */
   public List<CopyId> catchUpReplicas(List<CopyRecord> records, NodeAddress peer)
       throws IOException {
@@ -159,7 +162,7 @@ public final class ReplicaRepairer {
             } catch (IOException e) {
               if (DeviceErrors.isUnusableFile(e)) {
                 replica.reportUnusableFiles(e);
-              } else if (!isSourceUnusable(e)) {
+              } else if (!isSourceUnusable(e) && !(e instanceof InsufficientSpaceException)) {
                 throw e;
               }
               skippedIds.add(record.getId());
@@ -197,12 +200,14 @@ public final class ReplicaRepairer {
         long startNanos = System.nanoTime();
         if ((isRetryDue || !isCostly) && tryRepair(replica, source, peerFailures::add)) {
           retryNanos.remove(replica);
+          reportedShortages.remove(replica);
           return;
         }
         costNanos += isCostly ? System.nanoTime() - startNanos : 0;
       }
       if (isRetryDue) {
         replica.recordFailedRepair();
+        reportSpaceShortage(replica, peerFailures);
         retryNanos.put(
             replica,
             System.nanoTime() + Math.min(RETRY_DELAY_FACTOR * costNanos, MAX_RETRY_DELAY_NANOS));
@@ -214,6 +219,17 @@ public final class ReplicaRepairer {
     } finally {
       runningRepairs.remove(replica);
       permits.release();
+    }
+  }
+
+  private void reportSpaceShortage(Replica replica, List<IOException> failures) {
+    for (IOException failure : failures) {
+      if (failure instanceof InsufficientSpaceException && reportedShortages.add(replica)) {
+        LOG.error(
+            "Cannot repair {}: {}. Free that space, or move the directory to another file system",
+            replica.getPath(),
+            failure.getMessage());
+      }
     }
   }
 

@@ -1,8 +1,10 @@
 package dev.mover.storage.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mover.runtime.file.FileSystemUsage;
+import dev.mover.storage.spi.InsufficientSpaceException;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +38,20 @@ final class DiskSpaceTest {
     assertThat(space.hasSpaceFor(1)).isEqualTo(acceptsContent);
     assertThat(space.isCritical()).isEqualTo(isCritical);
     assertThat(space.isWritable()).isEqualTo(isWritable);
+  }
+
+  @Test
+  void savedDataFitsAboveTheReserveUnlessItIsSmall() throws IOException {
+    DiskSpace ample = new DiskSpace(() -> new FileSystemUsage(3 * GIB, 200 * GIB, 0, 0), GIB);
+    DiskSpace scarce = new DiskSpace(() -> new FileSystemUsage(GIB / 2, 200 * GIB, 0, 0), GIB);
+
+    ample.checkSpaceForSavedData(GIB);
+    scarce.checkSpaceForSavedData(4096);
+
+    assertThatThrownBy(() -> ample.checkSpaceForSavedData(2 * GIB + 4096))
+        .isInstanceOf(InsufficientSpaceException.class);
+    assertThatThrownBy(() -> scarce.checkSpaceForSavedData(2 << 20))
+        .isInstanceOf(InsufficientSpaceException.class);
   }
 
   @Test

@@ -124,7 +124,7 @@ final class ReplicaRestoreTest {
   private void restoreVersion(Replica replica, long version) throws IOException {
     replica
         .getRewriter()
-        .restore(held -> held >= version, version, (_, _, _) -> format.storeVersion(version));
+        .restore(held -> held >= version, version, null, (_, _, _) -> format.storeVersion(version));
   }
 
   private Replica loadReplica() throws IOException {

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.storage.replica.DeviceErrors;
 import dev.mover.storage.spi.SavedDataTarget;
+import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.volume.BulkTasks;
 import dev.mover.volume.file.SparseFile;
 import java.io.IOException;
@@ -17,6 +18,10 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +33,10 @@ final class SavedImages {
   private static final Logger LOG = LoggerFactory.getLogger(SavedImages.class);
   private static final byte[] ZERO_CHUNK = new byte[CHUNK_BYTES];
 
+  private record ModifiedRun(long startChunk, ByteString data) {}
+
+  private record Image(Path path, boolean hasChunk) {}
+
   private final Path replicaDirectory;
   private final SavedDataTarget target;
   private final Set<Path> unsyncedFiles = new LinkedHashSet<>();
@@ -36,6 +45,26 @@ final class SavedImages {
   SavedImages(Path replicaDirectory, SavedDataTarget target) {
     this.replicaDirectory = replicaDirectory;
     this.target = target;
+  }
+
+  /** Returns the bytes that {@link #addChunks} would add to the images. */
+  synchronized long countUnsavedBytes(long startChunk, ByteString data) throws IOException {
+    long byteCount = 0;
+    for (int offset = 0; offset < data.size(); offset += CHUNK_BYTES) {
+      byte[] chunk = data.substring(offset, offset + CHUNK_BYTES).toByteArray();
+      if (!Arrays.equals(chunk, ZERO_CHUNK)
+          && !findImage(startChunk * CHUNK_BYTES + offset, chunk).hasChunk()) {
+        byteCount += CHUNK_BYTES;
+      }
+    }
+    return byteCount;
+  }
+
+  /** Throws unless a repair may add {@code byteCount} bytes in total. */
+  void checkTotalSpace(long byteCount) throws IOException {
+    if (byteCount > 0) {
+      target.spaceCheck().checkSpace(byteCount);
+    }
   }
 
   /** Adds the non-zero chunks of {@code data}, which are durable after {@link #syncImages}. */
@@ -49,18 +78,35 @@ final class SavedImages {
   }
 
   /**
-   * Durably adds the chunks of a closed replica that differ from their hashes. It omits unreadable
-   * groups, and the chunks that changes were writing at a crash.
+   * Durably adds the chunks of a closed replica that differ from their hashes and from those of
+   * {@code source}, or none if they do not fit. It omits unreadable groups, and the chunks that
+   * changes were writing at a crash.
    */
-  void saveModifiedChunks(VolumeFiles files, long flushedVersion) throws IOException {
+  void saveModifiedChunks(VolumeFiles files, long flushedVersion, @Nullable SnapshotSource source)
+      throws IOException {
     RangeSet<Long> tornChunks =
         DirtyMarker.isPresent(replicaDirectory)
             ? new DirtyMarker(replicaDirectory)
                 .findWrittenChunks(version -> version > flushedVersion)
             : ImmutableRangeSet.of();
+    Set<Integer> modifiedGroups = new ConcurrentSkipListSet<>();
+    AtomicLong unsavedBytes = new AtomicLong();
     BulkTasks.runAll(
         files.findOccupiedGroups().stream().iterator(),
-        group -> addModifiedChunks(files, group, tornChunks));
+        group -> {
+          for (ModifiedRun run : findModifiedRuns(files, group, tornChunks, source)) {
+            modifiedGroups.add(group);
+            unsavedBytes.addAndGet(countUnsavedBytes(run.startChunk(), run.data()));
+          }
+        });
+    checkTotalSpace(unsavedBytes.get());
+    BulkTasks.runAll(
+        modifiedGroups.iterator(),
+        group -> {
+          for (ModifiedRun run : findModifiedRuns(files, group, tornChunks, source)) {
+            addChunks(run.startChunk(), run.data());
+          }
+        });
     syncImages();
   }
 
@@ -78,39 +124,65 @@ final class SavedImages {
     }
   }
 
-  private void addModifiedChunks(VolumeFiles files, int group, RangeSet<Long> tornChunks)
+  /** The source's hashes clear a chunk whose data is intact and whose hash is damaged. */
+  private static List<ModifiedRun> findModifiedRuns(
+      VolumeFiles files, int group, RangeSet<Long> tornChunks, @Nullable SnapshotSource source)
       throws IOException {
     ChunkContent content;
     try {
       content = files.readUnverifiedGroup(group);
     } catch (IOException e) {
       if (DeviceErrors.isDeviceError(e)) {
-        return;
+        return List.of();
       }
       throw e;
     }
-    for (ChunkRange mismatch : content.findMismatches(files.getHasher())) {
-      for (ChunkRange modified :
-          mismatch.selectChunks(index -> !tornChunks.contains(mismatch.start() + index))) {
-        addChunks(modified.start(), content.getSlice(modified).getData());
-      }
+    ChunkRange range = ChunkRange.ofGroup(group, files.getGeometry());
+    byte[] actualHashes = files.getHasher().computeHashes(range.start(), content.getData());
+    IntPredicate isUnexpected =
+        index ->
+            ChunkHashes.differsAt(actualHashes, content.getHashes(), index)
+                && !tornChunks.contains(range.start() + index);
+    List<ChunkRange> modifiedRanges = range.selectChunks(isUnexpected);
+    if (source != null && !modifiedRanges.isEmpty()) {
+      byte[] sourceHashes = VolumeRestore.fetchHashPage(source, group);
+      modifiedRanges =
+          range.selectChunks(
+              isUnexpected.and(index -> ChunkHashes.differsAt(actualHashes, sourceHashes, index)));
     }
+    return modifiedRanges.stream()
+        .map(modified -> new ModifiedRun(modified.start(), content.getSlice(modified).getData()))
+        .toList();
   }
 
   private void addChunk(long offset, byte[] chunk) throws IOException {
-    target.spaceCheck().checkSpace(chunk.length);
+    Image image = findImage(offset, chunk);
+    if (!image.hasChunk()) {
+      target.spaceCheck().checkSpace(chunk.length);
+    }
     if (unsyncedFiles.isEmpty()) {
       DurableFiles.createDirectories(target.directory());
     }
+    // An earlier attempt may have written the chunk without a successful fsync.
+    try (SparseFile file = SparseFile.open(image.path(), SparseFile.Mode.CREATE)) {
+      file.write(offset, ByteString.copyFrom(chunk));
+    }
+    unsyncedFiles.add(image.path());
+  }
+
+  /** Returns the first image that has {@code chunk} or zeros at {@code offset}, or is absent. */
+  private Image findImage(long offset, byte[] chunk) throws IOException {
     for (int number = 1; ; number++) {
       Path path =
           target.directory().resolve(VolumeFiles.DATA_FILE + (number == 1 ? "" : "." + number));
-      try (SparseFile image = SparseFile.open(path, SparseFile.Mode.CREATE)) {
-        byte[] stored = DivergedVolume.readPadded(image, offset, CHUNK_BYTES);
-        if (Arrays.equals(stored, ZERO_CHUNK) || Arrays.equals(stored, chunk)) {
-          image.write(offset, ByteString.copyFrom(chunk));
-          unsyncedFiles.add(path);
-          return;
+      if (!DurableFiles.exists(path)) {
+        return new Image(path, false);
+      }
+      try (SparseFile file = SparseFile.open(path, SparseFile.Mode.READ_ONLY)) {
+        byte[] stored = DivergedVolume.readPadded(file, offset, CHUNK_BYTES);
+        boolean hasChunk = Arrays.equals(stored, chunk);
+        if (hasChunk || Arrays.equals(stored, ZERO_CHUNK)) {
+          return new Image(path, hasChunk);
         }
       }
     }

@@ -8,6 +8,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +22,14 @@ import org.slf4j.LoggerFactory;
  */
 final class VolumePatcher {
   private static final Logger LOG = LoggerFactory.getLogger(VolumePatcher.class);
+
+  private interface Condition {
+    boolean evaluate() throws IOException;
+  }
+
+  private interface Merge {
+    boolean mergeContent(ChunkRange range, ChunkContent offered) throws IOException;
+  }
 
   private final VolumeReplica replica;
   private final VolumeFiles files;
@@ -31,15 +43,33 @@ final class VolumePatcher {
     this.peers = peers;
   }
 
+  /** Writes no data unless every damaged chunk fits in the saved images. */
   void patchGroups() throws IOException {
-    BulkTasks.runAll(files.findOccupiedGroups().stream().iterator(), this::patchGroup);
+    Set<Integer> damagedGroups = new ConcurrentSkipListSet<>();
+    AtomicLong unsavedBytes = new AtomicLong();
+    BulkTasks.runAll(
+        files.findOccupiedGroups().stream().iterator(),
+        group -> {
+          ChunkRange range = ChunkRange.ofGroup(group, files.getGeometry());
+          if (!isIntact(range)) {
+            damagedGroups.add(group);
+            mergePeers(range, () -> findContent(range).isPresent(), this::mergeHashes);
+            unsavedBytes.addAndGet(countUnsavedBytes(range));
+          }
+        });
+    savedImages.checkTotalSpace(unsavedBytes.get());
+    BulkTasks.runAll(
+        damagedGroups.iterator(),
+        group -> {
+          ChunkRange range = ChunkRange.ofGroup(group, files.getGeometry());
+          mergePeers(range, () -> isIntact(range), this::mergeGroup);
+        });
     files.syncFiles(List.of());
   }
 
-  private void patchGroup(int group) throws IOException {
-    ChunkRange range = ChunkRange.ofGroup(group, files.getGeometry());
+  private void mergePeers(ChunkRange range, Condition isComplete, Merge merge) throws IOException {
     for (SnapshotSource peer : peers) {
-      if (isIntact(range)) {
+      if (isComplete.evaluate()) {
         return;
       }
       ChunkContent offered;
@@ -52,25 +82,45 @@ final class VolumePatcher {
         continue;
       }
       // The lock excludes changes. A concurrent read finds the chunk either damaged or intact.
-      var _ = replica.readLocked(() -> mergeGroup(range, offered));
+      var _ = replica.readLocked(() -> merge.mergeContent(range, offered));
     }
   }
 
   private boolean isIntact(ChunkRange range) throws IOException {
+    return findContent(range)
+        .filter(content -> content.findMismatches(files.getHasher()).isEmpty())
+        .isPresent();
+  }
+
+  /** Returns empty if the group's hashes are damaged. */
+  private Optional<ChunkContent> findContent(ChunkRange range) throws IOException {
     try {
-      return replica
-          .readContent(files, range, Caching.BULK)
-          .findMismatches(files.getHasher())
-          .isEmpty();
+      return Optional.of(replica.readContent(files, range, Caching.BULK));
     } catch (CorruptCopyException e) {
-      return false;
+      return Optional.empty();
     }
   }
 
+  private long countUnsavedBytes(ChunkRange range) throws IOException {
+    ChunkContent stored = findContent(range).orElse(null);
+    long byteCount = 0;
+    if (stored != null) {
+      for (ChunkRange damaged : stored.findMismatches(files.getHasher())) {
+        byteCount +=
+            savedImages.countUnsavedBytes(damaged.start(), stored.getSlice(damaged).getData());
+      }
+    }
+    return byteCount;
+  }
+
   /** Returns false if the hashes that the group should have are unknown. */
+  private boolean mergeHashes(ChunkRange range, ChunkContent offered) throws IOException {
+    return files.patchHashPage(
+        range.getFirstGroup(), Arrays.copyOf(offered.getHashes(), ChunkHashes.PAGE_BYTES));
+  }
+
   private boolean mergeGroup(ChunkRange range, ChunkContent offered) throws IOException {
-    if (!files.patchHashPage(
-        range.getFirstGroup(), Arrays.copyOf(offered.getHashes(), ChunkHashes.PAGE_BYTES))) {
+    if (!mergeHashes(range, offered)) {
       return false;
     }
     ChunkContent stored = files.readContent(range, Caching.BUFFERED);

@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores a volume as a sparse raw image with hashes beside it. A directory holds a replica exactly
@@ -163,7 +164,11 @@ public final class VolumeResourceStore implements ResourceStore {
 
   @Override
   public void saveModifiedData(
-      Path directory, ResourceSpec spec, boolean isCorrupt, SavedDataTarget target)
+      Path directory,
+      ResourceSpec spec,
+      boolean isCorrupt,
+      @Nullable SnapshotSource source,
+      SavedDataTarget target)
       throws IOException {
     if (!isCorrupt && !DirtyMarker.isPresent(directory)) {
       return;
@@ -172,9 +177,14 @@ public final class VolumeResourceStore implements ResourceStore {
         VolumeState.readFile(directory, new VolumeGeometry(spec.getVolumeSizeBytes()));
     if (state.isPresent()) {
       try (VolumeFiles files = openFiles(directory, spec, SparseFile.Mode.READ_ONLY)) {
-        new SavedImages(directory, target).saveModifiedChunks(files, state.get().version());
+        new SavedImages(directory, target).saveModifiedChunks(files, state.get().version(), source);
       }
     }
+  }
+
+  @Override
+  public long fetchSizeBytes(SnapshotSource source) throws IOException {
+    return VolumeRestore.fetchSizeBytes(source);
   }
 
   @Override

@@ -211,6 +211,28 @@ final class VolumeRestore {
     return new DataInputStream(source.fetch(request.build().toByteString()));
   }
 
+  static long fetchSizeBytes(SnapshotSource source) throws IOException {
+    ByteString request =
+        createRequest(SnapshotRequest.Type.DELTA).setSinceVersion(-1).build().toByteString();
+    try (InputStream response = source.fetch(request)) {
+      SnapshotDelta delta = SnapshotDelta.parseDelimitedFrom(response);
+      if (delta == null) {
+        throw new EOFException("the source sent no delta");
+      }
+      return delta.getAllocatedChunkCount() * CHUNK_BYTES;
+    }
+  }
+
+  static byte[] fetchHashPage(SnapshotSource source, int group) throws IOException {
+    ByteString request =
+        createRequest(SnapshotRequest.Type.HASHES).addGroups(group).build().toByteString();
+    try (DataInputStream response = new DataInputStream(source.fetch(request))) {
+      byte[] page = readPage(response);
+      requireEnd(response);
+      return page;
+    }
+  }
+
   static ByteString encodeChunksRequest(List<ChunkRange> ranges) {
     return createRequest(SnapshotRequest.Type.CHUNKS)
         .setRanges(ChunkRange.encodeAll(ranges))

@@ -12,6 +12,7 @@ import dev.mover.protocol.Change;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.InsufficientSpaceException;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.volume.BlockWrite;
@@ -242,9 +243,77 @@ class VolumeRestoreTest extends TemporaryDirectoryTest {
     overwriteBytes(directory.resolve("local/data"), 0, createBytes(2 * CHUNK_BYTES, 99));
 
     store.saveModifiedData(
-        directory.resolve("local"), TestVolume.createSpec(SIZE_BYTES), false, getSavedDataTarget());
+        directory.resolve("local"),
+        TestVolume.createSpec(SIZE_BYTES),
+        false,
+        null,
+        getSavedDataTarget());
 
     assertThat(directory.resolve("saved/data")).hasBinaryContent(createBytes(CHUNK_BYTES, 99));
+  }
+
+  @Example
+  void copyOfModifiedDataOmitsIntactChunksWhoseHashesAreLost() throws IOException {
+    VolumeResourceStore store = new VolumeResourceStore();
+    try (TestVolume local = createFilledVolume(store, "local")) {
+      local.getStore().flush();
+    }
+    for (String name : List.of("local/hashes", "local/sums")) {
+      Path file = directory.resolve(name);
+      overwriteBytes(file, 0, new byte[(int) Files.size(file)]);
+    }
+    overwriteBytes(directory.resolve("local/data"), 0, createBytes(CHUNK_BYTES, 99));
+
+    try (TestVolume source = createFilledSource(store)) {
+      store.saveModifiedData(
+          directory.resolve("local"),
+          TestVolume.createSpec(SIZE_BYTES),
+          true,
+          new LocalSource(source),
+          getSavedDataTarget());
+    }
+
+    assertThat(directory.resolve("saved/data")).hasBinaryContent(createBytes(CHUNK_BYTES, 99));
+  }
+
+  @Property
+  void repairSavesNothingUnlessAllUnsavedChunksFit(@ForAll boolean isPatch) throws IOException {
+    VolumeResourceStore store = new VolumeResourceStore();
+    byte[] damage = createBytes(3 * MIB, 99);
+    try (TestVolume local = createFilledVolume(store, "local");
+        TestVolume source = createFilledSource(store)) {
+      local.getStore().flush();
+      overwriteBytes(directory.resolve("local/data"), 0, damage);
+      Files.createDirectory(directory.resolve("saved"));
+      Files.write(directory.resolve("saved/data"), createBytes(MIB, 99));
+      SavedDataTarget target =
+          new SavedDataTarget(
+              directory.resolve("saved"),
+              byteCount -> {
+                if (byteCount > MIB) {
+                  throw new InsufficientSpaceException("needs " + byteCount);
+                }
+              });
+
+      assertThatThrownBy(
+              () -> {
+                if (isPatch) {
+                  local.getStore().patchDamage(List.of(new LocalSource(source)), target);
+                } else {
+                  store.saveModifiedData(
+                      directory.resolve("local"),
+                      TestVolume.createSpec(SIZE_BYTES),
+                      true,
+                      new LocalSource(source),
+                      target);
+                }
+              })
+          .hasMessage("needs " + 2 * MIB);
+    }
+
+    assertThat(directory.resolve("saved/data")).hasSize(MIB);
+    assertThat(Arrays.copyOf(Files.readAllBytes(directory.resolve("local/data")), damage.length))
+        .isEqualTo(damage);
   }
 
   private SavedDataTarget getSavedDataTarget() {

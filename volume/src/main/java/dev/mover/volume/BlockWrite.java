@@ -3,6 +3,7 @@ package dev.mover.volume;
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 
 import com.google.protobuf.ByteString;
+import dev.mover.storage.spi.BodyMemory;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.PreparedWrite;
 import java.io.DataInputStream;
@@ -111,6 +112,7 @@ public record BlockWrite(long offset, long length, ByteString data) {
   public static List<BlockWrite> readBatch(
       InputStream input, VolumeGeometry geometry, BatchSize size) throws IOException {
     DataInputStream fields = new DataInputStream(input);
+    BodyMemory memory = input instanceof BodyMemory charged ? charged : _ -> {};
     try {
       int version = fields.readUnsignedByte();
       if (version != FORMAT_VERSION) {
@@ -118,7 +120,11 @@ public record BlockWrite(long offset, long length, ByteString data) {
       }
       List<BlockWrite> writes = new ArrayList<>();
       for (long count = Integer.toUnsignedLong(fields.readInt()); count > 0; count--) {
-        BlockWrite write = readWrite(fields, geometry);
+        BlockWrite write =
+            readWrite(
+                fields,
+                geometry,
+                length -> memory.reserveBuffers(size.getMaxChangeBytes() + length));
         if (!size.tryAdd(write)) {
           throw new InvalidRequestException(
               "volume write exceeds the batch limit at index " + writes.size());
@@ -134,8 +140,8 @@ public record BlockWrite(long offset, long length, ByteString data) {
     }
   }
 
-  private static BlockWrite readWrite(DataInputStream input, VolumeGeometry geometry)
-      throws IOException {
+  private static BlockWrite readWrite(
+      DataInputStream input, VolumeGeometry geometry, BodyMemory memory) throws IOException {
     boolean zeroing = input.readBoolean();
     long offset = input.readLong();
     long length = input.readLong();
@@ -146,9 +152,11 @@ public record BlockWrite(long offset, long length, ByteString data) {
           "write of %d bytes at offset %d is invalid for a volume of %d bytes"
               .formatted(length, offset, geometry.sizeBytes()));
     }
-    return zeroing
-        ? ofZeros(offset, length)
-        : ofData(offset, ByteStrings.readExactly(input, (int) length));
+    if (zeroing) {
+      return ofZeros(offset, length);
+    }
+    memory.reserveBuffers(length);
+    return ofData(offset, ByteStrings.readExactly(input, (int) length));
   }
 
   /** Allows for hashes, record headers, group sums, and partial chunks that become whole ones. */

@@ -2,6 +2,7 @@ package dev.mover.storage.access;
 
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryReservation;
+import dev.mover.storage.spi.BodyMemory;
 import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.RetryableException;
 import java.io.FilterInputStream;
@@ -34,14 +35,7 @@ final class WriteMemory implements AutoCloseable {
 
   /** Returns a stream whose reads throw {@link RetryableException} if the memory is exhausted. */
   InputStream wrapBody(InputStream body) {
-    return new FilterInputStream(body) {
-      @Override
-      public int read(byte[] target, int offset, int length) throws IOException {
-        int byteCount = in.read(target, offset, length);
-        recordReadBytes(Math.max(byteCount, 0));
-        return byteCount;
-      }
-    };
+    return new ChargedBody(body);
   }
 
   /** Replaces the reservation for reading with one for a change of {@code maxBodyBytes}. */
@@ -54,6 +48,31 @@ final class WriteMemory implements AutoCloseable {
     if (reservation != null) {
       reservation.close();
       reservation = null;
+    }
+  }
+
+  private final class ChargedBody extends FilterInputStream implements BodyMemory {
+    private long reservedBytes;
+
+    ChargedBody(InputStream body) {
+      super(body);
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int length) throws IOException {
+      int byteCount = in.read(target, offset, length);
+      recordReadBytes(Math.max(byteCount, 0));
+      return byteCount;
+    }
+
+    /** Reserves what the commit will need, so that few writes are refused after their upload. */
+    @Override
+    public void reserveBuffers(long totalBytes) throws RetryableException {
+      long sizeBytes = Math.max(READ_BUFFER_BYTES, CONTENT_COPY_COUNT * totalBytes);
+      if (totalBytes > UNRESERVED_BODY_BYTES && sizeBytes > reservedBytes) {
+        resizeReservation(sizeBytes);
+        reservedBytes = sizeBytes;
+      }
     }
   }
 

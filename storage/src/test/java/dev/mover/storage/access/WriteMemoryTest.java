@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.storage.spi.BodyMemory;
 import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.RetryableException;
 import java.io.ByteArrayInputStream;
@@ -39,6 +40,16 @@ class WriteMemoryTest {
 
     assertThatThrownBy(() -> readBody(2 * WriteMemory.UNRESERVED_BODY_BYTES))
         .isInstanceOf(RetryableException.class);
+  }
+
+  @Test
+  void announcedBuffersAreReservedBeforeTheyAreFilled() throws IOException {
+    ((BodyMemory) body).reserveBuffers(4 << 20);
+    assertThat(budget.getUsedBytes(POOL)).isEqualTo(8 << 20);
+
+    readBody(4 << 20);
+
+    assertThat(budget.getUsedBytes(POOL)).isEqualTo(8 << 20);
   }
 
   @Test

@@ -40,6 +40,7 @@ import dev.mover.volume.nbd.NbdServer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -131,7 +132,8 @@ public final class GatewayNode implements Closeable {
                 tlsContext,
                 volumeRouter,
                 authenticator::authenticateExport,
-                MemoryBudget.PROCESS));
+                MemoryBudget.PROCESS,
+                createSpoolDirectory()));
     metrics.registerNbdServer(nbdServer);
     AuditRecorder audit =
         AuditRecorder.open(directory, config.dataDirectory().resolve("audit"), clock);
@@ -206,11 +208,15 @@ public final class GatewayNode implements Closeable {
     }
   }
 
+  private Path createSpoolDirectory() throws IOException {
+    return Files.createDirectories(config.dataDirectory().resolve("spool"));
+  }
+
   private GitService createGitService(
       Authenticator authenticator, Authorizer authorizer, Router router) throws IOException {
     SpoolFactory spools =
         new SpoolFactory(
-            Files.createDirectories(config.dataDirectory().resolve("spool")),
+            createSpoolDirectory(),
             MemoryBudget.PROCESS,
             settings.get(Settings.GATEWAY_MAX_SPOOL_SIZE));
     PushHandler pushes =

@@ -7,6 +7,7 @@ import dev.mover.storage.spi.ResourceAccess;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import javax.net.ssl.SSLException;
@@ -33,6 +34,7 @@ final class NbdConnection implements NbdHandshake.ExportOpener {
   private final SessionRegistry sessions;
   private final RefusalLog refusals;
   private final StalledPayloads stalledPayloads;
+  private final Path spoolDirectory;
   private final WriteBarrier barrier;
   private final ReplyQueue replies;
   private final CountDownLatch finished = new CountDownLatch(1);
@@ -52,7 +54,9 @@ final class NbdConnection implements NbdHandshake.ExportOpener {
       SessionRegistry sessions,
       MemoryBudget budget,
       RefusalLog refusals,
-      StalledPayloads stalledPayloads) {
+      StalledPayloads stalledPayloads,
+      Path spoolDirectory) {
+    this.spoolDirectory = spoolDirectory;
     this.stalledPayloads = stalledPayloads;
     this.transport = transport;
     this.access = access;
@@ -78,7 +82,8 @@ final class NbdConnection implements NbdHandshake.ExportOpener {
               negotiation.export(),
               currentWriter == null ? null : currentWriter.batcher().getSession());
       PayloadMemory memory =
-          new PayloadMemory(budget, access, negotiation.export().resourceId(), transport);
+          new PayloadMemory(
+              budget, access, negotiation.export().resourceId(), transport, spoolDirectory);
       NbdTransmission started =
           new NbdTransmission(
               transport,

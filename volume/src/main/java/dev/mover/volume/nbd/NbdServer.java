@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,6 +34,7 @@ public final class NbdServer implements Closeable {
   private final SessionRegistry sessions;
   private final RefusalLog refusals = new RefusalLog();
   private final MemoryBudget budget;
+  private final Path spoolDirectory;
   private final Set<NbdTransport> transports = ConcurrentHashMap.newKeySet();
 
   /** How long a client may stall inside a long payload while other requests wait for memory. */
@@ -43,7 +45,9 @@ public final class NbdServer implements Closeable {
       @Nullable SSLContext tlsContext,
       ResourceAccess access,
       ExportAuthenticator authenticator,
-      MemoryBudget budget) {
+      MemoryBudget budget,
+      Path spoolDirectory) {
+    this.spoolDirectory = spoolDirectory;
     this.listener = listener;
     this.tlsContext = tlsContext;
     this.access = access;
@@ -55,14 +59,15 @@ public final class NbdServer implements Closeable {
 
   /**
    * Listens on {@code address}; port 0 selects a free port. Clients must use TLS unless {@code
-   * tlsContext} is null.
+   * tlsContext} is null. Slow uploads use unlinked files in {@code spoolDirectory}.
    */
   public static NbdServer start(
       InetSocketAddress address,
       @Nullable SSLContext tlsContext,
       ResourceAccess access,
       ExportAuthenticator authenticator,
-      MemoryBudget budget)
+      MemoryBudget budget,
+      Path spoolDirectory)
       throws IOException {
     ServerSocket listener = new NbdSocket.Listener();
     try {
@@ -72,7 +77,8 @@ public final class NbdServer implements Closeable {
       listener.close();
       throw new IOException("cannot listen for NBD on " + address + ": " + e.getMessage(), e);
     }
-    NbdServer server = new NbdServer(listener, tlsContext, access, authenticator, budget);
+    NbdServer server =
+        new NbdServer(listener, tlsContext, access, authenticator, budget, spoolDirectory);
     Thread.ofVirtual()
         .name("nbd-accept")
         .start(ThreadFailures.wrapCriticalTask(server::acceptConnections));
@@ -130,7 +136,14 @@ public final class NbdServer implements Closeable {
               "the heap size permits " + maxCount + " connections");
         } else if (!listener.isClosed()) {
           new NbdConnection(
-                  transport, access, authenticator, sessions, budget, refusals, stalledPayloads)
+                  transport,
+                  access,
+                  authenticator,
+                  sessions,
+                  budget,
+                  refusals,
+                  stalledPayloads,
+                  spoolDirectory)
               .serveClient();
         }
       } finally {

@@ -17,7 +17,6 @@ import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.AccessException;
 import dev.mover.volume.BlockRead;
 import dev.mover.volume.BlockWrite;
-import dev.mover.volume.ByteStrings;
 import dev.mover.volume.Extent;
 import java.io.IOException;
 import java.net.ProtocolException;
@@ -63,7 +62,7 @@ final class NbdTransmission {
   private final SessionRegistry.@Nullable Writer writer;
 
   private final AtomicBoolean failureLogged = new AtomicBoolean();
-  private volatile long receivingBytes;
+  private volatile @Nullable PayloadUpload currentUpload;
 
   NbdTransmission(
       NbdTransport transport,
@@ -118,9 +117,10 @@ final class NbdTransmission {
     arrivals.addSample(transport.getDeliveredPosition(), System.nanoTime());
   }
 
-  /** Returns the size of the payload that the client is sending. */
+  /** Returns the memory of the payload that the client is sending. */
   long getReceivingBytes() {
-    return receivingBytes;
+    PayloadUpload upload = currentUpload;
+    return upload == null ? 0 : upload.getReservedBytes();
   }
 
   /** Unless this throws, a reply to {@code request} will be queued. */
@@ -132,11 +132,11 @@ final class NbdTransmission {
       sendReply(request, NbdReply.ofError(request, error, negotiation.structuredReplies()));
     } else if (request.isModification()) {
       HoldClock.Hold hold = holdClock.startHold(HoldClock.Kind.WRITE, arrivalNanos);
-      MemoryReservation reservation = memory.reserve(getPayloadBytes(request));
+      PayloadUpload upload = new PayloadUpload(memory, getPayloadBytes(request));
       try {
-        startWrite(request, readPayload(request, hold), hold, reservation, position);
+        startWrite(request, readPayload(upload, hold), hold, upload, position);
       } catch (IOException e) {
-        reservation.close();
+        upload.close();
         throw e;
       }
     } else {
@@ -144,23 +144,20 @@ final class NbdTransmission {
     }
   }
 
-  private ByteString readPayload(NbdRequest request, HoldClock.Hold hold) throws IOException {
-    if (request.command() != CMD_WRITE) {
-      return ByteString.EMPTY;
+  private ByteString readPayload(PayloadUpload upload, HoldClock.Hold hold) throws IOException {
+    currentUpload = upload;
+    try {
+      return upload.readPayload(transport.getInput(), hold);
+    } finally {
+      currentUpload = null;
     }
-    long startNanos = System.nanoTime();
-    receivingBytes = request.length();
-    ByteString payload = ByteStrings.readExactly(transport.getInput(), (int) request.length());
-    receivingBytes = 0;
-    hold.excludeUpload(System.nanoTime() - startNanos);
-    return payload;
   }
 
   private void startWrite(
       NbdRequest request,
       ByteString payload,
       HoldClock.Hold hold,
-      MemoryReservation reservation,
+      PayloadUpload upload,
       long position)
       throws ProtocolException {
     BlockWrite write = new BlockWrite(request.offset(), request.length(), payload);
@@ -179,7 +176,7 @@ final class NbdTransmission {
             .whenComplete(
                 (_, failure) -> {
                   hold.close();
-                  reservation.close();
+                  upload.close();
                   if (failure == null) {
                     sendReply(request, NbdReply.ofSuccess(request));
                   } else {

@@ -8,6 +8,7 @@ import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.ResourceAccess;
 import java.io.IOException;
 import java.net.SocketException;
+import java.nio.file.Path;
 
 /** Reserves the payloads of one connection, within the shares of its namespace and its volume. */
 final class PayloadMemory {
@@ -16,9 +17,15 @@ final class PayloadMemory {
   private final String resourceId;
   private final NbdTransport transport;
   private final String connectionId;
+  private final Path spoolDirectory;
 
   PayloadMemory(
-      MemoryBudget budget, ResourceAccess access, String resourceId, NbdTransport transport) {
+      MemoryBudget budget,
+      ResourceAccess access,
+      String resourceId,
+      NbdTransport transport,
+      Path spoolDirectory) {
+    this.spoolDirectory = spoolDirectory;
     this.budget = budget;
     this.access = access;
     this.resourceId = resourceId;
@@ -29,6 +36,15 @@ final class PayloadMemory {
   /** Returns whether a request of any connection waits for memory. */
   static boolean isExhausted(MemoryBudget budget) {
     return budget.getWaiterCount(MemoryPool.NBD_PAYLOADS) > 0;
+  }
+
+  boolean hasWaiters() {
+    return isExhausted(budget);
+  }
+
+  /** Returns where a slow upload continues while it yields its memory. */
+  Path getSpoolDirectory() {
+    return spoolDirectory;
   }
 
   /** Returns whether a long request may soon have to wait. */

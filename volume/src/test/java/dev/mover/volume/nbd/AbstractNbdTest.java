@@ -54,10 +54,10 @@ abstract class AbstractNbdTest {
     ExportAuthenticator authenticator = name -> Optional.ofNullable(exports.get(name));
     server =
         closer.register(
-            NbdServer.start(address, getServerContext(), access, authenticator, budget));
+            NbdServer.start(address, getServerContext(), access, authenticator, budget, directory));
     otherServer =
         closer.register(
-            NbdServer.start(address, getServerContext(), access, authenticator, budget));
+            NbdServer.start(address, getServerContext(), access, authenticator, budget, directory));
   }
 
   @AfterEach

@@ -17,10 +17,13 @@ import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
@@ -125,6 +128,46 @@ class NbdMemoryTest extends AbstractNbdTest {
     transferLongestPayload("i");
 
     assertThat(server.getRefusalCount(RefusalReason.STALLED)).isPositive();
+  }
+
+  @Test
+  void slowUploadsYieldTheirMemoryAndThenSucceed() throws Exception {
+    byte[] data = new byte[MAX_PAYLOAD_BYTES];
+    new Random(1).nextBytes(data);
+    CountDownLatch resumption = new CountDownLatch(1);
+    List<FutureTask<Integer>> errors = new ArrayList<>();
+    // The fake has one fence for all volumes, so these connections share one volume's session.
+    for (long index = 0; index < 3; index++) {
+      Socket client = connectLegacyClient();
+      long offset = index * data.length;
+      errors.add(new FutureTask<>(() -> uploadSlowly(client, offset, data, resumption)));
+    }
+    NbdClient neighbour = connectClient(server);
+    errors.forEach(Thread::startVirtualThread);
+    // This state ends once an upload yields, so a delayed thread may miss it.
+    Conditions.waitUntil(() -> PayloadMemory.isExhausted(budget), Duration.ofSeconds(10));
+
+    neighbour.write(1 << 30, data);
+
+    resumption.countDown();
+    for (int index = 0; index < errors.size(); index++) {
+      assertThat(errors.get(index).get()).isZero();
+      assertThat(Arrays.mismatch(neighbour.read((long) index * data.length, data.length), data))
+          .isNegative();
+    }
+  }
+
+  /** Returns the error of the write, which cannot end before {@code resumption}. */
+  private static int uploadSlowly(
+      Socket client, long offset, byte[] data, CountDownLatch resumption) throws Exception {
+    sendRequest(client.getOutputStream(), CMD_WRITE, offset, data.length, new byte[0]);
+    int position = 0;
+    while (!resumption.await(100, TimeUnit.MILLISECONDS)) {
+      client.getOutputStream().write(data, position, 1000);
+      position += 1000;
+    }
+    client.getOutputStream().write(data, position, data.length - position);
+    return readError(client);
   }
 
   @ParameterizedTest

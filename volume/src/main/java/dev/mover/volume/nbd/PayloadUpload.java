@@ -1,0 +1,148 @@
+package dev.mover.volume.nbd;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.mover.runtime.RandomIds;
+import dev.mover.runtime.memory.MemoryReservation;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Receives the payload of one write, and holds its memory until {@link #close}. A slow upload
+ * continues in a file while other requests wait for memory, or in memory if the disk refuses it.
+ */
+final class PayloadUpload implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(PayloadUpload.class);
+  private static final long MAX_BLOCKING_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final int BUFFER_BYTES = 32 << 10;
+  private static final byte[] NO_DATA = new byte[0];
+
+  private final PayloadMemory memory;
+  private final int length;
+  private MemoryReservation reservation;
+  private byte[] data = NO_DATA;
+  private int position;
+  private long reservationWaitNanos;
+  private volatile boolean isSpooling;
+
+  /** Waits for the memory of {@code length} bytes. */
+  PayloadUpload(PayloadMemory memory, int length) throws IOException {
+    this.memory = memory;
+    this.length = length;
+    reservation = memory.reserve(length);
+  }
+
+  /** Returns the memory that the upload holds. Any thread may call this. */
+  long getReservedBytes() {
+    return isSpooling ? 0 : length;
+  }
+
+  /** Reads the payload, and excludes the time that the client took from {@code hold}. */
+  ByteString readPayload(InputStream input, HoldClock.Hold hold) throws IOException {
+    data = new byte[length];
+    long startNanos = System.nanoTime();
+    boolean maySpool = length >= StalledPayloads.MIN_PAYLOAD_BYTES;
+    while (position < length) {
+      if (maySpool && System.nanoTime() - startNanos > MAX_BLOCKING_NANOS && memory.hasWaiters()) {
+        maySpool = false;
+        spoolRemainder(input);
+      } else {
+        position += readPart(input, data, position, length - position);
+      }
+    }
+    hold.excludeUpload(System.nanoTime() - startNanos - reservationWaitNanos);
+    ByteString payload = UnsafeByteOperations.unsafeWrap(data);
+    data = NO_DATA;
+    return payload;
+  }
+
+  @Override
+  public void close() {
+    reservation.close();
+  }
+
+  /** Returns with the received bytes in memory. They are incomplete if the disk has failed. */
+  private void spoolRemainder(InputStream input) throws IOException {
+    Path path = memory.getSpoolDirectory().resolve("nbd-" + RandomIds.generateId());
+    FileChannel file;
+    try {
+      file =
+          FileChannel.open(
+              path,
+              Set.of(
+                  StandardOpenOption.CREATE_NEW,
+                  StandardOpenOption.READ,
+                  StandardOpenOption.WRITE,
+                  StandardOpenOption.DELETE_ON_CLOSE),
+              PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    } catch (IOException e) {
+      logger.warn("cannot spool a slow NBD write: {}", e.toString());
+      return;
+    }
+    try (file) {
+      if (tryAppend(file, data, position)) {
+        receiveIntoFile(input, file);
+      }
+    }
+  }
+
+  private void receiveIntoFile(InputStream input, FileChannel file) throws IOException {
+    data = NO_DATA;
+    isSpooling = true;
+    reservation.close();
+    byte[] buffer = new byte[BUFFER_BYTES];
+    int bufferedBytes = 0;
+    while (position < length && bufferedBytes == 0) {
+      bufferedBytes = readPart(input, buffer, 0, Math.min(BUFFER_BYTES, length - position));
+      if (tryAppend(file, buffer, bufferedBytes)) {
+        position += bufferedBytes;
+        bufferedBytes = 0;
+      }
+    }
+    long startNanos = System.nanoTime();
+    reservation = memory.reserve(length);
+    reservationWaitNanos = System.nanoTime() - startNanos;
+    isSpooling = false;
+    data = new byte[length];
+    InputStream spooled = Channels.newInputStream(file.position(0));
+    for (int offset = 0; offset < position; ) {
+      offset += readPart(spooled, data, offset, Math.min(BUFFER_BYTES, position - offset));
+    }
+    System.arraycopy(buffer, 0, data, position, bufferedBytes);
+    position += bufferedBytes;
+  }
+
+  /** Writes in parts, because the JDK copies each through a direct buffer of its size. */
+  private static boolean tryAppend(FileChannel file, byte[] source, int byteCount) {
+    try {
+      for (int offset = 0; offset < byteCount; ) {
+        offset +=
+            file.write(ByteBuffer.wrap(source, offset, Math.min(BUFFER_BYTES, byteCount - offset)));
+      }
+      return true;
+    } catch (IOException e) {
+      logger.warn("cannot spool a slow NBD write: {}", e.toString());
+      return false;
+    }
+  }
+
+  private static int readPart(InputStream input, byte[] target, int offset, int maxBytes)
+      throws IOException {
+    int byteCount = input.read(target, offset, maxBytes);
+    if (byteCount < 0) {
+      throw new EOFException("the payload of an NBD write is truncated");
+    }
+    return byteCount;
+  }
+}

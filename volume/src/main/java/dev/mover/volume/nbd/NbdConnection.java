@@ -32,6 +32,7 @@ final class NbdConnection implements NbdHandshake.ExportOpener {
   private final ResourceAccess access;
   private final ExportAuthenticator authenticator;
   private final SessionRegistry sessions;
+  private final ConnectionShares shares;
   private final RefusalLog refusals;
   private final StalledPayloads stalledPayloads;
   private final Path spoolDirectory;
@@ -52,6 +53,7 @@ final class NbdConnection implements NbdHandshake.ExportOpener {
       ResourceAccess access,
       ExportAuthenticator authenticator,
       SessionRegistry sessions,
+      ConnectionShares shares,
       MemoryBudget budget,
       RefusalLog refusals,
       StalledPayloads stalledPayloads,
@@ -62,6 +64,7 @@ final class NbdConnection implements NbdHandshake.ExportOpener {
     this.access = access;
     this.authenticator = authenticator;
     this.sessions = sessions;
+    this.shares = shares;
     this.refusals = refusals;
     this.budget = budget;
     replies = new ReplyQueue(transport);
@@ -122,8 +125,14 @@ final class NbdConnection implements NbdHandshake.ExportOpener {
 
   @Override
   public void openExport(NbdExport export) throws IOException {
+    shares.addConnection(export);
     if (export.readOnly()) {
-      checkExport(export);
+      try {
+        checkExport(export);
+      } catch (IOException | RuntimeException e) {
+        shares.removeConnection(export);
+        throw e;
+      }
       openedExport = export;
       return;
     }
@@ -147,6 +156,7 @@ final class NbdConnection implements NbdHandshake.ExportOpener {
     }
     NbdExport export = openedExport;
     if (export != null) {
+      shares.removeConnection(export);
       sessions.leaveSession(export, barrier);
       openedExport = null;
     }

@@ -32,6 +32,7 @@ public final class NbdServer implements Closeable {
   private final ResourceAccess access;
   private final ExportAuthenticator authenticator;
   private final SessionRegistry sessions;
+  private final ConnectionShares shares;
   private final RefusalLog refusals = new RefusalLog();
   private final MemoryBudget budget;
   private final Path spoolDirectory;
@@ -55,6 +56,9 @@ public final class NbdServer implements Closeable {
     this.budget = budget;
     stalledPayloads = new StalledPayloads(budget);
     sessions = new SessionRegistry(access);
+    shares =
+        new ConnectionShares(
+            budget.getMaxBytes(MemoryPool.NBD_CONNECTIONS) / NbdTransport.MEMORY_BYTES);
   }
 
   /**
@@ -128,7 +132,7 @@ public final class NbdServer implements Closeable {
       transports.add(transport);
       budget.addUsage(MemoryPool.NBD_CONNECTIONS, NbdTransport.MEMORY_BYTES);
       try {
-        long maxCount = budget.getMaxBytes(MemoryPool.NBD_CONNECTIONS) / NbdTransport.MEMORY_BYTES;
+        long maxCount = shares.getMaxCount();
         if (transports.size() > maxCount) {
           refusals.recordRefusal(
               transport,
@@ -140,6 +144,7 @@ public final class NbdServer implements Closeable {
                   access,
                   authenticator,
                   sessions,
+                  shares,
                   budget,
                   refusals,
                   stalledPayloads,

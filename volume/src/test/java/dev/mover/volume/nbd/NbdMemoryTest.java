@@ -5,21 +5,27 @@ import static dev.mover.volume.nbd.NbdProtocol.CMD_READ;
 import static dev.mover.volume.nbd.NbdProtocol.CMD_WRITE;
 import static dev.mover.volume.nbd.NbdProtocol.MAX_PAYLOAD_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.runtime.time.Conditions;
 import dev.mover.volume.TestVolume;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
@@ -99,6 +105,45 @@ class NbdMemoryTest extends AbstractNbdTest {
       answered.set(cookie);
     }
     assertThat(answered.cardinality()).isEqualTo(READ_COUNT);
+  }
+
+  @Test
+  void readersOfOneVolumeHoldOnlyTheirShareOfTheConnections() throws IOException {
+    // This heap permits about 16 connections.
+    NbdServer smallServer =
+        closer.register(
+            NbdServer.start(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                null,
+                access,
+                name -> Optional.ofNullable(exports.get(name)),
+                new MemoryBudget(4 << 20),
+                directory));
+    URI readerUri = getUri(smallServer, READ_ONLY_EXPORT_NAME);
+    NbdClient first = closer.register(NbdClient.connect(readerUri));
+    NbdClient second = closer.register(NbdClient.connect(readerUri));
+
+    assertThatThrownBy(
+            () -> {
+              for (int index = 0; index < 16; index++) {
+                closer.register(NbdClient.connect(readerUri));
+              }
+            })
+        .hasMessageContaining("its share");
+
+    connectClient(smallServer).write(0, createBytes(16, 1));
+    first.close();
+    second.close();
+    waitUntil(() -> tryConnect(readerUri));
+  }
+
+  private boolean tryConnect(URI uri) {
+    try {
+      closer.register(NbdClient.connect(uri));
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   @Test

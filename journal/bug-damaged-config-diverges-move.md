@@ -2,7 +2,7 @@
 
 **Found by** a review by a model.
 
-**Symptom.** One wrong byte in the `config` of a current replica survived every scrub. The next move ended DIVERGED.
+**Symptom.** One wrong byte in the `config` of a current replica survived every scrub. The check of an old copy reports such a file (`DivergenceTest`), which makes the next move DIVERGED.
 
 **Cause.** A regression of [checking the `config` of old copies](bug-old-copy-edit-undetected.md). Nothing repaired the file of a current copy.
 

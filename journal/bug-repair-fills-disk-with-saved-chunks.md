@@ -16,6 +16,7 @@ If the image itself is overwritten and its content does not fit, the repair wait
 tells another program's data from damage. It continues once the space is free or the directory is moved away.
 
 **Test.** `RepairSpaceTest`: `volumeWhoseHashesAreLostIsRepairedWithoutSpaceForACopy` and `repairWaitsUntilTheDataThatItSavesFits`. `VolumeRestoreTest`:
-`copyOfModifiedDataOmitsIntactChunksWhoseHashesAreLost` and `repairSavesNothingUnlessAllUnsavedChunksFit`.
+`copyOfModifiedDataOmitsIntactChunksWhoseHashesAreLost` and `repairSavesNothingUnlessAllUnsavedChunksFit`. The original script passes. Its variant that overwrites the image was adapted:
+it requires that nothing is saved and the reserve is free, then enlarges the disk and requires the repair.
 
 **Cost.** A repair reads the damaged groups up to three more times, and a restore fetches their hashes twice more; not measured. A waiting replica leaves its resource with two intact ones.

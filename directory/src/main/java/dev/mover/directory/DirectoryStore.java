@@ -101,7 +101,7 @@ final class DirectoryStore implements ReplicatedStateMachine<DirectoryResults>, 
 
   static DirectoryStore open(Path root, RpcClient client) throws IOException {
     DirectoryStore store = new DirectoryStore(root, client);
-    store.recoverState();
+    FullDisk.retryWrite(root, store::recoverState);
     return store;
   }
 

@@ -5,8 +5,12 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.mover.faults.injection.FaultCluster;
 import dev.mover.faults.injection.NodeFailpoints.Action;
+import dev.mover.rpc.service.GroupStatuses;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +40,36 @@ final class DiskFillsDuringFlushTest extends RecoveryTestBase {
         assertThat(readLog(nodeId)).doesNotContain("Halting");
         directory.electLeader(nodeId);
       }
+    }
+  }
+
+  @Test
+  void directoryMemberStartsOnceItHasSpace() throws Exception {
+    TestGroup directory = new TestGroup(cluster, FaultCluster.DIRECTORY_GROUP);
+    String nodeId = directory.awaitFollower();
+    try (SmallFileSystem fileSystem = new SmallFileSystem(cluster, nodeId)) {
+      // The start would free the native library that the killed process has left.
+      try (Stream<Path> paths = Files.walk(cluster.getDisk(nodeId).dataDirectory())) {
+        for (Path library : paths.filter(path -> path.toString().endsWith(".so")).toList()) {
+          Files.delete(library);
+        }
+      }
+      fileSystem.exhaustSpace();
+
+      FutureTask<Boolean> start =
+          new FutureTask<>(
+              () -> {
+                cluster.startNode(nodeId);
+                return true;
+              });
+      Thread.startVirtualThread(start);
+
+      awaitLogMessage(nodeId, "Waiting for disk space");
+      fileSystem.releaseSpace();
+      assertThat(start.get()).isTrue();
+      waitUntil(
+          nodeId + " is ready",
+          () -> cluster.findGroupStatus(nodeId).filter(GroupStatuses::isReadyVoter).isPresent());
     }
   }
 

@@ -26,6 +26,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An erased disk finds its current group, and neither founds a second nor revives a former one. */
@@ -57,6 +58,47 @@ final class GroupBootstrapTest {
       founder.start();
       group.waitUntil("a group is found", () -> !group.getStatus(founder).getGroupId().isEmpty());
       assertThat(group.getStatus(founder).getGroupId()).isEqualTo(groupId);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NORMAL", "DECLARED_LOST"})
+  void recordedMembersFormAGroupWithoutTheReplacedPeer(NamespaceRecord.Condition condition)
+      throws IOException {
+    try (TestGroup group = new TestGroup(directory, 3, Map.of())) {
+      List<TestNode> nodes =
+          List.of(group.members.getFirst(), group.members.getLast(), group.spare);
+      NamespaceRecord record =
+          NamespaceRecord.newBuilder()
+              .setCondition(condition)
+              .addAllMembers(nodes.stream().map(group::getAddress).toList())
+              .build();
+      group.registry = () -> Optional.of(record);
+      for (TestNode node : nodes) {
+        node.start();
+      }
+
+      group.waitForVoters(nodes);
+    }
+  }
+
+  @Test
+  void fencedMemberWithItsDataSuppliesNoGroup() throws IOException {
+    try (TestGroup group = TestGroup.start(directory, 1, Map.of())) {
+      TestNode fenced = group.members.getFirst();
+      NamespaceRecord record =
+          NamespaceRecord.newBuilder()
+              .setCondition(NamespaceRecord.Condition.DECLARED_LOST)
+              .addMembers(group.getAddress(fenced))
+              .build();
+      group.registry = () -> Optional.of(record);
+      group.spare.peers = List.of(group.getAddress(group.spare));
+
+      group.spare.start();
+
+      group.waitForVoters(List.of(group.spare));
+      assertThat(group.getStatus(group.spare).getGroupId())
+          .isNotEqualTo(group.getStatus(fenced).getGroupId());
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.mover.replication.recovery;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -36,8 +35,8 @@ import org.slf4j.LoggerFactory;
  * records, and every node that has contacted it, and adopts the group with the newest membership.
  *
  * <p>Only if every founder and every recorded member answers that it has no group does the founder
- * with the lowest node id form one. The founders are the current members if the configuration lists
- * them, because a replaced peer never answers.
+ * with the lowest node id form one. The founders are the current members if the configuration or
+ * the directory lists them, because a replaced peer never answers.
  */
 public final class GroupBootstrap {
   private static final Logger LOG = LoggerFactory.getLogger(GroupBootstrap.class);
@@ -55,6 +54,10 @@ public final class GroupBootstrap {
   private final Stopwatch sinceRefresh = Stopwatch.createUnstarted();
   private RegistryState registryState = RegistryState.UNREACHABLE;
   private NamespaceRecord record = NamespaceRecord.getDefaultInstance();
+
+  /** The members of a fenced incarnation are gone for good, and a new group takes its name. */
+  private NamespaceRecord fencedRecord = NamespaceRecord.getDefaultInstance();
+
   private volatile List<String> awaitedNodes = List.of();
 
   public GroupBootstrap(MemberContext context, Prober prober) {
@@ -84,10 +87,7 @@ public final class GroupBootstrap {
       return true;
     }
     refreshRecord();
-    List<ProbeResponse> replies =
-        prober.probeNodes(
-            Streams.concat(
-                prober.streamKnownNodes(), streamCurrentNodes(), record.getMembersList().stream()));
+    List<ProbeResponse> replies = probeNodes();
     Set<String> formerGroupIds =
         replies.stream()
             .flatMap(reply -> reply.getFormerGroupIdsList().stream())
@@ -107,19 +107,30 @@ public final class GroupBootstrap {
     return true;
   }
 
+  /** A node that only the fenced record names may be a founder, but never supplies a group. */
+  private List<ProbeResponse> probeNodes() {
+    List<NodeAddress> nodes =
+        Streams.concat(
+                prober.streamKnownNodes(), streamCurrentNodes(), record.getMembersList().stream())
+            .toList();
+    List<ProbeResponse> replies = new ArrayList<>(prober.probeNodes(nodes.stream()));
+    prober
+        .probeNodes(fencedRecord.getMembersList().stream().filter(node -> !nodes.contains(node)))
+        .stream()
+        .filter(reply -> reply.getGroupId().isEmpty())
+        .forEach(replies::add);
+    return replies;
+  }
+
   private void refreshRecord() {
     if (registryState == RegistryState.INTACT && sinceRefresh.elapsed().compareTo(RECORD_TTL) < 0) {
       return;
     }
     try {
-      // The members of a fenced incarnation are gone for good, and a new group takes its name.
-      record =
-          context
-              .options()
-              .registry()
-              .fetchRecord()
-              .filter(namespace -> !Namespaces.isFenced(namespace))
-              .orElse(NamespaceRecord.getDefaultInstance());
+      NamespaceRecord none = NamespaceRecord.getDefaultInstance();
+      NamespaceRecord fetched = context.options().registry().fetchRecord().orElse(none);
+      record = Namespaces.isFenced(fetched) ? none : fetched;
+      fencedRecord = Namespaces.isFenced(fetched) ? fetched : none;
       registryState = RegistryState.INTACT;
       sinceRefresh.reset().start();
     } catch (RpcException e) {
@@ -212,18 +223,32 @@ public final class GroupBootstrap {
    */
   private List<NodeAddress> listFounders(List<Member> emptyMembers) {
     RaftOptions options = context.options();
-    Set<String> addresses = ImmutableSet.copyOf(options.currentAddresses());
+    List<NodeAddress> members =
+        options.currentAddresses().contains(options.localNode().getAddress())
+            ? streamCurrentNodes().toList()
+            : listRecordedFounders(emptyMembers);
     boolean mayBePartial =
-        addresses.size() < options.peers().size()
-            && (2 * addresses.size() <= options.peers().size()
-                || options.peers().stream()
-                    .allMatch(peer -> findVoter(peer, emptyMembers).isPresent()));
-    if (mayBePartial
-        || addresses.size() > RaftOptions.MAX_VOTER_COUNT
-        || !addresses.contains(options.localNode().getAddress())) {
-      return options.peers();
-    }
-    return streamCurrentNodes().toList();
+        members.size() < options.peers().size()
+            && (2 * members.size() <= options.peers().size()
+                || areAllEmpty(options.peers(), emptyMembers));
+    return mayBePartial || members.size() > RaftOptions.MAX_VOTER_COUNT ? options.peers() : members;
+  }
+
+  /**
+   * Returns the recorded members if all are empty, or else none. A node whose configuration names
+   * none of them is part of another group that takes the name.
+   */
+  private List<NodeAddress> listRecordedFounders(List<Member> emptyMembers) {
+    List<NodeAddress> members =
+        (record.getMembersCount() > 0 ? record : fencedRecord).getMembersList();
+    boolean isRelated =
+        members.contains(context.options().localNode())
+            || context.options().peers().stream().anyMatch(members::contains);
+    return isRelated && areAllEmpty(members, emptyMembers) ? members : List.of();
+  }
+
+  private static boolean areAllEmpty(List<NodeAddress> nodes, List<Member> emptyMembers) {
+    return nodes.stream().allMatch(node -> findVoter(node, emptyMembers).isPresent());
   }
 
   private Stream<NodeAddress> streamCurrentNodes() {

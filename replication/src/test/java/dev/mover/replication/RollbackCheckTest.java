@@ -48,7 +48,9 @@ class RollbackCheckTest {
   }
 
   @Test
-  @ExpectedToFail("rolled-back-disks-serve-older-data: no witness has seen the last entries")
+  @ExpectedToFail(
+      withExceptions = AssertionError.class,
+      value = "rolled-back-disks-serve-older-data: no witness has seen the last entries")
   void rollbackOfUnwitnessedEntriesIsRefused() throws IOException {
     try (TestGroup group = TestGroup.start(directory)) {
       var _ = group.proposeNames("a", 5);

@@ -206,7 +206,8 @@ final class TestGroup implements Closeable {
                       ? getStatus(node).toString().replaceAll("\\s+", " ")
                       : node.haltCauses.peek());
         }
-        throw new AssertionError(message);
+        // A test that is expected to fail with an AssertionError must not pass by a timeout.
+        throw new IllegalStateException(message.toString());
       }
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
     }

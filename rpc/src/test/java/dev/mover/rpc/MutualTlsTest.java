@@ -59,7 +59,9 @@ class MutualTlsTest extends RpcFixture {
   }
 
   @Test
-  @ExpectedToFail("tls-handshakes-starve-server: every call starts another handshake")
+  @ExpectedToFail(
+      withExceptions = AssertionError.class,
+      value = "tls-handshakes-starve-server: every call starts another handshake")
   void handshakesWithASilentServerBackOff() throws IOException {
     int callCount = 8;
     try (ServerSocket silent = new ServerSocket(0, callCount, InetAddress.getLoopbackAddress())) {

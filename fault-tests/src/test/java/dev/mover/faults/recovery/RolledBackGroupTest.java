@@ -9,7 +9,9 @@ import dev.mover.protocol.WitnessedPositions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,8 +21,13 @@ final class RolledBackGroupTest extends RecoveryTestBase {
   @ValueSource(strings = {"ns-1", FaultCluster.DIRECTORY_GROUP})
   void groupRefusesUntilTheLossIsAccepted(String groupName) throws IOException {
     TestGroup group = new TestGroup(cluster, groupName);
+    boolean isDirectory = groupName.equals(FaultCluster.DIRECTORY_GROUP);
     TestGroup witnesses =
-        groupName.equals("ns-1") ? new TestGroup(cluster, FaultCluster.DIRECTORY_GROUP) : source;
+        isDirectory ? source : new TestGroup(cluster, FaultCluster.DIRECTORY_GROUP);
+    // Every other node witnesses the directory, and would know its position without a file.
+    List<String> stoppedIds = new ArrayList<>(isDirectory ? cluster.getNodeIds() : List.of());
+    stoppedIds.removeAll(group.getMemberIds());
+    stoppedIds.removeAll(witnesses.getMemberIds());
     TestResource resource = createResource(TestResource.Kind.REPOSITORY, source, 4096);
     group.forEachMember(cluster::killNode);
     group.forEachMember(id -> cluster.getDisk(id).saveSnapshot());
@@ -32,19 +39,28 @@ final class RolledBackGroupTest extends RecoveryTestBase {
 
     group.forEachMember(cluster::killNode);
     witnesses.forEachMember(cluster::killNode);
+    for (String nodeId : stoppedIds) {
+      cluster.killNode(nodeId);
+    }
     group.forEachMember(id -> cluster.getDisk(id).restoreSnapshot());
     witnesses.forEachMember(cluster::startNode);
+    witnesses.forEachMember(
+        id -> waitUntil(id + " answers", () -> cluster.findGroupStatus(id).isPresent()));
     group.forEachMember(cluster::startNode);
 
     for (String nodeId : group.getMemberIds()) {
       awaitLogMessage(nodeId, "their disks were rolled back");
       assertThat(cluster.getGroupStatus(nodeId).getPhase()).isEqualTo(GroupStatus.Phase.RECOVERING);
     }
+    for (String nodeId : stoppedIds) {
+      cluster.startNode(nodeId);
+    }
     TestCluster.attach(cluster.getCluster().getDirectory())
         .tryMover("node", "force-recover", group.getMemberIds().getFirst(), "--accept-data-loss")
         .assertSuccess();
     group.startMembers();
     witnesses.startMembers();
+    cluster.getCluster().start();
     resource.assertContent();
     resource.completeWrite();
   }

@@ -68,4 +68,11 @@ public interface ReplicatedLog<R> extends Closeable {
 
   /** Returns local knowledge, which may be stale, without blocking. */
   LogStatus getStatus();
+
+  /**
+   * Returns whether this member needs or runs a state transfer, and so acknowledges no entry. One
+   * that fell behind while it ran remains {@link LogStatus#ready}, because its files are consistent
+   * and its background tasks may have to free space for the transfer.
+   */
+  boolean isAwaitingState();
 }

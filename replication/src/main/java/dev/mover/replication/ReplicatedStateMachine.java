@@ -81,6 +81,11 @@ public interface ReplicatedStateMachine<R> {
     return List.of();
   }
 
+  /** Returns whether some missing data is being fetched, and no attempt to do so has failed. */
+  default boolean isFetchingData() {
+    return false;
+  }
+
   /**
    * Returns whether damage makes some reads fail, so that another member should lead. Never blocks.
    */

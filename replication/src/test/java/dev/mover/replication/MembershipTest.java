@@ -27,7 +27,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MembershipTest {
   @TempDir Path directory;
@@ -211,39 +210,48 @@ class MembershipTest {
       group.addSpare(old.id);
       group.waitUntil("the leader holds back commands", () -> checkCount.get() > 2);
 
-      assertThatThrownBy(
-              () ->
-                  leader
-                      .getLog()
-                      .proposeHeldBy(List.of(leader.id, old.id), ByteString.copyFromUtf8("late")))
-          .hasMessageContaining("the voters are now");
+      assertRefusedUntilReplaced(group, leader, old);
     }
   }
 
   @Test
-  @ExpectedToFail("replace-outrun-by-inbound-moves: a long fetch counts as no progress")
   void newDataIsHeldBackWhileTheReplacementFetchesALargeItem() throws IOException {
     try (TestGroup group = TestGroup.start(directory)) {
       TestNode leader = group.waitForLeader();
       TestNode old = group.getOtherMembers(leader).getFirst();
-      // The polls are at least 100 ms apart, so the large item takes 10 s.
+      // The polls are at least 100 ms apart, so the large item outlasts one hold of 20 s.
       AtomicInteger checkCount = new AtomicInteger();
       group.spare.start(
           state ->
               state.missingData =
                   () -> {
                     int count = checkCount.incrementAndGet();
-                    return count >= 2 && count < 100 ? List.of("large") : List.of();
+                    state.fetching = count >= 2;
+                    return count >= 2 && count < 230 ? List.of("large") : List.of();
                   });
       group.addSpare(old.id);
       group.waitUntil("the leader holds back commands", () -> checkCount.get() > 2);
 
-      assertThatThrownBy(
-              () ->
-                  leader
-                      .getLog()
-                      .proposeHeldBy(List.of(leader.id, old.id), ByteString.copyFromUtf8("late")))
-          .hasMessageContaining("the voters are now");
+      assertRefusedUntilReplaced(group, leader, old);
+    }
+  }
+
+  @Test
+  void itemThatCannotBeFetchedDoesNotHoldNewDataBack() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      TestNode leader = group.waitForLeader();
+      TestNode old = group.getOtherMembers(leader).getFirst();
+      AtomicInteger checkCount = new AtomicInteger();
+      group.spare.start(
+          state ->
+              state.missingData =
+                  () -> checkCount.incrementAndGet() >= 2 ? List.of("damaged") : List.of());
+      group.addSpare(old.id);
+      group.waitUntil("the leader holds back commands", () -> checkCount.get() > 2);
+
+      leader.getLog().proposeHeldBy(List.of(leader.id, old.id), ByteString.copyFromUtf8("late"));
+
+      assertThat(leader.getState().getNames()).containsExactly("late");
     }
   }
 
@@ -339,6 +347,22 @@ class MembershipTest {
       assertThatThrownBy(() -> group.addSpare("misspelled"))
           .hasMessageContaining("misspelled is not a member");
     }
+  }
+
+  private static void assertRefusedUntilReplaced(TestGroup group, TestNode leader, TestNode old)
+      throws IOException {
+    group.waitUntil(
+        old.id + " is replaced",
+        () ->
+            assertThatThrownBy(
+                    () ->
+                        leader
+                            .getLog()
+                            .proposeHeldBy(
+                                List.of(leader.id, old.id), ByteString.copyFromUtf8("late")))
+                .actual()
+                .getMessage()
+                .contains("the voters are now"));
   }
 
   /** Returns the number of times that the leader has asked {@code node} for its missing data. */

@@ -31,6 +31,7 @@ final class TestStateMachine implements ReplicatedStateMachine<Integer> {
   volatile boolean transferFails;
   volatile String damagedPeerId = "";
   volatile boolean damaged;
+  volatile boolean fetching;
   volatile boolean applyFails;
   volatile boolean checkpointGivesUp;
   volatile Supplier<List<String>> missingData = List::of;
@@ -113,6 +114,11 @@ final class TestStateMachine implements ReplicatedStateMachine<Integer> {
   @Override
   public List<String> listMissingData() {
     return missingData.get();
+  }
+
+  @Override
+  public boolean isFetchingData() {
+    return fetching;
   }
 
   @Override

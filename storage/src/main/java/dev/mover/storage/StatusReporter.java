@@ -70,7 +70,7 @@ final class StatusReporter {
         .setDirectoryId(state.getRecords().getBackup().getDirectoryId())
         .setVerdict(incarnationCheck.getVerdict())
         .setLeader(status.leader() && !diskWatchdog.isIsolated())
-        .setReady(status.ready() && !diskWatchdog.isIsolated())
+        .setReady(status.ready() && !group.getLog().isAwaitingState() && !diskWatchdog.isIsolated())
         .addAllMembers(status.members())
         .setVoterCount(status.voterCount())
         .setConfiguredReplicaCount(status.configuredReplicaCount())

@@ -62,6 +62,7 @@ public final class AppendReceiver {
     LogPosition previous = request.getPrevious();
     boolean matches = store.containsEntry(previous.getIndex(), previous.getTerm());
     awaitingState = !matches && request.hasSnapshotMembership();
+    applier.setBehindLeaderLog(awaitingState);
     if (deferred != null
         && (deferred.term() != term || !matches || request.getEntriesCount() > 0)) {
       deferred = null;
@@ -83,6 +84,7 @@ public final class AppendReceiver {
     // The applied index exceeds the commit index only by way of a durable checkpoint.
     if (applier.getAppliedIndex() >= index) {
       awaitingState = false;
+      applier.setBehindLeaderLog(false);
       core.handleMessage(MessageCodec.decodeSnapshotRequest(leader, term, request));
     } else {
       applier.requestTransfer(listStateSources(leader, request), index);

@@ -52,6 +52,8 @@ public final class Applier<R> implements Closeable {
   private volatile @Nullable Transfer requestedTransfer;
   private volatile @Nullable Thread thread;
   private volatile long appliedIndex;
+  private volatile boolean isBehindLeaderLog;
+  private volatile boolean isTransferring;
 
   /** Counts consecutive failures. Confined to the apply thread. */
   private int failedTransferCount;
@@ -100,6 +102,16 @@ public final class Applier<R> implements Closeable {
   public void requestTransfer(List<NodeAddress> peers, long minimumIndex) {
     requestedTransfer = new Transfer(peers, minimumIndex);
     wakeUp();
+  }
+
+  /** Records whether the leader's latest request needs entries that its log no longer holds. */
+  public void setBehindLeaderLog(boolean isBehind) {
+    isBehindLeaderLog = isBehind;
+  }
+
+  /** Returns whether a state transfer is running, or the latest leader has asked for one. */
+  public boolean isAwaitingState() {
+    return isBehindLeaderLog || isTransferring;
   }
 
   public void awaitApplied(long index, Duration timeout) throws IOException {
@@ -238,6 +250,7 @@ public final class Applier<R> implements Closeable {
         peer.getNodeId(),
         appliedIndex,
         transfer.minimumIndex());
+    isTransferring = true;
     try {
       if (!peer.equals(transfer.peers().getFirst())) {
         checkCurrentVoter(peer);
@@ -261,6 +274,7 @@ public final class Applier<R> implements Closeable {
           e.toString());
       Uninterruptibles.sleepUninterruptibly(IDLE_INTERVAL);
     }
+    isTransferring = false;
     requestedTransfer = null;
   }
 }

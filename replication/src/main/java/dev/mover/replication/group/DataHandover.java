@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.Int64Value;
+import dev.mover.protocol.MissingData;
 import dev.mover.replication.context.MemberContext;
 import dev.mover.replication.proto.Member;
 import dev.mover.rpc.RpcException;
@@ -35,6 +36,9 @@ final class DataHandover {
   /** Bounds how long one change holds commands back. */
   private static final Duration MAX_BARRIER_DURATION = Duration.ofSeconds(20);
 
+  /** Bounds how long commands are refused until a change that gave up is repeated. */
+  private static final Duration REPEAT_TIMEOUT = Duration.ofSeconds(20);
+
   private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int MAX_NAMED_ITEM_COUNT = 3;
@@ -54,6 +58,9 @@ final class DataHandover {
   /** The disk ids of the members that were still fetching when their last change gave up. */
   private final Set<String> progressingDiskIds = ConcurrentHashMap.newKeySet();
 
+  /** The {@link System#nanoTime} until which commands are refused. Guarded by {@link #barrier}. */
+  private long refusalDeadlineNanos = System.nanoTime();
+
   DataHandover(MemberContext context) {
     this.context = context;
   }
@@ -70,6 +77,10 @@ final class DataHandover {
             Status.UNAVAILABLE,
             "the data is on %s, but the voters are now %s".formatted(holderIds, voterIds));
       }
+      if (System.nanoTime() - refusalDeadlineNanos < 0) {
+        throw new RpcException(
+            Status.UNAVAILABLE, "a membership change waits for a member to fetch earlier data");
+      }
       return proposal.runCommit();
     } finally {
       barrier.readLock().unlock();
@@ -79,13 +90,14 @@ final class DataHandover {
   /**
    * Returns whether {@code successor} has fetched all that it lacked at an earlier call, so that
    * only recent items remain and {@link #commitChange} is likely to succeed. A change that gave up
-   * on a progressing successor is repeated at once, so that the commands cannot outrun its fetches.
+   * on a progressing successor is repeated at once, and commands are refused meanwhile, so that
+   * they cannot outrun its fetches.
    */
   boolean isNearlyComplete(Member successor, Set<String> lostItems) throws IOException {
     if (progressingDiskIds.remove(successor.getDiskId())) {
       return true;
     }
-    Set<String> missing = new HashSet<>(fetchAwaitedItems(successor, lostItems));
+    Set<String> missing = new HashSet<>(selectAwaitedItems(fetchMissingData(successor), lostItems));
     Set<String> awaited = awaitedItems.computeIfAbsent(successor.getDiskId(), _ -> missing);
     awaited.retainAll(missing);
     return awaitedItems.remove(successor.getDiskId(), Set.of());
@@ -99,14 +111,18 @@ final class DataHandover {
       throws IOException {
     barrier.writeLock().lock();
     try {
+      refusalDeadlineNanos = System.nanoTime();
       Stopwatch sinceStart = Stopwatch.createStarted();
       for (Member successor : successors) {
         Stopwatch sinceProgress = Stopwatch.createStarted();
         List<String> previous = List.of();
-        for (List<String> missing = fetchAwaitedItems(successor, lostItems);
-            !missing.isEmpty();
-            missing = fetchAwaitedItems(successor, lostItems)) {
-          if (!Set.copyOf(missing).containsAll(previous)) {
+        while (true) {
+          MissingData reply = fetchMissingData(successor);
+          List<String> missing = selectAwaitedItems(reply, lostItems);
+          if (missing.isEmpty()) {
+            break;
+          }
+          if (reply.getFetching() || !Set.copyOf(missing).containsAll(previous)) {
             sinceProgress.reset().start();
           }
           previous = missing;
@@ -114,6 +130,7 @@ final class DataHandover {
           if (!isProgressing || sinceStart.elapsed().compareTo(MAX_BARRIER_DURATION) > 0) {
             if (isProgressing) {
               progressingDiskIds.add(successor.getDiskId());
+              refusalDeadlineNanos = System.nanoTime() + REPEAT_TIMEOUT.toNanos();
             }
             throw new RpcException(
                 Status.INVALID,
@@ -135,10 +152,10 @@ final class DataHandover {
    */
   Set<String> findLostItems(List<Member> voters) {
     try {
-      Set<String> lostItems = new HashSet<>(fetchMissingItems(voters.getFirst()));
+      Set<String> lostItems = new HashSet<>(fetchMissingData(voters.getFirst()).getItemsList());
       for (Member voter : Iterables.skip(voters, 1)) {
         if (!lostItems.isEmpty()) {
-          lostItems.retainAll(new HashSet<>(fetchMissingItems(voter)));
+          lostItems.retainAll(new HashSet<>(fetchMissingData(voter).getItemsList()));
         }
       }
       return lostItems;
@@ -147,22 +164,21 @@ final class DataHandover {
     }
   }
 
-  private List<String> fetchAwaitedItems(Member target, Set<String> lostItems) throws IOException {
-    List<String> missing = fetchMissingItems(target);
+  private static List<String> selectAwaitedItems(MissingData reply, Set<String> lostItems) {
+    List<String> missing = reply.getItemsList();
     // A full list may omit items that can be fetched.
     return missing.size() >= GroupMethods.MAX_MISSING_ITEM_COUNT
         ? missing
         : missing.stream().filter(item -> !lostItems.contains(item)).toList();
   }
 
-  private List<String> fetchMissingItems(Member target) throws IOException {
+  private MissingData fetchMissingData(Member target) throws IOException {
     return context
         .client()
         .call(
             target.getAddress(),
             GroupMethods.LIST_MISSING_DATA,
             Int64Value.of(context.store().getLastIndex()),
-            CHECK_TIMEOUT)
-        .getItemsList();
+            CHECK_TIMEOUT);
   }
 }

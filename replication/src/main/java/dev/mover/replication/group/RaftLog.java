@@ -228,6 +228,11 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
     return status.getStatus();
   }
 
+  @Override
+  public boolean isAwaitingState() {
+    return status.isAwaitingState();
+  }
+
   /** Hands over leadership and stops. Call it before closing the RPC server and client. */
   @Override
   public void close() throws IOException {
@@ -378,7 +383,10 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
         GroupMethods.LIST_MISSING_DATA,
         index -> {
           awaitApplied(index.getValue(), REQUEST_TIMEOUT);
-          return MissingData.newBuilder().addAllItems(stateMachine.listMissingData()).build();
+          return MissingData.newBuilder()
+              .addAllItems(stateMachine.listMissingData())
+              .setFetching(stateMachine.isFetchingData())
+              .build();
         });
     server.register(GroupMethods.GET_STATUS, _ -> describeGroup());
     server.register(

@@ -134,6 +134,10 @@ public final class StatusTracker {
         currentMembers.configuredReplicaCount());
   }
 
+  public boolean isAwaitingState() {
+    return applier.isAwaitingState() && !view.leading();
+  }
+
   public GroupStatus describeGroup(RecoveryBarrier barrier) {
     LogStore store = context.store();
     Endpoint leader = view.leader();
@@ -179,7 +183,9 @@ public final class StatusTracker {
     } else if (!isMember()) {
       return GroupStatus.Phase.NOT_MEMBER;
     }
-    return getStatus().ready() ? GroupStatus.Phase.READY : GroupStatus.Phase.CATCHING_UP;
+    return getStatus().ready() && !isAwaitingState()
+        ? GroupStatus.Phase.READY
+        : GroupStatus.Phase.CATCHING_UP;
   }
 
   private static GroupMember describeMember(Membership membership, Member member) {

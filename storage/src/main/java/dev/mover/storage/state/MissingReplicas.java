@@ -36,6 +36,12 @@ final class MissingReplicas {
     return ids.stream().limit(GroupMethods.MAX_MISSING_ITEM_COUNT).toList();
   }
 
+  /** Returns whether one of them awaits the end of its first repair. */
+  boolean hasPendingRepair() {
+    return replicas.getFaultyReplicas().stream()
+        .anyMatch(replica -> isRequired(replica.getRecord()) && replica.isRepairPending());
+  }
+
   private static boolean isRequired(CopyRecord record) {
     return Copies.isCurrent(record) || Copies.isVerified(record);
   }

@@ -287,6 +287,12 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     return missingReplicas.listCopyIds();
   }
 
+  /** No repair starts on a full disk. */
+  @Override
+  public boolean isFetchingData() {
+    return !diskSpace.isCritical() && missingReplicas.hasPendingRepair();
+  }
+
   /** The bodies of a large write share the entry's memory. Its receipts, which are kept, do not. */
   private static NamespaceCommand parseCommand(ByteString bytes) throws IOException {
     if (bytes.size() >= MIN_SHARED_COMMAND_BYTES) {

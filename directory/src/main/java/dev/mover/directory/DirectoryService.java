@@ -30,6 +30,7 @@ import dev.mover.rpc.server.RpcServer;
 import dev.mover.runtime.RandomIds;
 import dev.mover.runtime.config.NodeRole;
 import dev.mover.runtime.failure.Failpoints;
+import dev.mover.runtime.memory.MemoryReservation;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -82,7 +83,7 @@ final class DirectoryService implements Closeable {
 
   void registerMethods(RpcServer server) {
     server.register(DirectoryMethods.EXECUTE, this::executeClientBatch);
-    server.register(DirectoryMethods.QUERY, this::executeQuery);
+    server.registerStreaming(DirectoryMethods.QUERY, this::executeQuery);
     server.register(DirectoryMethods.WATCH_ROUTES, this::watchRoutes);
     server.register(DirectoryMethods.LIST_CHANGED_ROUTES, this::listChangedRoutes);
     server.register(DirectoryMethods.LIST_ROUTES, this::listRoutes);
@@ -228,9 +229,12 @@ final class DirectoryService implements Closeable {
     }
   }
 
-  private DirectoryPage executeQuery(DirectoryQuery query) throws IOException {
+  private void executeQuery(DirectoryQuery query, RpcExchange<DirectoryPage> exchange)
+      throws IOException {
     awaitServingState();
-    return readPage(query);
+    try (MemoryReservation _ = ListingMemory.reservePage(query)) {
+      exchange.respond(readPage(query));
+    }
   }
 
   private DirectoryPage readPage(DirectoryQuery query) throws IOException {
@@ -265,8 +269,9 @@ final class DirectoryService implements Closeable {
   }
 
   private RouteChanges listRoutes(StringValue cursor) throws IOException {
+    awaitServingState();
     DirectoryPage page =
-        executeQuery(
+        readPage(
             DirectoryQuery.newBuilder()
                 .setResourceSubset(DirectoryQuery.Subset.ALL)
                 .setCursor(cursor.getValue())

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>An owner holds at most three quarters of what its siblings leave of their parent's limit,
- *       unless it holds a single reservation.
+ *       unless it holds a single reservation. The pool's own limit falls as other pools take
+ *       memory.
  *   <li>Owners take turns. A request that exceeds a limit holds up the later requests under that
  *       limit and no others, so a large request is not starved and a greedy owner delays itself.
  *   <li>An eighth of the pool is headroom. Only an owner that holds little may use it, and such an
@@ -84,7 +85,7 @@ final class PoolState {
    */
   boolean admitsInTurn(OwnerNode owner, long heldBytes, long addedBytes, long availableBytes) {
     return usedBytes.get() + addedBytes <= availableBytes
-        && findExceededNode(owner, heldBytes, addedBytes) == null;
+        && findExceededNode(owner, heldBytes, addedBytes, availableBytes) == null;
   }
 
   /** Returns whether an earlier request waits at a limit that applies to {@code owner}. */
@@ -133,7 +134,7 @@ final class PoolState {
       demandBytes = Math.max(demandBytes, waiter.sizeBytes());
       return false;
     }
-    OwnerNode exceeded = findExceededNode(owner, 0, waiter.sizeBytes());
+    OwnerNode exceeded = findExceededNode(owner, 0, waiter.sizeBytes(), availableBytes);
     if (exceeded == null && usedBytes.get() + waiter.sizeBytes() > availableBytes) {
       demandBytes = Math.max(demandBytes, waiter.sizeBytes());
       exceeded = root;
@@ -145,20 +146,22 @@ final class PoolState {
   }
 
   /** Returns the innermost node from {@code owner} to the root whose limit would be exceeded. */
-  private @Nullable OwnerNode findExceededNode(OwnerNode owner, long heldBytes, long addedBytes) {
+  private @Nullable OwnerNode findExceededNode(
+      OwnerNode owner, long heldBytes, long addedBytes, long availableBytes) {
     for (OwnerNode node = owner; node.parent != null; node = node.parent) {
-      if (node.usedBytes > heldBytes && node.usedBytes + addedBytes > computeLimitBytes(node)) {
+      if (node.usedBytes > heldBytes
+          && node.usedBytes + addedBytes > computeLimitBytes(node, availableBytes)) {
         return node;
       }
     }
     return usedBytes.get() + addedBytes > getMaxReservationBytes() ? root : null;
   }
 
-  private long computeLimitBytes(OwnerNode node) {
+  private long computeLimitBytes(OwnerNode node, long availableBytes) {
     if (node.parent == null) {
-      return getMaxReservationBytes();
+      return Math.min(getMaxReservationBytes(), availableBytes);
     }
     long siblingBytes = node.parent.usedBytes - node.usedBytes;
-    return (computeLimitBytes(node.parent) - siblingBytes) / 4 * 3;
+    return (computeLimitBytes(node.parent, availableBytes) - siblingBytes) / 4 * 3;
   }
 }

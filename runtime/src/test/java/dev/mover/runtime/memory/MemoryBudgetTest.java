@@ -48,6 +48,20 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void ownerLeavesAQuarterOfWhatOtherPoolsLeave() {
+    budget.addUsage(MemoryPool.NBD_CONNECTIONS, 100 * MIB);
+    budget.addUsage(MemoryPool.HTTP_BODIES, 200 * MIB);
+    MemoryAccount unavailable = budget.getAccount(MemoryPool.NBD_PAYLOADS, "ns-1");
+    List<MemoryReservation> reservations = new ArrayList<>();
+    for (MemoryReservation next; (next = unavailable.tryReserve(MIB)) != null; ) {
+      reservations.add(next);
+    }
+
+    assertThat(reservations).hasSizeGreaterThan(100);
+    assertThat(budget.getAccount(MemoryPool.NBD_PAYLOADS, "ns-2").tryReserve(32 * MIB)).isNotNull();
+  }
+
+  @Test
   void refusesAtOnceWhatCanNeverFit() {
     assertThatThrownBy(() -> budget.getAccount(WORK, "a").reserve(600 * MIB, Deadline.NONE))
         .isInstanceOfSatisfying(

@@ -116,6 +116,33 @@ class FetchMemoryTest {
   }
 
   @Test
+  void longRefListingReservesItsConnectionOrIsRetryable() throws IOException {
+    RequestBody request = encodeRequest("ls-refs", List.of());
+    PushBuilder push = new PushBuilder();
+    for (int index = 0; index < 4000; index++) {
+      push.createRef("refs/heads/branch-" + index, tip);
+    }
+    assertThat(repository.commitPush(push.build())).isEmpty();
+
+    assertThat(measureUsage(MemoryPool.FETCH_REQUESTS, request)).isGreaterThan(256 << 10);
+    long poolBytes = budget.getMaxBytes(MemoryPool.FETCH_REQUESTS);
+    budget.addUsage(MemoryPool.FETCH_REQUESTS, poolBytes);
+    try {
+      ByteArrayOutputStream client = new ByteArrayOutputStream();
+      assertThatThrownBy(() -> repository.store.read(TestRepository.openBody(request), client))
+          .isInstanceOf(RetryableException.class);
+      assertThat(client.size()).isZero();
+      assertThat(
+              repository.readResponse(
+                  encodeRequest("ls-refs", List.of("ref-prefix refs/heads/main"))))
+          .asString(ISO_8859_1)
+          .contains("refs/heads/main");
+    } finally {
+      budget.addUsage(MemoryPool.FETCH_REQUESTS, -poolBytes);
+    }
+  }
+
+  @Test
   void longAcknowledgmentsAreWrittenWithoutWorkingMemory() throws IOException {
     PushBuilder push = new PushBuilder();
     List<String> lines = new ArrayList<>();

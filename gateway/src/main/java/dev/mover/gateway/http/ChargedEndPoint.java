@@ -38,6 +38,9 @@ final class ChargedEndPoint extends SocketChannelEndPoint {
   /** More than 8 KiB of head need in up to 50 fields. */
   private static final int MAX_PROTECTED_HEAD_BYTES = 32 << 10;
 
+  /** The buffers through which a long response passes from storage, and its thread. */
+  private static final int LONG_RESPONSE_BYTES = 256 << 10;
+
   /** Longer than a client needs for its TLS handshake and request head. */
   private static final long FIRST_REQUEST_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -49,6 +52,7 @@ final class ChargedEndPoint extends SocketChannelEndPoint {
   private volatile long largestHeadBytes;
   private volatile long chargedBytes;
   private @Nullable Admission admission;
+  private boolean hasLongResponse;
 
   ChargedEndPoint(
       SocketChannel channel,
@@ -88,11 +92,42 @@ final class ChargedEndPoint extends SocketChannelEndPoint {
     return true;
   }
 
-  private synchronized void endRequest() {
-    exchange = null;
-    if (admission != null) {
-      memory.releaseRequest(admission.tokenId(), admission.sizeBytes());
+  /** Like {@link #tryAdmitRequest}, which precedes it, for the memory of a long response. */
+  static boolean tryAdmitLongResponse(Request request) {
+    if (!(getSocketEndPoint(request) instanceof ChargedEndPoint charged)) {
+      return true;
+    }
+    boolean isAdmitted = charged.tryAdmitLongResponse();
+    charged.updateCharge();
+    return isAdmitted;
+  }
+
+  private synchronized boolean tryAdmitLongResponse() {
+    if (admission != null && !hasLongResponse) {
+      if (!memory.tryAdmitRequest(admission.tokenId(), LONG_RESPONSE_BYTES)) {
+        return false;
+      }
+      admission = new Admission(admission.tokenId(), admission.sizeBytes() + LONG_RESPONSE_BYTES);
+    }
+    hasLongResponse = true;
+    return true;
+  }
+
+  private void endRequest() {
+    Admission ended;
+    boolean hadLongResponse;
+    synchronized (this) {
+      ended = admission;
+      hadLongResponse = hasLongResponse;
+      exchange = null;
       admission = null;
+      hasLongResponse = false;
+    }
+    if (hadLongResponse) {
+      updateCharge();
+    }
+    if (ended != null) {
+      memory.releaseRequest(ended.tokenId(), ended.sizeBytes());
     }
   }
 
@@ -173,7 +208,7 @@ final class ChargedEndPoint extends SocketChannelEndPoint {
   }
 
   private long estimateRetainedBytes() {
-    long sizeBytes = largestHeadBytes;
+    long sizeBytes = largestHeadBytes + (hasLongResponse ? LONG_RESPONSE_BYTES : 0);
     Connection connection = getConnection();
     if (connection instanceof SslConnection tls) {
       sizeBytes += TLS_CONNECTION_BYTES + (largestHeadBytes == 0 ? TLS_HANDSHAKE_BYTES : 0);

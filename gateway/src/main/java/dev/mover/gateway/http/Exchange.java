@@ -67,7 +67,19 @@ public final class Exchange {
 
   /** Call after {@link #setTokenCheck}. Throws if the token has too many requests in progress. */
   public void admitConnection(String tokenId) throws HttpError {
-    if (!ChargedEndPoint.tryAdmitRequest(request, tokenId)) {
+    checkAdmitted(ChargedEndPoint.tryAdmitRequest(request, tokenId));
+  }
+
+  /**
+   * Call after {@link #admitConnection}, before a long response is forwarded from storage. Throws
+   * if the token's share has no space for its buffers.
+   */
+  public void admitLongResponse() throws HttpError {
+    checkAdmitted(ChargedEndPoint.tryAdmitLongResponse(request));
+  }
+
+  private static void checkAdmitted(boolean isAdmitted) throws HttpError {
+    if (!isAdmitted) {
       throw HttpError.unavailable(
           "the token's requests in progress fill its share of the gateway's memory for connections, please retry");
     }

@@ -295,6 +295,7 @@ public final class GitService implements HttpService {
     return new ResumableRead(
         exchange.getResponseBody(),
         exchange.describeForLog(),
+        exchange::admitLongResponse,
         client -> spools.createResponseSpool(repository, claims, client),
         largeRequest);
   }

@@ -1,5 +1,6 @@
 package dev.mover.gateway.smarthttp;
 
+import com.google.common.io.ByteStreams;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.BulkOutputStream;
 import java.io.Closeable;
@@ -26,6 +27,15 @@ final class ResumableRead {
 
   private static final int BUFFER_BYTES = 64 << 10;
 
+  /** The buffers of a shorter response stay small. */
+  private static final int LONG_RESPONSE_BYTES = 16 << 10;
+
+  /** Charges the buffers of a long response, or throws. A repeat has no effect. */
+  @FunctionalInterface
+  interface Admission {
+    void admitLongResponse() throws IOException;
+  }
+
   /** Sends the request to the current leader. */
   @FunctionalInterface
   interface Source {
@@ -35,6 +45,7 @@ final class ResumableRead {
   private final ResponseProgress sent = new ResponseProgress();
   private final OutputStream client;
   private final String description;
+  private final Admission admission;
   private final ResponseSpool spool;
   private final @Nullable Closeable largeRequest;
 
@@ -45,10 +56,12 @@ final class ResumableRead {
   ResumableRead(
       OutputStream client,
       String description,
+      Admission admission,
       Function<OutputStream, ResponseSpool> spoolFactory,
       @Nullable Closeable largeRequest) {
     this.client = client;
     this.description = description;
+    this.admission = admission;
     this.largeRequest = largeRequest;
     spool = spoolFactory.apply(new ClientStream());
   }
@@ -67,7 +80,11 @@ final class ResumableRead {
         if (resumeCount > 0) {
           skipSentBytes(response);
         }
-        response.transferTo(spool);
+        if (ByteStreams.limit(response, LONG_RESPONSE_BYTES).transferTo(spool)
+            == LONG_RESPONSE_BYTES) {
+          admission.admitLongResponse();
+          response.transferTo(spool);
+        }
         return;
       } catch (RpcException e) {
         boolean isNodeFailure =

@@ -168,6 +168,30 @@ final class ConnectionMemoryTest {
         .isEqualTo("HTTP/1.1 200 OK");
   }
 
+  @Test
+  void longResponsesOfOneTokenFillItsShareUntilTheyEnd() throws Exception {
+    String head = UPLOAD_HEAD + "Authorization: first\r\nLong-Response: true\r\n\r\n";
+    // Each takes 256 KiB, so the pool of 3.2 MiB has space for 12.
+    List<Socket> clients = new ArrayList<>();
+    for (int index = 1; index <= 13; index++) {
+      clients.add(sendText(head));
+      int expectedCount = index;
+      Conditions.waitUntil(() -> decidedUploadCount.get() == expectedCount, TIMEOUT);
+    }
+
+    assertThat(budget.getUsedBytes(MemoryPool.HTTP_CONNECTIONS)).isGreaterThan(10 * (256 << 10));
+    assertThat(readStatusLine(clients.getLast())).startsWith("HTTP/1.1 503");
+    assertThat(readStatusLine(sendText(UPLOAD_HEAD + "Authorization: second\r\n\r\nx")))
+        .isEqualTo("HTTP/1.1 200 OK");
+    for (Socket client : clients.subList(0, 10)) {
+      client.getOutputStream().write('x');
+      assertThat(readStatusLine(client)).isEqualTo("HTTP/1.1 200 OK");
+    }
+    Conditions.waitUntil(() -> budget.getUsedBytes(MemoryPool.HTTP_CONNECTIONS) < 1 << 20, TIMEOUT);
+    assertThat(budget.getUsedBytes(MemoryPool.HTTP_CONNECTIONS)).isLessThan(1 << 20);
+    assertThat(readStatusLine(sendText(head + "x"))).isEqualTo("HTTP/1.1 200 OK");
+  }
+
   private void awaitConnectionCount(int maxCount) {
     Conditions.waitUntil(() -> connector.getConnectedEndPoints().size() <= maxCount, TIMEOUT);
     assertThat(connector.getConnectedEndPoints()).hasSizeLessThanOrEqualTo(maxCount);
@@ -195,6 +219,9 @@ final class ConnectionMemoryTest {
       exchange.setTokenCheck(() -> {});
       try {
         exchange.admitConnection(String.valueOf(exchange.getHeader("Authorization")));
+        if (exchange.getHeader("Long-Response") != null) {
+          exchange.admitLongResponse();
+        }
       } finally {
         decidedUploadCount.incrementAndGet();
       }

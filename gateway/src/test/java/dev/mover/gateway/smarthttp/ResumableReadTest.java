@@ -41,6 +41,7 @@ final class ResumableReadTest {
   private static final int SPOOL_BYTES = 1024;
   private static final Duration LONG_INTERVAL = Duration.ofDays(1);
 
+  private ResumableRead.Admission admission = () -> {};
   private final ByteArrayOutputStream client = new ByteArrayOutputStream();
   @TempDir Path directory;
 
@@ -119,6 +120,20 @@ final class ResumableReadTest {
   }
 
   @Test
+  void onlyALongResponseNeedsAdmission() throws IOException {
+    admission =
+        () -> {
+          throw new IOException("no memory");
+        };
+    String listing = "0009next\n".repeat(2000) + "0000";
+
+    assertThatThrownBy(() -> resumeRead(createRead(1 << 20, LONG_INTERVAL, null), "", listing))
+        .hasMessage("no memory");
+    assertThat(client.size()).isZero();
+    assertThat(resumeRead("", OTHER_RESPONSE)).isEqualTo(OTHER_RESPONSE);
+  }
+
+  @Test
   void sendsKeepalivesWhileAPackIsSpooled() throws IOException {
     ResumableRead read = createRead(SPOOL_BYTES, Duration.ofNanos(-1), /* largeRequest= */ null);
 
@@ -184,6 +199,7 @@ final class ResumableReadTest {
     return new ResumableRead(
         client,
         "test",
+        () -> admission.admitLongResponse(),
         output -> new ResponseSpool(output, spoolSupplier, /* bufferBytes= */ 1, keepaliveInterval),
         largeRequest);
   }

@@ -19,6 +19,10 @@ final class PacketOutput {
   private static final int LENGTH_BYTES = 4;
   private static final int UNRESERVED_BUFFER_BYTES = 16 << 10;
   private static final int MAX_BUFFER_BYTES = 128 << 10;
+
+  /** The buffers and the thread that a connection keeps while its client does not read. */
+  private static final int CONNECTION_BYTES = 256 << 10;
+
   private static final int HEX_ID_LENGTH = Constants.OBJECT_ID_STRING_LENGTH;
 
   private final OutputStream output;
@@ -28,7 +32,10 @@ final class PacketOutput {
   private int length;
   private boolean started;
 
-  /** The buffer grows to its full size only if {@code memory} has some to spare. */
+  /**
+   * The buffer grows to its full size only if {@code memory} has some to spare. A response that
+   * overflows it before its first byte is sent also reserves its connection's memory, or throws.
+   */
   PacketOutput(OutputStream output, @Nullable WorkingMemory memory) {
     this.output = output;
     this.memory = memory;
@@ -58,7 +65,7 @@ final class PacketOutput {
 
   void writePackets(ByteString packets) throws IOException {
     if (!tryExtendCapacity(length + packets.size()) && packets.size() > capacityBytes) {
-      packets.writeTo(drainBuffer());
+      packets.writeTo(drainFullBuffer());
       return;
     }
     ensureCapacity(packets.size());
@@ -95,6 +102,13 @@ final class PacketOutput {
     return started;
   }
 
+  private OutputStream drainFullBuffer() throws IOException {
+    if (!started && memory != null) {
+      memory.reserveBytes(CONNECTION_BYTES);
+    }
+    return drainBuffer();
+  }
+
   private void beginPacket(int payloadBytes) throws IOException {
     int packetBytes = LENGTH_BYTES + payloadBytes;
     ensureCapacity(packetBytes);
@@ -104,7 +118,7 @@ final class PacketOutput {
 
   private void ensureCapacity(int additionalBytes) throws IOException {
     if (!tryExtendCapacity(length + additionalBytes)) {
-      drainBuffer();
+      drainFullBuffer();
     }
     int requiredBytes = length + additionalBytes;
     if (requiredBytes > buffer.length) {

@@ -16,6 +16,7 @@ import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.server.RpcExchange;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.runtime.file.FileDescriptors;
 import dev.mover.runtime.file.FullDisk;
 import java.io.Closeable;
 import java.io.IOException;
@@ -247,10 +248,12 @@ final class DirectoryStore implements ReplicatedStateMachine<DirectoryResults>, 
       try {
         return write.run();
       } catch (IOException e) {
-        if (!FullDisk.isNoSpaceError(e)) {
+        if (!FullDisk.isNoSpaceError(e) && !FileDescriptors.isShortageError(e)) {
           throw e;
         }
-        LOG.warn("The database is reopened once it has disk space: {}", e.getMessage());
+        LOG.warn(
+            "The database is reopened once it has disk space and file descriptors: {}",
+            e.getMessage());
       }
       Uninterruptibles.sleepUninterruptibly(REOPEN_DELAY);
       // Reads continue until there is space, and then wait so that none sees an earlier state.

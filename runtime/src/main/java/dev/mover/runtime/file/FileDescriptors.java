@@ -28,6 +28,10 @@ public final class FileDescriptors {
 
   private FileDescriptors() {}
 
+  public static boolean isShortageError(Throwable failure) {
+    return String.valueOf(failure.getMessage()).contains(MESSAGE);
+  }
+
   /** Repeats {@code operation} on {@code path} while it fails for lack of a descriptor. */
   @CanIgnoreReturnValue
   public static <T> T retryOpen(Path path, Operation<T> operation) throws IOException {
@@ -36,7 +40,7 @@ public final class FileDescriptors {
       try {
         return operation.runOperation();
       } catch (IOException e) {
-        if (!String.valueOf(e.getMessage()).contains(MESSAGE) || deadline.isExpired()) {
+        if (!isShortageError(e) || deadline.isExpired()) {
           throw e;
         }
         if (isFirstAttempt) {

@@ -10,7 +10,7 @@ Each failure of a CI run, or race found by reading, with its cause and its fix.
 | `NbdMemoryTest` | [A reader that had yielded was disconnected](bug-yielded-reader-disconnected.md), and the test polled for a passing state | In the product; the test holds the reads until that state |
 | `NbdTlsFencingTest.reconnectToSameGatewayWaitsForHeldQueuedAndUnreadWrites`, failed once at a load average of 77 | By reading: each field of 1,000 requests became a TLS record, about 200 KB in all. That exceeds the receive buffer, so the last requests had not reached the gateway, which rightly fenced them | One record for each request |
 | `InterruptedCopyTest`, `BulkTransferTest`, by reading | The copy could finish between the poll that sees it partly sent and the kills | The proxy holds the bytes beyond seven eighths of the copy until the kills are done |
-| `CoordinatorOutageTest`, failed once with 20.12 s | A pause of at most 20 s expired after 19 s, which left 1 s for `Resume` and the held write | None yet. A margin of 2 s was tried and withdrawn: the same test requires the pause to last 19 s, and a margin is no bound |
+| `CoordinatorOutageTest`, failed once with 20.12 s | A pause of at most 20 s expired after 19 s, which left 1 s for `Resume` and the held write | In the product: [the expiry no longer waits for a periodic check](gateway-hold-and-replay.md#the-margin-below-20-s). A margin of 2 s was tried and withdrawn: the same test requires the pause to last 19 s, and a margin is no bound |
 | `ReplicaUnlinkTest`, failed once at a load average of 75 | [The test raced a payload's unlink](bug-replica-unlink-test-race.md) | It waits for that unlink |
 | `DirectoryRebuildTest`, by reading | [An election, and a gauge that was read once](bug-directory-rebuild-test-race.md) | In the test |
 | `FeedFaultTest` | [A create was refused after an erased member returned](bug-create-refused-after-erased-member-returns.md) | In the product |

@@ -946,7 +946,7 @@ components:
   schemas:
     Resource:
       type: object
-      required: [id, name, kind, state, namespace, epoch, closed, sizeBytes, moveId]
+      required: [id, name, kind, state, namespace, epoch, recoveryEpoch, closed, sizeBytes, moveId]
       properties:
         id: {type: string}
         name: {type: string}
@@ -954,6 +954,10 @@ components:
         state: {type: string, enum: [RESERVED, LIVE, PURGED]}
         namespace: {type: string}
         epoch: {type: integer, format: int64}
+        recoveryEpoch:
+          type: integer
+          format: int64
+          description: The epoch of the latest recovery by declare-lost or at the latest directory rebuild, or 0
         closed: {type: boolean}
         sizeBytes: {oneOf: [{type: integer, format: int64}, {type: 'null'}]}
         moveId: {oneOf: [{type: string}, {type: 'null'}]}

@@ -117,6 +117,10 @@ record BundleChain(Path directory, TemporaryFiles temporaryFiles) implements Exp
     return snapshot;
   }
 
+  Path getLastBundle() throws IOException {
+    return getFile(countBundles(), "bundle");
+  }
+
   private int countBundles() throws IOException {
     Set<Path> bundles;
     try (DirectoryStream<Path> files =

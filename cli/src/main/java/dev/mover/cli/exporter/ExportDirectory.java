@@ -7,6 +7,7 @@ import dev.mover.runtime.file.JsonFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NotDirectoryException;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * An output directory, locked for one run. Outside its state directory it modifies only directories
@@ -165,6 +167,24 @@ public final class ExportDirectory implements Closeable {
     return ExportResult.create(repository, archivePath, ExportResult.Status.ARCHIVED);
   }
 
+  /**
+   * Returns a path that keeps {@code snapshot}, the current version of the export in {@code
+   * directory}, through later updates. A repeat finds the same path.
+   */
+  Path preserveVersion(RepositoryIdentity repository, Path directory, RefSnapshot snapshot)
+      throws IOException {
+    return switch (format) {
+      case BUNDLE -> new BundleChain(directory, temporaryFiles).getLastBundle();
+      case BARE -> {
+        Path archivePath = getArchivePath(repository.id() + "-" + snapshot.hashRefs());
+        if (!DurableFiles.exists(archivePath)) {
+          copyDirectory(directory, archivePath);
+        }
+        yield archivePath;
+      }
+    };
+  }
+
   /** Moves the repository's archived export to its free path. Returns false if there is none. */
   @CanIgnoreReturnValue
   boolean unarchiveExport(RepositoryIdentity repository) throws IOException {
@@ -223,6 +243,21 @@ public final class ExportDirectory implements Closeable {
 
   private Path getArchivePath(String key) {
     return root.resolve(STATE_DIRECTORY_NAME, "archive", key + format.getDirectorySuffix());
+  }
+
+  /** Atomically and durably creates {@code target}. */
+  private void copyDirectory(Path source, Path target) throws IOException {
+    Path temporaryPath = temporaryFiles.allocatePath();
+    try (Stream<Path> paths = Files.walk(source, FileVisitOption.FOLLOW_LINKS)) {
+      List<Path> copies = new ArrayList<>();
+      for (Path path : paths.toList()) {
+        copies.add(Files.copy(path, temporaryPath.resolve(source.relativize(path))));
+      }
+      DurableFiles.sync(copies);
+      moveDirectory(temporaryPath, target);
+    } finally {
+      DurableFiles.deleteRecursively(temporaryPath);
+    }
   }
 
   private static void moveDirectory(Path source, Path target) throws IOException {

@@ -1,7 +1,9 @@
 package dev.mover.cli.exporter;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import com.google.common.io.CountingInputStream;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.api.UploadPackCommands;
 import dev.mover.git.wire.PacketLines;
@@ -10,6 +12,7 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,16 +40,25 @@ final class FetchClient {
 
   /** Returns the repository that has {@code name} now, in any letter case. */
   static RepositoryIdentity resolveName(ApiClient client, String name) throws IOException {
-    return RepositoryIdentity.fromJson(
-        client.get("/repositories/show", Map.of("name", name, "replicas", false)));
+    return RepositoryIdentity.fromJson(showRepository(client, name));
   }
 
-  /** Git requests carry only the name, so this check must follow them before a commit. */
-  void checkIdentity() throws IOException {
-    if (!resolveName(client, repository.name()).id().equals(repository.id())) {
+  private static JsonNode showRepository(ApiClient client, String name) throws IOException {
+    return client.get("/repositories/show", Map.of("name", name, "replicas", false));
+  }
+
+  /**
+   * Git requests carry only the name, so this check must follow them before a commit. Returns the
+   * API's form of the repository.
+   */
+  @CanIgnoreReturnValue
+  JsonNode checkIdentity() throws IOException {
+    JsonNode shown = showRepository(client, repository.name());
+    if (!shown.path("id").asText().equals(repository.id())) {
       throw new IOException(
           "another repository took the name during the export; repeat the command");
     }
+    return shown;
   }
 
   /** One linearizable read answers with the refs and HEAD, so they belong to one version. */
@@ -91,6 +103,22 @@ final class FetchClient {
     }
     lastPack = new CountingInputStream(new PackSectionStream(response));
     return lastPack;
+  }
+
+  /** Returns whether the repository stores all of {@code ids}, reachable or not. */
+  boolean hasObjects(Set<ObjectId> ids) throws IOException {
+    if (ids.isEmpty()) {
+      return true;
+    }
+    List<String> arguments = new ArrayList<>(List.of("wait-for-done"));
+    ids.forEach(id -> arguments.add("have " + id.name()));
+    Set<String> lines = new HashSet<>();
+    try (InputStream response = sendCommand("fetch", arguments)) {
+      for (String line = readLine(response); line != null; line = readLine(response)) {
+        lines.add(line);
+      }
+    }
+    return ids.stream().allMatch(id -> lines.contains("ACK " + id.name()));
   }
 
   long getReceivedBytes() {

@@ -25,6 +25,12 @@ record RefSnapshot(SortedMap<String, ObjectId> refs, String headTarget) {
     return Hashing.sha256().hashBytes(encodeRefs()).toString();
   }
 
+  /** Returns whether this differs from {@code other} only by additional refs. */
+  boolean includes(RefSnapshot other) {
+    return headTarget.equals(other.headTarget)
+        && refs.entrySet().containsAll(other.refs.entrySet());
+  }
+
   Set<ObjectId> collectIds() {
     return new LinkedHashSet<>(refs.values());
   }

@@ -31,6 +31,7 @@ public final class RepositoryExporter {
   private final ExportDirectory output;
   private final ExportTasks tasks;
   private final ExportReconciler reconciler;
+  private final RollbackGuard rollbackGuard;
   private final Map<Path, ExportResult> archivedByFormerPath = new ConcurrentHashMap<>();
 
   public RepositoryExporter(
@@ -39,6 +40,7 @@ public final class RepositoryExporter {
     this.output = output;
     this.tasks = tasks;
     reconciler = new ExportReconciler(output, this::hasRefs, this::isDeleted, warnings);
+    rollbackGuard = new RollbackGuard(output, warnings);
   }
 
   /** Returns the repositories with {@code names}, each once. */
@@ -268,7 +270,7 @@ public final class RepositoryExporter {
     for (int attemptCount = 1; ; attemptCount++) {
       RefSnapshot previous = target.readSnapshot();
       try {
-        RefSnapshot next = source.listRefs();
+        RefSnapshot next = rollbackGuard.prepareUpdate(repository, directory, previous, source);
         Status status = next.equals(previous) ? Status.UNCHANGED : Status.EXPORTED;
         if (status == Status.EXPORTED) {
           target.updateSnapshot(previous, next, source);

@@ -8,7 +8,12 @@ import dev.mover.protocol.ResourceRecord;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The JSON form of a repository or volume. Only "show" includes {@code copies}. */
+/**
+ * The JSON form of a repository or volume. Only "show" includes {@code copies}.
+ *
+ * @param recoveryEpoch the epoch of the latest recovery, or 0. A rebuilt directory knows no earlier
+ *     recoveries, and reports the epoch at the time of the rebuild
+ */
 public record ResourceView(
     String id,
     String name,
@@ -16,6 +21,7 @@ public record ResourceView(
     ResourceRecord.State state,
     String namespace,
     long epoch,
+    long recoveryEpoch,
     boolean closed,
     @Nullable Long sizeBytes,
     @Nullable String moveId,
@@ -54,6 +60,7 @@ public record ResourceView(
         resource.getState(),
         resource.getRoute().getNamespace(),
         resource.getRoute().getEpoch(),
+        resource.getClosedEpoch(),
         closed,
         findSizeBytes(resource, copies == null ? List.of() : copies),
         resource.getOpenMoveId().isEmpty() ? null : resource.getOpenMoveId(),

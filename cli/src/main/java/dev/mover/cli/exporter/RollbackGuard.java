@@ -1,0 +1,69 @@
+package dev.mover.cli.exporter;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
+import dev.mover.runtime.file.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * Preserves an exported version that may be the only copy of writes that the cluster has lost.
+ *
+ * <p>A repository never drops an object, so a missing one proves a rollback, whatever its cause. A
+ * lost write of refs alone looks like a later change, so it is assumed if the repository was
+ * recovered since the export's last update.
+ */
+record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
+  /** Holds the repository's epoch at the export's last update. Absent for the first epoch. */
+  private static final String EPOCH_FILE_NAME = "mover-export.epoch";
+
+  private static final long FIRST_EPOCH = 1;
+
+  /**
+   * Returns the cluster's version, once it may replace {@code previous} in {@code directory}. Sends
+   * one request if the two are equal.
+   */
+  RefSnapshot prepareUpdate(
+      RepositoryIdentity repository, Path directory, RefSnapshot previous, FetchClient source)
+      throws IOException {
+    RefSnapshot next = source.listRefs();
+    if (next.equals(previous)) {
+      return next;
+    }
+    Path epochFile = directory.resolve(EPOCH_FILE_NAME);
+    long exportedEpoch = readEpoch(epochFile);
+    JsonNode shown = source.checkIdentity();
+    boolean isRecovered = shown.path("recoveryEpoch").asLong() > exportedEpoch;
+    if (isRecovered) {
+      // The first listing may have been that of the lost copy.
+      next = source.listRefs();
+    }
+    if (!previous.equals(RefSnapshot.ABSENT)
+        && ((isRecovered && !next.includes(previous))
+            || !source.hasObjects(Sets.difference(previous.collectIds(), next.collectIds())))) {
+      warnings.accept(
+          "%s was recovered or rolled back after its last export, which may have the only copy of later pushes; that version is kept in %s"
+              .formatted(
+                  repository.name(), output.preserveVersion(repository, directory, previous)));
+    }
+    long epoch = shown.path("epoch").asLong();
+    if (epoch > exportedEpoch) {
+      output.getTemporaryFiles().replaceFile(epochFile, Long.toString(epoch).getBytes(ISO_8859_1));
+    }
+    return next;
+  }
+
+  /** A damaged file counts as absent, which at worst preserves a version needlessly. */
+  private static long readEpoch(Path file) throws IOException {
+    return DurableFiles.exists(file)
+        ? Objects.requireNonNullElse(
+            Longs.tryParse(Files.readString(file, ISO_8859_1)), FIRST_EPOCH)
+        : FIRST_EPOCH;
+  }
+}

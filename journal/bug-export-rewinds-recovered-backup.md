@@ -1,0 +1,19 @@
+# export-rewinds-recovered-backup
+
+**Found by** an independent test by a model.
+
+**Symptom.** After `declare-lost`, `repo export` rewound the bare backup of a RECOVERED repository without a warning. That backup had the only copy of a later push, which a `git gc` then removed.
+
+**Cause.** A recovered repository keeps its id, so the exporter took its older refs for a force push.
+
+**Fix.** Before an update, the exporter copies a bare export to the archive, with a warning, if the repository lacks an object that the export's refs name.
+A repository never drops one, so this covers every cause of a rollback. A lost write of refs alone, such as a lightweight tag, leaves no such trace. The exporter therefore
+also keeps the version if the API's new `recoveryEpoch` is above the epoch of the last update. Refusing the update would have left later pushes without a backup.
+
+Bundles keep every version, so they only get the warning. `volume export` never replaces a file.
+
+**Test.** `RecoveredExportTest`.
+
+**Cost.** One API field, the file `mover-export.epoch` in the export of a moved repository, and up to two more requests for each changed repository (not measured).
+The first change after a recovery copies the export even if nothing was lost. So does the first after a `directory rebuild`, if the repository has moved since its last export, or 0.2.0 wrote the export of a moved one.
+A forced recovery of a group starts no epoch, so a write of refs alone that it loses is not detected; the objects of those refs are in the cluster.

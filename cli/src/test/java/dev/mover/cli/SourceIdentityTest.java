@@ -85,6 +85,55 @@ final class SourceIdentityTest extends ImportTestBase {
     assertReplicaMatches(name, source);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "git branch new trunk",
+        "git branch -f trunk $(git commit-tree -p trunk -m merge 'trunk^{tree}')"
+      })
+  void mirrorsADeletionThatHousekeepingHasPacked(String change) throws Exception {
+    runScript(source, change + "; git branch -D topic; git pack-refs --all; rmdir refs/heads");
+
+    runner.runJson(command + " --finalize");
+
+    assertReplicaMatches(name, source);
+  }
+
+  @Test
+  void refusesARemovalOfLooseRefsAfterGitHasRewrittenPackedRefs() throws Exception {
+    runScript(source, "git branch -D release; rm -r refs/heads");
+
+    assertRefusal("partly deleted");
+  }
+
+  @Test
+  void refusesARemovalThatExposesAPackedDescendant() throws Exception {
+    runScript(
+        source,
+        """
+        git branch -f release $(git commit-tree -p trunk -m second 'trunk^{tree}')
+        git pack-refs --all; git branch -f release trunk; git branch loose trunk
+        """);
+    runner.runJson(command);
+    importedRefs = listImportedRefs();
+    runScript(source, "rm -r refs/heads");
+
+    assertRefusal("partly deleted");
+  }
+
+  @Test
+  void housekeepingAfterADeletionLeavesTheSameFilesAsARemoval() throws Exception {
+    runScript(
+        directory,
+        """
+        git -C source.git pack-refs --all; git -C source.git branch loose trunk
+        cp -a source.git removed.git; rm -r removed.git/refs/heads
+        git -C source.git branch -D loose; git -C source.git pack-refs --all; rmdir source.git/refs/heads
+        """);
+
+    assertThat(runScript(directory, "diff -r source.git removed.git")).isEmpty();
+  }
+
   @Test
   void leavesAnImportedReplicaUnmodified() throws Exception {
     Path replica = getReplicaPath(name);

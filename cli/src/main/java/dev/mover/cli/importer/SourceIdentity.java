@@ -140,7 +140,8 @@ record SourceIdentity(
         if (!path.startsWith(Constants.R_REFS)) {
           return Optional.of("it no longer has " + path);
         }
-        if (hasDroppedValueBelow(source, baseline, path)) {
+        if (hasDroppedValueBelow(source, baseline, path)
+            && !wasPackedSince(source, baseline, baselineTimeMillis, path)) {
           return Optional.of(
               "it no longer has %s, and has lost refs there (if housekeeping has only removed that empty directory, create it again)"
                   .formatted(path));
@@ -166,6 +167,33 @@ record SourceIdentity(
     for (Map.Entry<String, String> ref : baseline.common().entrySet()) {
       if (ref.getKey().startsWith(directory + "/")
           && source.hasDroppedValue(ref.getKey(), ref.getValue())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether git has packed the refs of the missing {@code directory} since {@code
+   * baseline}, so that no imported value was left in a file there. A ref that is new or has
+   * advanced shows it. A rewrite of packed-refs alone does not, because a deletion also causes one.
+   */
+  private static boolean wasPackedSince(
+      SourceRepository source, Baseline baseline, long baselineTimeMillis, String directory)
+      throws IOException {
+    Path packedRefs =
+        source.repository().getCommonDirectory().toPath().resolve(Constants.PACKED_REFS);
+    // An older packed value may be a descendant of an imported one that a force push had rewound.
+    if (DurableFiles.findAttributes(packedRefs)
+        .filter(attributes -> attributes.lastModifiedTime().toMillis() >= baselineTimeMillis)
+        .isEmpty()) {
+      return false;
+    }
+    for (Map.Entry<String, ObjectId> ref : source.refs().values().entrySet()) {
+      String importedValue = baseline.common().get(ref.getKey());
+      if (ref.getKey().startsWith(directory + "/")
+          && !ref.getValue().name().equals(importedValue)
+          && (importedValue == null || !source.hasDroppedValue(ref.getKey(), importedValue))) {
         return true;
       }
     }

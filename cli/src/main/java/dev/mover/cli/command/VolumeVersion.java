@@ -6,13 +6,15 @@ import dev.mover.runtime.time.Deadline;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The version of a volume's current copy.
  *
- * @param contentVersion counts no attach and no connection; -1 from a gateway before version 0.3.0
+ * @param contentVersion counts no attach and no connection, and is negative after a recovery; null
+ *     from a gateway before version 0.3.0
  */
-record VolumeVersion(String resourceId, long version, long contentVersion) {
+record VolumeVersion(String resourceId, long version, @Nullable Long contentVersion) {
   /** The default of {@code gateway.volumeHoldTimeout}, for which the export's reads also wait. */
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -34,7 +36,7 @@ record VolumeVersion(String resourceId, long version, long contentVersion) {
           return new VolumeVersion(
               volume.path("id").asText(),
               copy.path("version").asLong(),
-              copy.path("contentVersion").asLong(-1));
+              copy.has("contentVersion") ? copy.path("contentVersion").asLong() : null);
         }
       }
       if (deadline.isExpired()) {
@@ -49,7 +51,8 @@ record VolumeVersion(String resourceId, long version, long contentVersion) {
   /** Returns true only if no write lies between the two, not even one that another has undone. */
   boolean hasSameContent(VolumeVersion other) {
     return resourceId.equals(other.resourceId)
-        && (version == other.version
-            || (contentVersion >= 0 && contentVersion == other.contentVersion));
+        && ((contentVersion == null || other.contentVersion == null)
+            ? version == other.version
+            : contentVersion.equals(other.contentVersion));
   }
 }

@@ -161,6 +161,22 @@ final class ImportRaceTest extends ImportTestBase {
   }
 
   @Test
+  void mirrorsARefThatAPushMadeEqualBetweenItsReads() throws Exception {
+    commitRandomFile(work, "second", 10);
+    try (ImportProxy proxy = new ImportProxy(getGatewayUrl())) {
+      proxy.runBeforeResponses(
+          "/" + name + ".git" + ImportRequest.PATH_SUFFIX,
+          () -> runGit(work, "push " + url + " trunk"));
+      runner.runJson(command + " --url " + proxy.getUrl());
+    }
+    commitRandomFile(work, "third", 10);
+
+    runner.runJson(command);
+
+    assertTrunkEquals("trunk");
+  }
+
+  @Test
   void tellsChangedRefsFromOthersAfterManyPushes() throws Exception {
     runScript(
         work,

@@ -120,7 +120,12 @@ final class ImportWriter implements Closeable {
     identity = source.identity();
   }
 
-  /** Returns whether a client had changed the ref {@code name} at {@link #loadBaseline}. */
+  /** Adds the changes that clients have made since {@link #loadBaseline}. */
+  void reloadClientChanges() throws IOException {
+    clientChangedRefs = remote.readImportRecord().getClientChangedRefs();
+  }
+
+  /** Returns whether a client had changed the ref {@code name} at the last load. */
   boolean isChangedByClient(String name) {
     return ClientChangedRefs.containsHash(clientChangedRefs, ImportRequest.hashRefName(name));
   }
@@ -162,7 +167,7 @@ final class ImportWriter implements Closeable {
     sendEmptyWrite(
         pending.pendingWriteId(), resolvesAll ? ClientChangedRefs.ALL_NAMES : resolved.build());
     saveBaseline(pending.confirmWrite());
-    clientChangedRefs = remote.readImportRecord().getClientChangedRefs();
+    reloadClientChanges();
     return true;
   }
 

@@ -322,6 +322,14 @@ final class RepositoryImport {
       boolean isNew = writer.getBaseline() == null && existing.refs().values().isEmpty();
       // This throws on a conflict, before anything is written.
       Decision decision = compareRefs(source, existing, writer);
+      Baseline baseline = writer.getBaseline();
+      if (baseline == null
+          ? options.adopt()
+          : !baseline.common().equals(decision.baseline().common())) {
+        // A push since the last load may have made the refs equal, and only this run can resolve
+        // it.
+        writer.reloadClientChanges();
+      }
       if (writer.resolveClientChanges(
           source.refs().toValueMap(), existing.refs().toValueMap(), options.adopt())) {
         decision = compareRefs(source, existing, writer);

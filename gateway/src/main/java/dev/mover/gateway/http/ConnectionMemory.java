@@ -32,6 +32,9 @@ final class ConnectionMemory {
   private final Map<String, Long> admittedBytesByToken = new HashMap<>();
   private volatile long admittedBytes;
 
+  /** Follows a falling limit only as far as {@link #admittedBytes} has fallen. */
+  private long retainedLimitBytes;
+
   ConnectionMemory(MemoryBudget budget, Connector connector) {
     this.budget = budget;
     this.connector = connector;
@@ -58,14 +61,15 @@ final class ConnectionMemory {
   /**
    * Returns whether a request may keep its connection of {@code sizeBytes} until {@link
    * #releaseRequest}. A token gets 7/8 of what the others leave of the limit, and at least 1/8 of
-   * the floor.
+   * the floor. All tokens together may exceed the retained limit by the floor.
    */
   synchronized boolean tryAdmitRequest(String tokenId, long sizeBytes) {
     long tokenBytes = admittedBytesByToken.getOrDefault(tokenId, 0L);
     long limitBytes = getLimitBytes();
     long shareBytes =
         Math.max(getFloorBytes() / 8, (limitBytes - admittedBytes + tokenBytes) / 8 * 7);
-    if (tokenBytes >= shareBytes || admittedBytes >= limitBytes + getFloorBytes()) {
+    retainedLimitBytes = Math.max(limitBytes, Math.min(retainedLimitBytes, admittedBytes));
+    if (tokenBytes >= shareBytes || admittedBytes >= retainedLimitBytes + getFloorBytes()) {
       return false;
     }
     admittedBytesByToken.put(tokenId, tokenBytes + sizeBytes);

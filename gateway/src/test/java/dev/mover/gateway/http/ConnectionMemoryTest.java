@@ -192,6 +192,30 @@ final class ConnectionMemoryTest {
     assertThat(readStatusLine(sendText(head + "x"))).isEqualTo("HTTP/1.1 200 OK");
   }
 
+  @Test
+  void admitsAnotherTokenAfterOtherPoolsHaveLoweredTheLimit() {
+    ConnectionMemory memory = new ConnectionMemory(budget, connector);
+    int requestBytes = 4096;
+    int admittedCount = 0;
+    while (memory.tryAdmitRequest("first", requestBytes)) {
+      admittedCount++;
+    }
+    budget.addUsage(MemoryPool.HTTP_BODIES, budget.getCapacityBytes());
+
+    assertThat(memory.tryAdmitRequest("first", requestBytes)).isFalse();
+    assertThat(memory.tryAdmitRequest("admin", requestBytes)).isTrue();
+
+    // The memory of finished requests is not granted again, however many tokens ask for it.
+    for (int index = 0; index < admittedCount; index++) {
+      memory.releaseRequest("first", requestBytes);
+    }
+    int tokenCount = 0;
+    while (tokenCount < admittedCount && memory.tryAdmitRequest("t" + tokenCount, requestBytes)) {
+      tokenCount++;
+    }
+    assertThat((long) tokenCount * requestBytes).isBetween(1L, budget.getHeapBytes() / 25);
+  }
+
   private void awaitConnectionCount(int maxCount) {
     Conditions.waitUntil(() -> connector.getConnectedEndPoints().size() <= maxCount, TIMEOUT);
     assertThat(connector.getConnectedEndPoints()).hasSizeLessThanOrEqualTo(maxCount);

@@ -159,9 +159,14 @@ final class ResponseSpool extends BulkOutputStream {
         if (spool.tryAppend(source, offset, length)) {
           return;
         }
-        beginStreaming();
+        state = State.STREAMING;
       }
-      client.write(source, offset, length);
+      if (spool == null) {
+        client.write(source, offset, length);
+      } else {
+        // Storage would time out if it had to wait until the client has read the whole spool.
+        spool.rotateContent(source, offset, length, client);
+      }
     }
   }
 }

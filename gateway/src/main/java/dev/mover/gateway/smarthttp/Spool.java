@@ -49,6 +49,9 @@ final class Spool implements ResourceAccess.RequestBody, Closeable {
   private @Nullable FileChannel tail;
   private long sizeBytes;
 
+  /** The position of the oldest byte in {@link #tail}, which {@link #rotateContent} advances. */
+  private long startOffset;
+
   /** {@code canAppend} tests the total size that a {@link #tryAppend} would reach. */
   Spool(Path directory, MemoryAccount account, SharedLimit.Usage disk, LongPredicate canAppend) {
     this.canAppend = canAppend;
@@ -90,7 +93,10 @@ final class Spool implements ResourceAccess.RequestBody, Closeable {
     }
   }
 
-  /** Returns false if there is no space, after which only {@link #writeTo} may use the content. */
+  /**
+   * Returns false if there is no space, after which only {@link #rotateContent} and {@link
+   * #writeTo} may use the content.
+   */
   boolean tryAppend(byte[] source, int offset, int length) {
     if (!canAppend.test(sizeBytes + length)) {
       return false;
@@ -102,6 +108,25 @@ final class Spool implements ResourceAccess.RequestBody, Closeable {
     }
     sizeBytes += length;
     return true;
+  }
+
+  /**
+   * Appends {@code length} bytes without growing, by moving as many of the oldest to {@code
+   * output}. The content is from {@link #tryAppend}.
+   */
+  void rotateContent(byte[] source, int offset, int length, OutputStream output)
+      throws IOException {
+    if (tail == null || sizeBytes == 0) {
+      output.write(source, offset, length);
+      return;
+    }
+    for (int index = offset, end = offset + length; index < end; ) {
+      int byteCount = (int) Math.min(Math.min(end - index, BUFFER_BYTES), sizeBytes - startOffset);
+      writeRange(tail, startOffset, byteCount, output);
+      Channels.newOutputStream(tail.position(startOffset)).write(source, index, byteCount);
+      startOffset = (startOffset + byteCount) % sizeBytes;
+      index += byteCount;
+    }
   }
 
   long getSizeBytes() {
@@ -127,13 +152,18 @@ final class Spool implements ResourceAccess.RequestBody, Closeable {
   public void writeTo(OutputStream output) throws IOException {
     output.write(head);
     if (tail != null) {
-      byte[] buffer = new byte[(int) Math.min(sizeBytes, BUFFER_BYTES)];
       // A failed append may have left a part of its bytes in the file.
-      InputStream content =
-          ByteStreams.limit(Channels.newInputStream(tail.position(0)), sizeBytes - head.length);
-      for (int length; (length = content.read(buffer)) > 0; ) {
-        output.write(buffer, 0, length);
-      }
+      writeRange(tail, startOffset, sizeBytes - head.length - startOffset, output);
+      writeRange(tail, 0, startOffset, output);
+    }
+  }
+
+  private static void writeRange(FileChannel file, long offset, long length, OutputStream output)
+      throws IOException {
+    byte[] buffer = new byte[(int) Math.min(length, BUFFER_BYTES)];
+    InputStream content = ByteStreams.limit(Channels.newInputStream(file.position(offset)), length);
+    for (int byteCount; (byteCount = content.read(buffer)) > 0; ) {
+      output.write(buffer, 0, byteCount);
     }
   }
 

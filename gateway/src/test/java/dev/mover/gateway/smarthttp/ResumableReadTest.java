@@ -14,12 +14,15 @@ import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -134,6 +137,26 @@ final class ResumableReadTest {
   }
 
   @Test
+  void overflowingResponseIsReadAsFastAsItIsSent() throws IOException {
+    byte[] listing =
+        IntStream.range(0, 500)
+            .mapToObj("0008%04d"::formatted)
+            .collect(Collectors.joining())
+            .getBytes(ISO_8859_1);
+    ResponseSpool spool = createSpool(client, /* spoolBytes= */ 1000, LONG_INTERVAL);
+
+    for (int offset = 0; offset < listing.length; offset += 8) {
+      int sentBytes = client.size();
+      spool.write(listing, offset, 8);
+      assertThat(client.size() - sentBytes).isLessThanOrEqualTo(8);
+    }
+    assertThat(client.size()).isEqualTo(listing.length - 1000);
+    spool.sendContent();
+
+    assertThat(client.toByteArray()).isEqualTo(listing);
+  }
+
+  @Test
   void sendsKeepalivesWhileAPackIsSpooled() throws IOException {
     ResumableRead read = createRead(SPOOL_BYTES, Duration.ofNanos(-1), /* largeRequest= */ null);
 
@@ -191,17 +214,22 @@ final class ResumableReadTest {
 
   private ResumableRead createRead(
       long spoolBytes, Duration keepaliveInterval, @Nullable Closeable largeRequest) {
+    return new ResumableRead(
+        client,
+        "test",
+        () -> admission.admitLongResponse(),
+        output -> createSpool(output, spoolBytes, keepaliveInterval),
+        largeRequest);
+  }
+
+  private ResponseSpool createSpool(
+      OutputStream output, long spoolBytes, Duration keepaliveInterval) {
     MemoryAccount memory = new MemoryBudget(0).getAccount(MemoryPool.HTTP_BODIES, "ns-1", "web");
     Supplier<Spool> spoolSupplier =
         () ->
             new Spool(
                 directory, memory, new SharedLimit(spoolBytes).createUsage(List.of()), _ -> true);
-    return new ResumableRead(
-        client,
-        "test",
-        () -> admission.admitLongResponse(),
-        output -> new ResponseSpool(output, spoolSupplier, /* bufferBytes= */ 1, keepaliveInterval),
-        largeRequest);
+    return new ResponseSpool(output, spoolSupplier, /* bufferBytes= */ 1, keepaliveInterval);
   }
 
   private static InputStream createFailingStream(String content, RpcException.Status status) {

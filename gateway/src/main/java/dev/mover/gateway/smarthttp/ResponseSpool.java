@@ -1,11 +1,13 @@
 package dev.mover.gateway.smarthttp;
 
+import com.google.protobuf.ByteString;
 import dev.mover.runtime.BulkOutputStream;
 import dev.mover.runtime.time.Deadline;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ResponseSpool extends BulkOutputStream {
   private static final int MAX_BAND = 3;
+
+  /** About 4 KiB, because clients commonly set git's http.lowSpeedLimit to 1,000 bytes/s. */
+  private static final byte[] KEEPALIVES =
+      ByteString.copyFrom(Collections.nCopies(800, ResponseProgress.KEEPALIVE)).toByteArray();
 
   private enum State {
     /** No side band has begun, and the client has received nothing. */
@@ -77,7 +83,7 @@ final class ResponseSpool extends BulkOutputStream {
     if (state == State.STREAMING) {
       buffer.flush();
     } else if (state == State.SIDE_BAND && nextKeepalive.isExpired()) {
-      client.write(ResponseProgress.KEEPALIVE.toByteArray());
+      client.write(KEEPALIVES);
       nextKeepalive = Deadline.after(keepaliveInterval);
     }
   }

@@ -161,7 +161,7 @@ final class ResumableReadTest {
     ResumableRead read = createRead(SPOOL_BYTES, Duration.ofNanos(-1), /* largeRequest= */ null);
 
     assertThat(resumeRead(read, PREAMBLE + FRAMED_PACK, OTHER_RESPONSE))
-        .matches(PREAMBLE + "(" + KEEPALIVE + "){2,}" + OTHER_PACK);
+        .matches(PREAMBLE + "(?:" + KEEPALIVE + "){1600,}" + OTHER_PACK);
   }
 
   @ParameterizedTest

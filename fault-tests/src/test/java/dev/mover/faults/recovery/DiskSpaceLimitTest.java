@@ -15,6 +15,7 @@ import dev.mover.runtime.config.Settings;
 import dev.mover.volume.nbd.NbdClient;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -292,6 +293,47 @@ final class DiskSpaceLimitTest extends RecoveryTestBase {
     volume.attachAgain(gateway);
     try (NbdClient client = volume.openConnection()) {
       assertThat(client.read(0, 1)).containsOnly(1);
+    }
+  }
+
+  @Test
+  void unflushedRepositoriesAreReadAndMovedAfterARestartOnFullDisks() throws IOException {
+    mountFileSystems(destination, destination.getMemberIds());
+    TestResource flushed = createResource(Kind.VOLUME, destination, 4 * MEBIBYTE);
+    TestRepository partlyFlushed = createRepository();
+    destination.awaitTruncation();
+    destination.setFailpoint("storage.flush", Action.BLOCK);
+    partlyFlushed.writeData(4096);
+    List<TestResource> unflushed =
+        List.of(
+            partlyFlushed,
+            createRepository(),
+            createResource(Kind.REPOSITORY, destination, 2 * MEBIBYTE));
+    destination.forEachMember(id -> awaitFailpoint(id, "storage.flush"));
+    long commitIndex = destination.getCommitIndex();
+    destination.forEachMember(
+        id ->
+            waitUntil(
+                id + " has every entry",
+                () -> cluster.getGroupStatus(id).getCommitIndex() >= commitIndex));
+    destination.forEachMember(cluster::killNode);
+    destination.clearFailpoint("storage.flush");
+    // Replica writes wait below 2 MiB.
+    destination.forEachMember(id -> getFileSystem(id).reduceSpace(1900 << 10));
+
+    destination.startMembers();
+
+    List<String> movePaths = new ArrayList<>();
+    for (TestResource resource : unflushed) {
+      resource.assertContent();
+      movePaths.add(startMove(resource, source));
+      awaitMove(movePaths.getLast(), "SWITCHED");
+    }
+    // This deletion frees the space that the other old copies need for their flush.
+    movePaths.addFirst(startMove(flushed, source));
+    awaitMove(movePaths.getFirst(), "SWITCHED");
+    for (String movePath : movePaths) {
+      sweepOldCopy(movePath, "COMPLETED");
     }
   }
 

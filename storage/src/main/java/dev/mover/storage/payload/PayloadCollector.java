@@ -38,7 +38,8 @@ public final class PayloadCollector {
 
   public void collectPayloads() throws IOException {
     LogStatus status = group.getStatus();
-    if (isShortOfSpace() && getLastAppliedPayloadIndex() > durableIndex.getAsLong()) {
+    if (diskSpace.needsCheckpoint()
+        || (isShortOfSpace() && getLastAppliedPayloadIndex() > durableIndex.getAsLong())) {
       group.getLog().requestCheckpoint();
     }
     payloads.deleteUnusedPayloads(status.firstRetainedIndex(), status.lastIndex());

@@ -143,7 +143,7 @@ public final class InspectionService {
       CopyStore store = handle.getStore();
       VersionedDigest storeState = store.getVersionedDigest();
       if (depth == InspectRequest.Depth.LOCATION || !canVerifyUnflushed(replica)) {
-        replica.flush();
+        replica.flushWithoutWaiting();
       }
       report
           .setVersion(storeState.version())

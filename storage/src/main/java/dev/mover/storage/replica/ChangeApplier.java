@@ -196,10 +196,7 @@ final class ChangeApplier {
   /** Returns the store's new version. */
   @CanIgnoreReturnValue
   private long applyChange(CopyStore store, Change change) throws ReplicaUnavailableException {
-    // A change without content modifies only memory, and reads wait for it.
-    if (!change.getBody().isEmpty() || change.getPayloadsCount() > 0) {
-      files.checkDiskSpace();
-    }
+    files.checkSpaceForChange(store, change);
     try {
       if (!change.getBody().isEmpty()) {
         Failpoints.reach("storage.applyContent", getRecord().getId().getResourceId());

@@ -20,6 +20,8 @@ import org.slf4j.LoggerFactory;
  * below a quarter of that        replica writes and checkpoints wait
  * </pre>
  *
+ * <p>For the first level, the space that pending flushes will allocate counts as used.
+ *
  * <p>Inodes have the same three levels. Their reserve is one for each 16 KiB of reserved space, and
  * at most a sixteenth of all.
  */
@@ -30,7 +32,7 @@ public final class DiskSpace {
   private static final long MAX_SMALL_ENTRY_BYTES = 128 << 10;
   private static final long MAX_SMALL_SAVED_BYTES = 1 << 20;
   private static final long RESERVED_BYTES_PER_INODE = 16 << 10;
-  private static final long INODES_PER_SMALL_REPLICA = 14;
+  static final long INODES_PER_SMALL_REPLICA = 14;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
   /** Measures the file system. */
@@ -44,6 +46,8 @@ public final class DiskSpace {
   private final long reservedBytes;
   private final long criticalBytes;
   private final AtomicLong unmeasuredBytes = new AtomicLong();
+  private final AtomicLong unflushedBytes = new AtomicLong();
+  private final AtomicLong unflushedInodeCount = new AtomicLong();
   private volatile long usableBytes = Long.MAX_VALUE;
   private volatile long usableInodeCount = Long.MAX_VALUE;
   private volatile long capacityBytes;
@@ -85,14 +89,32 @@ public final class DiskSpace {
     }
   }
 
-  /** Returns the bytes above the reserve at the last refresh, or 0 if inodes are exhausted. */
+  /** Returns the bytes above the reserve and the pending flushes, or 0 if inodes are exhausted. */
   public long getFreeBytes() {
-    return getFreeReplicaCount() == 0 ? 0 : Math.max(0, usableBytes - reservedBytes);
+    return getFreeReplicaCount() == 0
+        ? 0
+        : Math.max(0, usableBytes - reservedBytes - unflushedBytes.get());
   }
 
   /** Returns the number of small replicas that the inodes above the reserve suffice for. */
   public long getFreeReplicaCount() {
-    return Math.max(0, usableInodeCount - reservedInodeCount) / INODES_PER_SMALL_REPLICA;
+    return Math.max(0, usableInodeCount - reservedInodeCount - unflushedInodeCount.get())
+        / INODES_PER_SMALL_REPLICA;
+  }
+
+  /** See {@link FlushReservation}. Negative arguments release space. */
+  void addUnflushedUsage(long byteCount, long inodeCount) {
+    unflushedBytes.addAndGet(byteCount);
+    unflushedInodeCount.addAndGet(inodeCount);
+  }
+
+  /**
+   * Returns whether pending flushes hold more space than is left. Their size is an estimate, which
+   * a checkpoint should replace with a measurement before it causes a refusal.
+   */
+  public boolean needsCheckpoint() {
+    return unflushedBytes.get() > getFreeBytes()
+        || unflushedInodeCount.get() / INODES_PER_SMALL_REPLICA > getFreeReplicaCount();
   }
 
   /** Measures now, for a decision that is not retried. */
@@ -172,6 +194,15 @@ public final class DiskSpace {
   /** Returns whether a replica may write to its files. */
   public boolean isWritable() {
     return usableBytes >= criticalBytes / 4 && usableInodeCount >= reservedInodeCount / 8;
+  }
+
+  /**
+   * Returns whether a replica that is not {@linkplain #isWritable writable} may create the empty
+   * files, directories and links that a read needs.
+   */
+  boolean hasSpaceForMetadata(long byteCount) {
+    expectBytes(Math.max(byteCount, RESERVED_BYTES_PER_INODE));
+    return usableBytes >= byteCount && usableInodeCount >= reservedInodeCount / 32;
   }
 
   /** Blocks while a write could fail for lack of space. To the group, that is a stalled disk. */

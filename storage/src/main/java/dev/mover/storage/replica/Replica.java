@@ -185,9 +185,22 @@ public final class Replica {
 
   /** Makes every change up to the current record durable. Waits for disk space if necessary. */
   public void flush() throws ReplicaUnavailableException {
-    if (getState().isUsable() && getFlushedVersion() < getRecord().getVersion()) {
-      diskSpace.awaitWritable();
+    while (true) {
+      try {
+        flushWithoutWaiting();
+        return;
+      } catch (ReplicaUnavailableException e) {
+        if (!getState().isUsable() || diskSpace.isWritable()) {
+          throw e;
+        }
+        // No lock is held here, so the deletions that free the space can proceed.
+        diskSpace.awaitWritable();
+      }
     }
+  }
+
+  /** Like {@link #flush}, but throws if the disk is too full. */
+  public void flushWithoutWaiting() throws ReplicaUnavailableException {
     try (ReplicaHandle handle = acquireHandle()) {
       files.flushStore(handle.getStore());
     }
@@ -253,7 +266,7 @@ public final class Replica {
   void advance(CopyRecord nextRecord, List<Change> changes) {
     applier.addChanges(changes);
     boolean hasNewVersion = nextRecord.getVersion() != getRecord().getVersion();
-    state.applyTransition(current -> current.withRecord(nextRecord));
+    state.advanceRecord(nextRecord, changes);
     writeGate.acceptRecord(nextRecord);
     if (nextRecord.getPinEpoch() == 0) {
       applier.getJournal().clear();

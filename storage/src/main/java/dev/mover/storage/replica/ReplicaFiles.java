@@ -6,6 +6,7 @@ import com.google.common.io.MoreFiles;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.replica.ReplicaFault;
@@ -13,6 +14,7 @@ import dev.mover.protocol.replica.ReplicaState;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.failure.Fatal;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.runtime.file.FullDisk;
 import dev.mover.storage.spi.BufferingCopyStore;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
@@ -43,6 +45,8 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaFiles {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaFiles.class);
+  private static final String NO_SPACE_REASON = "its node is out of disk space";
+  private static final long MIN_LINK_SPACE_BYTES = 1 << 20;
 
   private final ReentrantLock flushLock = new ReentrantLock();
   private final ReplicaContext context;
@@ -86,9 +90,41 @@ final class ReplicaFiles {
     return getFormat().openDiverged(getPath(), replica.getRecord().getSpec());
   }
 
-  void checkDiskSpace() throws ReplicaUnavailableException {
+  private void checkDiskSpace() throws ReplicaUnavailableException {
     if (!context.diskSpace().isWritable()) {
-      throw state.createUnavailable("its node is out of disk space");
+      throw state.createUnavailable(NO_SPACE_REASON);
+    }
+  }
+
+  /**
+   * A repository is created and modified in memory, apart from its marker and the links to its
+   * payloads. It can therefore be redone and read on a full disk.
+   */
+  void checkSpaceForChange(CopyStore openStore, Change change) throws ReplicaUnavailableException {
+    boolean isAllowedOnFullDisk =
+        change.getPayloadsCount() == 0
+            ? change.getBody().isEmpty() || openStore instanceof BufferingCopyStore
+            : openStore instanceof BufferingCopyStore
+                && context.diskSpace().hasSpaceForMetadata(MIN_LINK_SPACE_BYTES);
+    if (!isAllowedOnFullDisk) {
+      checkDiskSpace();
+    }
+  }
+
+  private void checkSpaceForCreation() throws IOException {
+    if (context.diskSpace().isWritable()) {
+      return;
+    }
+    IncompleteMarkers markers = context.incompleteMarkers();
+    if (replica.getRecord().getSpec().getKind() != ResourceKind.REPOSITORY
+        || !(markers.hasMarker(replica.getId()) || context.diskSpace().hasSpaceForMetadata(0))) {
+      checkDiskSpace();
+    }
+    try {
+      markers.addMarker(replica.getId());
+    } catch (IOException e) {
+      // A fault would outlast the shortage.
+      throw FullDisk.isNoSpaceError(e) ? state.createUnavailable(NO_SPACE_REASON) : e;
     }
   }
 
@@ -104,7 +140,7 @@ final class ReplicaFiles {
         long version = openStore.getVersionedDigest().version();
         state.applyTransition(current -> current.recordFlush(version));
       } else if (state.getState().mayCreate(redoBaseVersion)) {
-        checkDiskSpace();
+        checkSpaceForCreation();
         state.applyTransition(ReplicaState::recordCreation);
         context.incompleteMarkers().addMarker(replica.getId());
         ResourceSpec spec = replica.getRecord().getSpec();
@@ -146,7 +182,7 @@ final class ReplicaFiles {
   /** Flushes whatever the fault is. The caller excludes other flushes. */
   void forceFlush(CopyStore openStore) throws ReplicaUnavailableException {
     context.diskSpace().refresh();
-    context.diskSpace().awaitWritable();
+    checkDiskSpace();
     long version = openStore.getVersionedDigest().version();
     try {
       Failpoints.reach("storage.flush");
@@ -162,17 +198,19 @@ final class ReplicaFiles {
 
   /** Closes the store unless that would need a flush. */
   void closeStoreIfFlushed() {
-    CopyStore openStore = store;
-    boolean needsFlush =
-        openStore != null
-            && state.getState().isUsable()
-            && openStore.getVersionedDigest().version() > replica.getFlushedVersion();
-    if (!needsFlush) {
+    if (!needsFlush()) {
       closeStore();
     }
   }
 
-  /** Flushes the store, if it is open and the replica is usable. */
+  private boolean needsFlush() {
+    CopyStore openStore = store;
+    return openStore != null
+        && state.getState().isUsable()
+        && openStore.getVersionedDigest().version() > replica.getFlushedVersion();
+  }
+
+  /** Flushes the store, if it is open, the replica is usable and the disk is writable. */
   void flushIfUsable() {
     CopyStore openStore = store;
     try {
@@ -180,17 +218,20 @@ final class ReplicaFiles {
         flushStore(openStore);
       }
     } catch (ReplicaUnavailableException e) {
-      LOG.debug("Closing a replica without a flush", e);
+      LOG.debug("The replica is not flushed", e);
     }
   }
 
-  /** Closes the store, after a flush if the replica is usable. */
+  /** Closes the store, after a flush if the replica is usable. That waits for disk space. */
   void closeStore() {
     CopyStore openStore = store;
     if (openStore == null) {
       return;
     }
-    flushIfUsable();
+    while (needsFlush()) {
+      context.diskSpace().awaitWritable();
+      flushIfUsable();
+    }
     if (state.getState().isUsable()) {
       closedSizeBytes = openStore.getSizeBytes();
     }
@@ -324,6 +365,11 @@ final class ReplicaFiles {
     boolean keepsStore =
         record.getState() == CopyState.QUARANTINED && canDeferFlush() && DurableFiles.exists(path);
     if (!keepsStore) {
+      flushIfUsable();
+      if (needsFlush()) {
+        // A wait for space would hold up the sweep's batch, whose other deletions free some.
+        throw state.createUnavailable(NO_SPACE_REASON);
+      }
       closeStore();
     }
     if (!path.equals(expectedPath) && DurableFiles.exists(path)) {

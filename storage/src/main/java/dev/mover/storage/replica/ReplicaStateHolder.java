@@ -1,6 +1,7 @@
 package dev.mover.storage.replica;
 
 import com.google.common.base.Throwables;
+import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.replica.ReplicaFault;
@@ -11,6 +12,7 @@ import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -26,11 +28,13 @@ final class ReplicaStateHolder {
 
   private final ReplicaContext context;
   private final Replica replica;
+  private final FlushReservation flushReservation;
   private volatile ReplicaState state;
 
   ReplicaStateHolder(ReplicaContext context, Replica replica, CopyRecord record) {
     this.context = context;
     this.replica = replica;
+    flushReservation = new FlushReservation(context.diskSpace());
     state = ReplicaState.create(record);
   }
 
@@ -41,6 +45,7 @@ final class ReplicaStateHolder {
   synchronized void applyTransition(UnaryOperator<ReplicaState> transition) {
     ReplicaFault previous = state.fault();
     state = transition.apply(state);
+    flushReservation.updateReservation(state);
     notifyAll();
     ReplicaFault fault = state.fault();
     if (fault == null && previous != null) {
@@ -51,6 +56,12 @@ final class ReplicaStateHolder {
         LOG.warn("Replica {} is {}: {}", getPath(), fault.kind(), fault.detail());
       }
     }
+  }
+
+  /** Takes the next record and the {@code changes} that led to it. */
+  synchronized void advanceRecord(CopyRecord record, List<Change> changes) {
+    applyTransition(current -> current.withRecord(record));
+    flushReservation.addChanges(state, changes);
   }
 
   /** Makes the callers of {@link #awaitRecord} test their conditions again. */

@@ -22,6 +22,7 @@ import java.util.Optional;
 
 /** A format for one replica whose only content is its version. */
 public final class FakeResourceStore implements ResourceStore {
+  ResourceKind kind = ResourceKind.VOLUME;
   long storedVersion = -1;
   long heapBytes;
   long sizeBytes;
@@ -37,7 +38,7 @@ public final class FakeResourceStore implements ResourceStore {
 
   @Override
   public ResourceKind getKind() {
-    return ResourceKind.VOLUME;
+    return kind;
   }
 
   @Override

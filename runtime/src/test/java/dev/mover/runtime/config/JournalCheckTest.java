@@ -38,7 +38,9 @@ class JournalCheckTest {
   }
 
   @Test
-  @ExpectedToFail("unjournaled-ext4-loses-files: a local cluster must start on any machine")
+  @ExpectedToFail(
+      value = "unjournaled-ext4-loses-files: a local cluster must start on any machine",
+      withExceptions = AssertionError.class)
   void localNodeNeedsAJournal() {
     assertThatThrownBy(() -> checkNode("127.0.0.1:7000", Settings.DEFAULTS))
         .hasMessageContaining("without a journal");

@@ -200,8 +200,7 @@ final class DiskFailureTest extends RecoveryTestBase {
   }
 
   @Test
-  void readOfAChangeThatAFullLeaderCannotApplyIsRefused(@TempDir Path mountPoint)
-      throws IOException {
+  void pushThatAFullLeaderCannotFlushIsServed(@TempDir Path mountPoint) throws IOException {
     assumeTrue(SmallFileSystem.isSupported(mountPoint), "requires root and Linux 6.6 or later");
     TestRepository repository = (TestRepository) createResource(Kind.REPOSITORY, destination, 4096);
     TestResource idleRepository = createResource(Kind.REPOSITORY, destination, 4096);
@@ -220,8 +219,8 @@ final class DiskFailureTest extends RecoveryTestBase {
       destination.clearFailpoint("storage.apply.WRITE");
       var _ = write.join();
 
-      // A push starts with a read of the refs.
-      assertThat(repository.pushCommit(100).stderr()).contains("its node is out of disk space");
+      repository.assertContent();
+      assertThat(repository.pushCommit(100).stderr()).contains("namespace is out of disk space");
       idleRepository.assertContent();
 
       ParallelTasks.runAll(fileSystems, fileSystems.size(), SmallFileSystem::releaseSpace);

@@ -60,6 +60,17 @@ record DiffView(
       }
     }
 
+    /** Adds a modified replica that no member has any longer. */
+    void addAbsentReplica(ReplicaReport mismatch) {
+      String detail =
+          "the modified replica at %s is no longer in the namespace (%s)"
+              .formatted(
+                  mismatch.getPath(),
+                  mismatch.getDetail().isEmpty() ? "its digest differed" : mismatch.getDetail());
+      problems.add(new ProblemView(mismatch.getNodeId(), detail));
+      addUnsavable(mismatch.getNodeId(), detail);
+    }
+
     /** Returns the first few differences that {@link ReplicaRecovery#saveReplica} omits. */
     List<String> getUnsavableExamples() {
       return List.copyOf(unsavableExamples);

@@ -31,7 +31,9 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** The old copy of a DIVERGED move, as one inspection of all its replicas found it. */
 record DivergedCopy(MoveRecord move, InspectResponse inspection, NamespaceLocator namespaces) {
@@ -66,6 +68,25 @@ record DivergedCopy(MoveRecord move, InspectResponse inspection, NamespaceLocato
   List<ReplicaReport> getReports() {
     return inspection.getReportsList().stream()
         .sorted(Comparator.comparing(ReplicaReport::getNodeId))
+        .toList();
+  }
+
+  /**
+   * Returns the reports that made the copy DIVERGED and whose files no member has now, because the
+   * node was removed or its disk was replaced.
+   */
+  List<ReplicaReport> listAbsentMismatches() {
+    Set<String> holderIds =
+        getReports().stream()
+            .filter(
+                report ->
+                    hasFiles(report)
+                        || report.getCondition() == ReplicaReport.Condition.UNREACHABLE)
+            .map(ReplicaReport::getNodeId)
+            .collect(Collectors.toSet());
+    return inspection.getRecord().getMismatchesList().stream()
+        .filter(mismatch -> mismatch.getCondition() != ReplicaReport.Condition.UNREACHABLE)
+        .filter(mismatch -> !holderIds.contains(mismatch.getNodeId()))
         .toList();
   }
 

@@ -58,6 +58,7 @@ public final class DivergenceRoutes {
   private static DiffView.Builder compareReplicas(DivergedCopy copy, ReplicaRecovery recovery)
       throws IOException {
     DiffView.Builder diff = new DiffView.Builder();
+    copy.listAbsentMismatches().forEach(diff::addAbsentReplica);
     for (ReplicaReport replica : copy.getReports()) {
       try {
         if (DivergedCopy.hasFiles(replica)) {

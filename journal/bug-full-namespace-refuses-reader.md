@@ -11,4 +11,4 @@
 **Tests.** `DiskSpaceLimitTest.fullNamespaceAcceptsASecondConnectionAndATrim`.
 It fails if a volume's write is refused before its body: the handshake times out.
 
-**Cost.** A full namespace parses each batch before it refuses it. A refused write still fails with EIO, not ENOSPC.
+**Cost.** A full namespace parses each batch before it refuses it. A refused write still fails with EIO, not ENOSPC. That was [fixed later](bug-full-namespace-reports-eio.md).

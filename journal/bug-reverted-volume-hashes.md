@@ -1,6 +1,6 @@
 # A lost write of hashes and their sum gave every replica a wrong digest
 
-**Found by** a review by a model, as the part of damage-unrepairable-with-intact-data that concerns volumes.
+**Found by** a review by a model.
 
 **Symptom.** A page of hashes and its sum both reverted on the leader. The next write logged a wrong digest, so every replica failed verification and none could repair another.
 

@@ -44,14 +44,14 @@ Members that never stopped cannot tell a partition from an outage of the directo
 
 Heartbeats expire, so the directory's log registers each gateway, and only `node remove` unregisters one. The confirmation is needed even from a
 connected gateway, because a PENDING resource keeps its route. Not covered: a gateway that was cut off before its first heartbeat was committed, or
-since before a rebuild; an operator who removes one that still runs; and a request that was sent before the confirmation.
+since before a rebuild; an operator who removes one that still runs; and a request that was sent before the confirmation. Since 0.3.0, only the removed gateway and a backup of 0.2.0 remain.
 
 ## An erased directory after a replacement
 
 An empty group forms only when all of its `peers` answer, and a replaced one never does. Rewriting `peers` in `cluster configure` was rejected: with
 three replacements planned at once, the new nodes would know no old member. `directoryAddresses` already lists the current members, so an empty
 directory forms from those, provided that they are as many as its peers and include the node itself. It still adopts the group of any peer.
-A directory that was left with two members by `node remove` still needs an edit of `peers`. So does a namespace that should form again on erased disks.
+A directory that was left with two members by `node remove` still needs an edit of `peers`. So does a namespace that should form again on erased disks. Both were [fixed later](bug-replaced-member-blocks-lost-namespace.md).
 
 ## Recovering from an old copy
 

@@ -31,7 +31,7 @@ A fourth stall, of 360 ms, had no event in any node, and coincided with the dump
 
 ## Measurements
 
-All on a host of 32 cores that seven other agents kept busy. **No run had an idle host**, so only neighbouring rows are
+All on a host of 32 cores that other work kept busy. **No run had an idle host**, so only neighbouring rows are
 comparable. These four drains ran consecutively in one cluster, which was then stopped for lack of disk space. Only the
 first had to open the repositories.
 

@@ -67,7 +67,7 @@ gateway cannot tell it the last number. A session number in the log orders gatew
 Reopening a session after a timeout is unsafe if it is unconditional: an abandoned gateway would take the
 session back and replay its queue over the client's newer data. Renewal is therefore conditional on the
 old number, and a fenced session never resumes. A write with an unknown outcome fails with `EIO` and is not
-sent again, because a second application could overwrite a concurrent write that was acknowledged.
+sent again, because a second application could overwrite a concurrent write that was acknowledged. It is [now sent again](bug-eio-before-hold-timeout.md).
 
 ### A reconnect to the same gateway
 

@@ -8,14 +8,15 @@
 
 **Fix.** The restore of an undamaged current copy first saves each chunk that it replaces (`UndoLog`). If no peer can finish the restore, and the member's log continues
 from the previous version, the repair rolls back to that version and checks its digest. A promotion that removes no voter ignores the copies that every voter lacks.
+A repository had no valid version while its refs were replaced, so a crash of the survivor in that step had the same result. The restore now moves the previous state file and refs aside
+(`MetadataUndo`) and deletes the previous packs last; opening the replica moves them back.
 
 **Rejected.** Serving the mixture gives the client a file system that never existed. Restoring into a second directory costs the volume's size instead of the difference.
 
 **Not fixed.** The undo log is discarded once it exceeds the free space: without room for both versions, keeping the older one would stop the member from ever catching up.
-A repository's previous version stays valid while its packs arrive, but not while its refs are replaced. That last step needs no peer, so only a crash of the survivor itself interrupts it; no fix was tried.
 
-**Test.** `InterruptedTransferRebuildTest.volumeThatWasBeingCopiedKeepsItsPreviousVersion`, `UndoLogTest` and `MembershipTest.dataThatEveryVoterLacksDoesNotBlockAPromotion`. In the original case the volume is now readable.
+**Test.** `InterruptedTransferRebuildTest.volumeThatWasBeingCopiedKeepsItsPreviousVersion`, `repositoryWhoseRefsWereBeingReplacedKeepsItsPreviousVersion`, `UndoLogTest`, `ReversibleRestoreTest` and `MembershipTest.dataThatEveryVoterLacksDoesNotBlockAPromotion`. In the original case the volume is now readable.
 `UndoLogTest.restoreOnAFullDiskIsRolledBack` is expected to fail.
 
 **Cost.** A volume's catch-up reads and writes the replaced chunks once more, with up to two fsyncs for each piece; not measured. Moves are unaffected. A new directory, `undo`, in the replica during a restore.
-One more call to a voter for each check of a learner.
+A repository's catch-up syncs its directory five more times, and each open checks for `mover-undo`; not measured. One more call to a voter for each check of a learner.

@@ -43,6 +43,21 @@ final class InterruptedTransferRebuildTest extends RecoveryTestBase {
     assertThat(volume.tryWrite()).as("the write is acknowledged").isTrue();
   }
 
+  @Test
+  void repositoryWhoseRefsWereBeingReplacedKeepsItsPreviousVersion() throws IOException {
+    TestResource repository = createResource(TestResource.Kind.REPOSITORY, source, 4096);
+    // The survivor's log no longer holds the first push.
+    source.awaitTruncation();
+    String survivorId = stopCurrentFollower(source);
+    repository.writeUnrecordedData();
+
+    rebuildDuringTransfer(survivorId, "git.initialize.synced");
+
+    repository.assertContent();
+    assertThat(repository.tryWrite()).as("the push is acknowledged").isTrue();
+    awaitCompleteReplicas(repository, source);
+  }
+
   private void rebuildDuringTransfer(String survivorId, String failpoint) throws IOException {
     source.awaitTruncation(survivorId);
     cluster.getFailpoints(survivorId).setAction(failpoint, Action.BLOCK);

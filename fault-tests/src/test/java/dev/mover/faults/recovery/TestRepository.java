@@ -57,6 +57,12 @@ final class TestRepository implements TestResource {
     pushCommit(sizeBytes).assertSuccess();
   }
 
+  @Override
+  public synchronized void writeUnrecordedData() {
+    var _ = git.commitRandomFile(4096);
+    git.tryGit("push", "origin", "HEAD:refs/heads/unrecorded").assertSuccess();
+  }
+
   synchronized Processes.Result pushCommit(int sizeBytes) {
     String commitId = git.commitRandomFile(sizeBytes);
     String ref = "refs/heads/push-" + pushCount++;

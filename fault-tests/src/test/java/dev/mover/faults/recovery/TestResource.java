@@ -25,6 +25,9 @@ interface TestResource extends RecordingClient {
   /** Writes incompressible data, and fails unless the write is acknowledged. */
   void writeData(int sizeBytes) throws IOException;
 
+  /** Makes one acknowledged write that no check expects, because the test is going to lose it. */
+  void writeUnrecordedData() throws IOException;
+
   /** Returns whether the files of {@code replica} hold every acknowledged write. */
   boolean isReplicaComplete(Path replica) throws IOException;
 

@@ -74,6 +74,15 @@ final class TestVolume implements TestResource {
     }
   }
 
+  @Override
+  public synchronized void writeUnrecordedData() throws IOException {
+    byte[] data = new byte[4096];
+    ThreadLocalRandom.current().nextBytes(data);
+    try (NbdClient client = NbdClient.connect(uri)) {
+      client.write(SIZE_BYTES / 2, data);
+    }
+  }
+
   /** Replaces the data of the first write with other random data. */
   synchronized void overwriteFirstExtent() throws IOException {
     byte[] data = acknowledgedExtents.get(0L);

@@ -12,6 +12,7 @@ import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.DivergedReplica;
 import dev.mover.storage.spi.ResourceStore;
+import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SnapshotSource;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -51,6 +52,7 @@ public final class GitResourceStore implements ResourceStore {
   @Override
   public Optional<CopyStore> open(Path directory, ResourceSpec spec) throws IOException {
     RepositoryFiles files = new RepositoryFiles(directory);
+    new MetadataUndo(files).recoverFiles();
     Manifest manifest = files.recoverManifest();
     if (manifest == null) {
       return Optional.empty();
@@ -64,8 +66,26 @@ public final class GitResourceStore implements ResourceStore {
   public CopyStore restore(
       Path directory, ResourceSpec spec, SnapshotSource source, boolean recheckExisting)
       throws IOException {
+    return restoreStore(directory, source, recheckExisting, /* isReversible= */ false);
+  }
+
+  /** Only a crash interrupts the part that needs a rollback, so {@link #open} performs that. */
+  @Override
+  public CopyStore restoreReversibly(
+      Path directory,
+      ResourceSpec spec,
+      SnapshotSource source,
+      SavedDataTarget.SpaceCheck spaceCheck)
+      throws IOException {
+    return restoreStore(directory, source, /* recheckExisting= */ false, /* isReversible= */ true);
+  }
+
+  private CopyStore restoreStore(
+      Path directory, SnapshotSource source, boolean recheckExisting, boolean isReversible)
+      throws IOException {
     RepositoryFiles files = new RepositoryFiles(directory);
-    RepositoryState state = new RepositoryRestore(files, source).restoreReplica(recheckExisting);
+    RepositoryState state =
+        new RepositoryRestore(files, source, isReversible).restoreReplica(recheckExisting);
     GitCopyStore store = new GitCopyStore(files, state, null, budget);
     try {
       peelRefs(state);

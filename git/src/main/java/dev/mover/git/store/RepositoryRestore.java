@@ -44,7 +44,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The first response has the manifest, the refs and the small packs. {@link PackDownload}
  * fetches the other packs. An older replica stays valid until all packs have arrived and are known
- * to be connected, by a {@link ConnectivityProof} or a walk.
+ * to be connected, by a {@link ConnectivityProof} or a walk. A reversible restore also keeps it in
+ * a {@link MetadataUndo} until the new one is durable.
  */
 final class RepositoryRestore {
   /** Fewer refs are received on the heap, where they take about 1 MiB with the longest names. */
@@ -53,6 +54,7 @@ final class RepositoryRestore {
   private final RepositoryFiles files;
   private final PackDirectory packs;
   private final SnapshotSource source;
+  private final boolean isReversible;
   private final Set<String> completePackIds = new HashSet<>();
 
   /** The packs of the first response, which need not be read back for the connectivity check. */
@@ -60,10 +62,11 @@ final class RepositoryRestore {
 
   private @Nullable SpoolingRefPager refPager;
 
-  RepositoryRestore(RepositoryFiles files, SnapshotSource source) {
+  RepositoryRestore(RepositoryFiles files, SnapshotSource source, boolean isReversible) {
     this.files = files;
     this.packs = files.getPacks();
     this.source = source;
+    this.isReversible = isReversible;
   }
 
   /** The caller takes ownership of the result's ref pages. */
@@ -117,20 +120,31 @@ final class RepositoryRestore {
     state = proveConnectivity(state, recheckExisting);
     Failpoints.reach("git.restore.packsReceived");
     Path spooledRefs = refPager == null ? null : refPager.getPath();
+    MetadataUndo undo =
+        isReversible && files.readManifest() != null ? new MetadataUndo(files) : null;
     if (directoryExisted) {
       saveForeignRefs(files.getDirectory());
-      files.deleteMetadataExcept(spooledRefs);
-      packs.deletePacksExcept(state.packs());
+      if (undo == null) {
+        files.deleteMetadataExcept(spooledRefs);
+        packs.deletePacksExcept(state.packs());
+      }
     }
     try {
+      if (undo != null) {
+        undo.saveFilesExcept(spooledRefs);
+      }
       files.initialize(state, /* verifyRefs= */ true, spooledRefs);
     } catch (IOException e) {
       // After a failed fsync, the next attempt would verify cached pages that are not on disk.
+      // This also discards the older replica, whose space the next attempt may need.
       files.deleteMetadata();
       packs.deletePacksExcept(selectPacks(state.packs(), verifiedPackIds::contains));
       throw e;
     }
-
+    if (undo != null) {
+      undo.discardSavedFiles();
+      packs.deletePacksExcept(state.packs());
+    }
     return state;
   }
 

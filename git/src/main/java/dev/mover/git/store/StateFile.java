@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * one fsync; replacing the file would cost two and an inode.
  */
 final class StateFile {
+  static final String FILE_NAME = "mover-state";
+
   private static final int FRAME_OVERHEAD_BYTES = 2 * Integer.BYTES;
   private static final int MAX_WRITE_BYTES = 256 << 10;
   private static final int MIN_COMPACTION_BYTES = 16 << 10;
@@ -40,7 +42,7 @@ final class StateFile {
   private boolean isCompleted;
 
   StateFile(Path repositoryDirectory) {
-    this.path = repositoryDirectory.resolve("mover-state");
+    this.path = repositoryDirectory.resolve(FILE_NAME);
   }
 
   /**

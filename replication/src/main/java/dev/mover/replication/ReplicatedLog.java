@@ -75,4 +75,7 @@ public interface ReplicatedLog<R> extends Closeable {
    * and its background tasks may have to free space for the transfer.
    */
   boolean isAwaitingState();
+
+  /** Returns the term of the entry whose commands the state machine is applying. */
+  int getApplyingTerm();
 }

@@ -52,6 +52,7 @@ public final class Applier<R> implements Closeable {
   private volatile @Nullable Transfer requestedTransfer;
   private volatile @Nullable Thread thread;
   private volatile long appliedIndex;
+  private volatile int applyingTerm;
   private volatile boolean isBehindLeaderLog;
   private volatile boolean isTransferring;
 
@@ -77,6 +78,10 @@ public final class Applier<R> implements Closeable {
 
   public long getAppliedIndex() {
     return appliedIndex;
+  }
+
+  public int getApplyingTerm() {
+    return applyingTerm;
   }
 
   /** Returns the state machine's durable index without calling it, so it never blocks. */
@@ -170,6 +175,7 @@ public final class Applier<R> implements Closeable {
     long index = entry.getIndex();
     Preconditions.checkState(
         index == appliedIndex + 1, "entry %s follows applied index %s", index, appliedIndex);
+    applyingTerm = entry.getTerm();
     List<R> results = new ArrayList<>();
     if (!entry.isMembershipChange()) {
       Failpoints.reach("log.apply");

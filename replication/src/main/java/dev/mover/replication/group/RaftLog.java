@@ -229,6 +229,11 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
   }
 
   @Override
+  public int getApplyingTerm() {
+    return applier.getApplyingTerm();
+  }
+
+  @Override
   public boolean isAwaitingState() {
     return status.isAwaitingState();
   }

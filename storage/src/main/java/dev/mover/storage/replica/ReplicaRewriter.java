@@ -11,6 +11,7 @@ import dev.mover.storage.spi.SnapshotSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
@@ -39,6 +40,7 @@ public final class ReplicaRewriter {
   private final ChangeApplier applier;
   private final ReplicaLock storeLock;
   private final Set<Runnable> preemptions = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable ReplicaHistory history;
 
   ReplicaRewriter(
       Replica replica,
@@ -51,6 +53,16 @@ public final class ReplicaRewriter {
     this.state = state;
     this.applier = applier;
     this.storeLock = storeLock;
+  }
+
+  /** Precedes every use of the replica. */
+  void loadHistory(RestoreMarkers markers) {
+    history = new ReplicaHistory(markers, replica, state);
+    getHistory().recordFaultIfInvalid();
+  }
+
+  public ReplicaHistory getHistory() {
+    return Objects.requireNonNull(history);
   }
 
   /**
@@ -98,14 +110,22 @@ public final class ReplicaRewriter {
       throws IOException {
     runExclusively(
         () -> {
+          long redoBaseVersion = applier.findRedoBaseVersion(sourceVersion);
+          boolean isInvalid = getHistory().isInvalid();
+          if (isInvalid && sourceVersion < redoBaseVersion) {
+            throw state.createUnavailable(ReplicaHistory.INVALID_REASON);
+          }
+          // The version of lost writes must not prevent their replacement.
           files.restore(
               isSufficient,
-              sourceVersion,
-              applier.findRedoBaseVersion(sourceVersion),
+              isInvalid ? Long.MAX_VALUE : sourceVersion,
+              redoBaseVersion,
               source,
               restore);
+          getHistory().recordFaultIfInvalid();
           replica.recordUse();
         });
+    getHistory().removeMarkerIfReached();
     replica.applyPendingChanges();
   }
 
@@ -131,7 +151,13 @@ public final class ReplicaRewriter {
 
   /** Reopens the files and applies the log again, if {@link ReplicaState#mayRedo}. */
   public void redoFromLog() throws IOException {
-    runExclusively(applier::redoChanges);
+    runExclusively(
+        () -> {
+          if (!getHistory().isInvalid()) {
+            applier.redoChanges();
+            getHistory().recordFaultIfInvalid();
+          }
+        });
     replica.applyPendingChanges();
   }
 

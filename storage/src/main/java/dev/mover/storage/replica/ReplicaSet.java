@@ -6,6 +6,7 @@ import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.runtime.failure.Fatal;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.ResourceStore;
 import java.io.IOException;
@@ -16,11 +17,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 
 /** The replicas of one storage node: one for each copy that is not yet deleted and in the trash. */
 public final class ReplicaSet {
   private final ReplicaContext context;
   private final Map<CopyId, Replica> replicas = new ConcurrentHashMap<>();
+  private final RestoreMarkers restoreMarkers;
+  private volatile IntSupplier applyingTerm = () -> 0;
 
   public ReplicaSet(
       ReplicaLayout layout,
@@ -31,6 +35,7 @@ public final class ReplicaSet {
       BooleanSupplier memberReadiness)
       throws IOException {
     ReplicaUpgrade.upgradeReplicas(layout, stores);
+    restoreMarkers = new RestoreMarkers(layout);
     context =
         new ReplicaContext(
             layout,
@@ -43,6 +48,17 @@ public final class ReplicaSet {
             memberReadiness,
             ConcurrentHashMap.newKeySet(),
             ConcurrentHashMap.newKeySet());
+  }
+
+  /**
+   * Must precede the first restore and the first change.
+   *
+   * @param currentTerm the member's Raft term
+   * @param applyingTerm the term of the entry that the apply thread is applying
+   */
+  public void setTermSuppliers(IntSupplier currentTerm, IntSupplier applyingTerm) {
+    restoreMarkers.setTermSupplier(currentTerm);
+    this.applyingTerm = applyingTerm;
   }
 
   DiskSpace getDiskSpace() {
@@ -64,9 +80,13 @@ public final class ReplicaSet {
   public Replica getOrAddReplica(CopyRecord copy) {
     return replicas.computeIfAbsent(
         copy.getId(),
-        id ->
-            new Replica(
-                context, CopyRecord.newBuilder().setId(id).setSpec(copy.getSpec()).build()));
+        id -> {
+          Replica replica =
+              new Replica(
+                  context, CopyRecord.newBuilder().setId(id).setSpec(copy.getSpec()).build());
+          replica.getRewriter().loadHistory(restoreMarkers);
+          return replica;
+        });
   }
 
   public Collection<Replica> getReplicas() {
@@ -82,6 +102,7 @@ public final class ReplicaSet {
     boolean isDeleted = replica.getRecord().getState() == CopyState.DELETED;
     replica.relocate();
     if (isDeleted) {
+      restoreMarkers.removeMarkerIf(replica.getId(), () -> true);
       replicas.remove(replica.getId(), replica);
     }
   }
@@ -111,7 +132,16 @@ public final class ReplicaSet {
   @CanIgnoreReturnValue
   public Replica advanceReplica(CopyRecord record, List<Change> changes) {
     Replica replica = getOrAddReplica(record);
+    ReplicaHistory history = replica.getRewriter().getHistory();
+    if (!changes.isEmpty() && restoreMarkers.hasMarker(record.getId())) {
+      try {
+        history.invalidateLostWrites(applyingTerm.getAsInt());
+      } catch (IOException e) {
+        throw Fatal.halt("cannot update the restore marker of " + replica.getPath(), e);
+      }
+    }
     replica.advance(record, changes);
+    history.removeMarkerIfReached();
     return replica;
   }
 

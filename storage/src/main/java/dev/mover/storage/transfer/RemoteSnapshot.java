@@ -13,6 +13,7 @@ import dev.mover.storage.peer.OpenSnapshotRequest;
 import dev.mover.storage.peer.OpenSnapshotResponse;
 import dev.mover.storage.peer.TransferPlan;
 import dev.mover.storage.replica.Replica;
+import dev.mover.storage.replica.ReplicaRewriter;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.SavedDataTarget;
@@ -85,17 +86,18 @@ final class RemoteSnapshot {
     Failpoints.reach("storage.beforeRestore");
     ResourceSpec spec = replica.getRecord().getSpec();
     SavedDataTarget.SpaceCheck spaceCheck = replica.getRewriter().getUndoSpaceCheck();
+    ReplicaRewriter.Restore restore =
+        (format, directory, recheckExisting) ->
+            Copies.isCurrent(replica.getRecord()) && !recheckExisting
+                ? format.restoreReversibly(directory, spec, source, spaceCheck)
+                : format.restore(directory, spec, source, recheckExisting);
+    ReplicaRewriter rewriter = replica.getRewriter();
     try {
-      replica
-          .getRewriter()
-          .restore(
-              isSufficient,
-              snapshot.getVersion(),
-              source,
-              (format, directory, recheckExisting) ->
-                  Copies.isCurrent(replica.getRecord()) && !recheckExisting
-                      ? format.restoreReversibly(directory, spec, source, spaceCheck)
-                      : format.restore(directory, spec, source, recheckExisting));
+      rewriter.restore(
+          isSufficient,
+          snapshot.getVersion(),
+          source,
+          rewriter.getHistory().trackRestore(isSameCopy, restore));
     } catch (CorruptCopyException e) {
       source.reportCorruption();
       throw e;

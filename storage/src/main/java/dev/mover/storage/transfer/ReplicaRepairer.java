@@ -87,6 +87,7 @@ public final class ReplicaRepairer {
     this.group = group;
     this.replicas = replicas;
     handover = new RepairHandover(group);
+    replicas.setTermSuppliers(this::getCurrentTerm, () -> group.getLog().getApplyingTerm());
   }
 
   /** Has the replicas verified once the member is ready, which detects their faults again. */
@@ -147,6 +148,7 @@ public final class ReplicaRepairer {
         CONCURRENCY,
         record -> {
           Replica replica = replicas.getOrAddReplica(record);
+          replica.getRewriter().getHistory().invalidateLostWrites(getCurrentTerm());
           if (record.getVersion() > 0
               && ReplicaState.needsData(record, replica.hasDirectory())
               && !flushUpTo(replica, record.getVersion())) {
@@ -170,6 +172,10 @@ public final class ReplicaRepairer {
           }
         });
     return List.copyOf(skippedIds);
+  }
+
+  private int getCurrentTerm() {
+    return Math.toIntExact(group.getStatus().term());
   }
 
   /** Returns whether the replica is durable at {@code version} or a later one. */

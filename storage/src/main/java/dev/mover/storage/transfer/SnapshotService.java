@@ -242,10 +242,12 @@ public final class SnapshotService {
             .getRewriter()
             .acquirePreemptibleHandle(() -> Thread.startVirtualThread(() -> closeSession(id)));
     try {
+      long version = handle.getStore().getVersionedDigest().version();
+      replica.getRewriter().getHistory().checkNoLostWrites(version);
       return new Session(
           replica,
           handle,
-          handle.getStore().getVersionedDigest().version(),
+          version,
           handle.getStore().openSnapshot(),
           new StampedLock(),
           new AtomicLong(System.nanoTime()));

@@ -10,6 +10,7 @@ not yet created. The repeated restore exited with 0 without them.
 **Fix.** If the cluster has none of a directory's ids, and the feed does not continue from the previous run, the export records those ids in `@mover-export/foreign*.json`.
 It never prunes such an export, and archives it only for a repository of that name that has refs. An empty one fails with the reason.
 A cluster id in each marker was rejected, because the API has none and existing backups would lack it.
+The cluster's record of deletions [later replaced those files](bug-export-ignores-recorded-deletion.md).
 
 **Test.** `BackupRestoreTest.keepsTheExportsThatANewClusterHasNotYetRestored`, which fails without the fix.
 

@@ -171,6 +171,44 @@ final class BackupRestoreTest extends ImportTestBase {
   }
 
   @Test
+  void prunesADirectoryWhoseRepositoriesAreAllDeleted() throws Exception {
+    importRepository("web");
+    exportAll(prefix + "web");
+    runner.runJson("repo delete " + prefix + "web");
+
+    exportAll("--prune");
+
+    assertThat(backup.resolve(prefix + "web.git")).doesNotExist();
+  }
+
+  @Test
+  void updatesAnEmptySuccessorBeforeItReplacesARestoredExport() throws Exception {
+    Path source = createExportOfAnotherCluster("web");
+    runner.runJson("repo create " + prefix + "restoring");
+    exportAll(prefix + "restoring");
+    runner.runJson("repo import %1$s/%2$sweb.git --name %2$srestoring".formatted(backup, prefix));
+    renameRepository("restoring", "web");
+    importRepository("other");
+
+    exportAll(prefix + "other");
+
+    assertExportMatches("web", source);
+  }
+
+  @Test
+  void repeatsARestoreAfterAnExportHasReplacedItsSource() throws Exception {
+    Path source = createExportOfAnotherCluster("web");
+    String command = "repo import %1$s/%2$sweb.git --name %2$sweb".formatted(backup, prefix);
+    runner.runJson(command);
+    exportAll(prefix + "web");
+    pushCommit(source, "web");
+
+    assertThat(runner.runJson(command).at("/0/status").asText()).isEqualTo("UNCHANGED");
+
+    assertReplicaMatches(prefix + "web", source);
+  }
+
+  @Test
   void exportsARepositoryThatOnlyTheListingCallsDeleted() throws Exception {
     Path source = importRepository("restored");
     exportAll("");
@@ -482,6 +520,17 @@ final class BackupRestoreTest extends ImportTestBase {
   private Path importRepository(String name) throws Exception {
     Path source = createRepository("sources/" + name);
     runner.runJson("repo import %s --name %s%s".formatted(source, prefix, name));
+    return source;
+  }
+
+  /** Leaves an export whose name is free, and whose id this cluster has never had. */
+  private Path createExportOfAnotherCluster(String name) throws Exception {
+    Path source = importRepository(name);
+    exportAll(prefix + name);
+    renameRepository(name, name + "-original");
+    runScript(
+        backup.resolve(prefix + name + ".git"),
+        "sed -i -E \"s|(.id.:.)[0-9a-f]{32}|\\1$(printf %032d 1)|\" mover-export.json");
     return source;
   }
 

@@ -103,10 +103,6 @@ public final class ExportDirectory implements Closeable {
     return root.resolve(STATE_DIRECTORY_NAME, "pending" + format.getDirectorySuffix() + ".json");
   }
 
-  Path getForeignExportsFile() {
-    return root.resolve(STATE_DIRECTORY_NAME, "foreign" + format.getDirectorySuffix() + ".json");
-  }
-
   TemporaryFiles getTemporaryFiles() {
     return temporaryFiles;
   }

@@ -6,7 +6,6 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Sets;
 import dev.mover.cli.output.ErrorMessages;
 import dev.mover.protocol.directory.ResourceNames;
 import java.io.IOException;
@@ -29,7 +28,7 @@ import java.util.stream.Collectors;
  * Gives each export the current name of its repository. Only the export of a deleted repository, or
  * a second one of the same repository, enters the archive, where a restore does not look. Names are
  * compared without case, as a restore compares them. An export without a recorded deletion, as of a
- * lost repository or one of {@link ForeignExports}, enters it only for a repository with refs.
+ * lost repository or another cluster's, enters it only for a repository with refs.
  */
 final class ExportReconciler {
   /** Followed by its id, the name of an export that waits for its own, as in an exchange. */
@@ -53,10 +52,16 @@ final class ExportReconciler {
     boolean isDeleted(RepositoryIdentity export) throws IOException;
   }
 
+  /** Brings the existing export of a repository in a directory up to date. */
+  @FunctionalInterface
+  interface ExportUpdater {
+    void updateExport(RepositoryIdentity repository, Path directory) throws IOException;
+  }
+
   private final ExportDirectory output;
   private final RefCheck refCheck;
   private final DeletionCheck deletionCheck;
-  private final Set<String> foreignIds = new HashSet<>();
+  private final ExportUpdater updater;
   private final Consumer<String> warnings;
   private final List<ExportResult> results = new ArrayList<>();
   private final Set<String> renamedIds = new HashSet<>();
@@ -69,13 +74,15 @@ final class ExportReconciler {
   private final ListMultimap<String, RepositoryIdentity> predecessorsByOwnerId =
       ArrayListMultimap.create();
   private Map<String, RepositoryIdentity> repositoriesById = Map.of();
-  private Set<String> exportIds = Set.of();
+  private ListMultimap<String, RepositoryIdentity> exportsById = ArrayListMultimap.create();
 
   ExportReconciler(
       ExportDirectory output,
       RefCheck refCheck,
       DeletionCheck deletionCheck,
+      ExportUpdater updater,
       Consumer<String> warnings) {
+    this.updater = updater;
     this.deletionCheck = deletionCheck;
     this.refCheck = refCheck;
     this.output = output;
@@ -87,13 +94,9 @@ final class ExportReconciler {
    *
    * @param repositories all, or those that are about to be exported
    * @param lister confirms a deletion, because one listing can miss a repository that is renamed
-   * @param isSameCluster the feed shows that this cluster served the previous run
    */
   List<ExportResult> reconcileExports(
-      List<RepositoryIdentity> repositories,
-      RepositoryLister lister,
-      boolean archivesObsolete,
-      boolean isSameCluster)
+      List<RepositoryIdentity> repositories, RepositoryLister lister, boolean archivesObsolete)
       throws IOException {
     List<RepositoryIdentity> exports =
         output.listExports(failure -> warnings.accept(ErrorMessages.describe(failure)));
@@ -101,30 +104,18 @@ final class ExportReconciler {
         Maps.uniqueIndex(repositories, RepositoryIdentity::id);
     repositoriesById = firstListing;
     Set<String> requiredNames = collectNames(repositories);
-    ForeignExports stored = ForeignExports.readFrom(output.getForeignExportsFile());
-    exportIds = exports.stream().map(RepositoryIdentity::id).collect(Collectors.toSet());
-    Set<String> ownIds = Sets.difference(exportIds, stored.ids());
-    boolean mayBeOtherCluster =
-        !isSameCluster && !ownIds.isEmpty() && Collections.disjoint(ownIds, firstListing.keySet());
-    if (mayBeOtherCluster
-        || exports.stream()
-            .anyMatch(
-                export ->
-                    !firstListing.containsKey(export.id())
-                        && (archivesObsolete || requiredNames.contains(normalizeName(export))))) {
+    exportsById = Multimaps.index(exports, RepositoryIdentity::id);
+    if (exports.stream()
+        .anyMatch(
+            export ->
+                !firstListing.containsKey(export.id())
+                    && (archivesObsolete || requiredNames.contains(normalizeName(export))))) {
       repositoriesById = Maps.uniqueIndex(lister.listRepositories(), RepositoryIdentity::id);
     }
-    foreignIds.addAll(stored.ids());
-    if (mayBeOtherCluster && Collections.disjoint(ownIds, repositoriesById.keySet())) {
-      foreignIds.addAll(ownIds);
-    }
-    foreignIds.removeAll(repositoriesById.keySet());
-    stored.replaceIds(output.getForeignExportsFile(), foreignIds);
     Map<String, RepositoryIdentity> ownersByName = new HashMap<>();
     repositoriesById.values().forEach(owner -> ownersByName.put(normalizeName(owner), owner));
     Set<String> liveNames = ownersByName.keySet();
-    for (Collection<RepositoryIdentity> sameRepository :
-        Multimaps.index(exports, RepositoryIdentity::id).asMap().values()) {
+    for (Collection<RepositoryIdentity> sameRepository : exportsById.asMap().values()) {
       RepositoryIdentity export = selectLatestExport(sameRepository);
       if (sameRepository.size() > 1) {
         // The choice may be wrong, which is harmless only if this run then updates the export.
@@ -208,14 +199,14 @@ final class ExportReconciler {
       return obsolete;
     }
     try {
-      if (foreignIds.contains(export.id()) || !deletionCheck.isDeleted(export)) {
+      if (!deletionCheck.isDeleted(export)) {
         if (owner == null) {
           warnings.accept(
               "%s is not pruned, because the cluster records no deletion of its repository, which may be lost or another cluster's; restore it, or move it out of the directory"
                   .formatted(path));
           return obsolete;
         }
-        boolean isOwnerExported = exportIds.contains(owner.id());
+        boolean isOwnerExported = exportsById.containsKey(owner.id());
         if (!isOwnerExported && !requiredNames.contains(normalizeName(owner))) {
           return obsolete;
         }
@@ -224,6 +215,9 @@ final class ExportReconciler {
           predecessorsByOwnerId.put(owner.id(), export);
           return obsolete;
         }
+        // The owner's export, under a former name, may date from before the end of its restore.
+        updater.updateExport(
+            owner, output.getPath(selectLatestExport(exportsById.get(owner.id()))));
       }
     } catch (IOException e) {
       if (owner == null) {

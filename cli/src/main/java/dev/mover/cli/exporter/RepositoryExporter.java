@@ -1,6 +1,7 @@
 package dev.mover.cli.exporter;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.api.ApiException;
 import dev.mover.cli.api.RepositoryDeletions;
@@ -39,7 +40,8 @@ public final class RepositoryExporter {
     this.client = client;
     this.output = output;
     this.tasks = tasks;
-    reconciler = new ExportReconciler(output, this::hasRefs, this::isDeleted, warnings);
+    reconciler =
+        new ExportReconciler(output, this::hasRefs, this::isDeleted, this::updateExport, warnings);
     rollbackGuard = new RollbackGuard(output, warnings);
   }
 
@@ -97,8 +99,7 @@ public final class RepositoryExporter {
     return exportReconciled(
         repositories,
         comparesAll ? PendingExports.ALL : pending,
-        reconcileExports(
-            repositories, archivesObsolete, /* isSameCluster= */ !pending.includesAll()));
+        reconcileExports(repositories, archivesObsolete));
   }
 
   /**
@@ -109,9 +110,7 @@ public final class RepositoryExporter {
     List<ExportResult> failures =
         repositories.stream().allMatch(this::hasExport)
             ? List.of()
-            : reconcileExports(
-                    repositories, /* archivesObsolete= */ false, /* isSameCluster= */ false)
-                .stream()
+            : reconcileExports(repositories, /* archivesObsolete= */ false).stream()
                 .filter(result -> result.status() == Status.FAILED)
                 .toList();
     return exportReconciled(repositories, PendingExports.ALL, failures);
@@ -139,14 +138,10 @@ public final class RepositoryExporter {
   }
 
   private List<ExportResult> reconcileExports(
-      List<RepositoryIdentity> repositories, boolean archivesObsolete, boolean isSameCluster)
-      throws IOException {
+      List<RepositoryIdentity> repositories, boolean archivesObsolete) throws IOException {
     List<ExportResult> results =
         reconciler.reconcileExports(
-            repositories,
-            () -> listRepositories(client, Map.of()),
-            archivesObsolete,
-            isSameCluster);
+            repositories, () -> listRepositories(client, Map.of()), archivesObsolete);
     List<RepositoryIdentity> additional = reconciler.getAdditionalRepositories();
     return additional.isEmpty()
         ? results
@@ -263,6 +258,7 @@ public final class RepositoryExporter {
   }
 
   /** A gateway holds a request during an election, but cannot resume a response that has begun. */
+  @CanIgnoreReturnValue
   private ExportResult updateExport(RepositoryIdentity repository, Path directory)
       throws IOException {
     ExportTarget target = output.openTarget(directory);

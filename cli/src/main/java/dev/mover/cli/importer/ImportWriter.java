@@ -106,7 +106,8 @@ final class ImportWriter implements Closeable {
   void bindSource(SourceRepository source, boolean adopt) throws IOException {
     Optional<String> mismatch =
         baseline != null && hasImportedRefs()
-            ? identity.findMismatch(source, baseline, file.getStoredTimeMillis(), remote)
+            ? identity.findMismatch(
+                source, baseline, file.getStoredTimeMillis(), remote, resourceId)
             : Optional.empty();
     if (mismatch.isPresent()) {
       if (!adopt) {

@@ -121,12 +121,17 @@ record SourceIdentity(
    * Returns why {@code source} is not the complete repository that had {@code baseline}.
    *
    * @param baselineTimeMillis when {@code baseline} was stored
+   * @param destinationId after a restore, the destination's own export replaces the restored one
    */
   Optional<String> findMismatch(
-      SourceRepository source, Baseline baseline, long baselineTimeMillis, RemoteRepository remote)
+      SourceRepository source,
+      Baseline baseline,
+      long baselineTimeMillis,
+      RemoteRepository remote,
+      String destinationId)
       throws IOException {
     SourceIdentity current = source.identity();
-    if (!id.isEmpty() && !id.equals(current.id())) {
+    if (!id.isEmpty() && !id.equals(current.id()) && !destinationId.equals(current.id())) {
       return Optional.of(
           "its %s is missing or different"
               .formatted(

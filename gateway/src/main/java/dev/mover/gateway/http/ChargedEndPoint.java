@@ -44,7 +44,7 @@ final class ChargedEndPoint extends SocketChannelEndPoint {
   /** Longer than a client needs for its TLS handshake and request head. */
   private static final long FIRST_REQUEST_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
-  private record Admission(String tokenId, long sizeBytes) {}
+  private record Admission(String tokenId, long sizeBytes, @Nullable String responseResourceId) {}
 
   private final ConnectionMemory memory;
   private volatile long requestStartNanos = System.nanoTime();
@@ -88,26 +88,26 @@ final class ChargedEndPoint extends SocketChannelEndPoint {
     if (!memory.tryAdmitRequest(tokenId, chargedBytes)) {
       return false;
     }
-    admission = new Admission(tokenId, chargedBytes);
+    admission = new Admission(tokenId, chargedBytes, null);
     return true;
   }
 
   /** Like {@link #tryAdmitRequest}, which precedes it, for the memory of a long response. */
-  static boolean tryAdmitLongResponse(Request request) {
+  static boolean tryAdmitLongResponse(Request request, String resourceId) {
     if (!(getSocketEndPoint(request) instanceof ChargedEndPoint charged)) {
       return true;
     }
-    boolean isAdmitted = charged.tryAdmitLongResponse();
+    boolean isAdmitted = charged.tryAdmitLongResponse(resourceId);
     charged.updateCharge();
     return isAdmitted;
   }
 
-  private synchronized boolean tryAdmitLongResponse() {
+  private synchronized boolean tryAdmitLongResponse(String resourceId) {
     if (admission != null && !hasLongResponse) {
-      if (!memory.tryAdmitRequest(admission.tokenId(), LONG_RESPONSE_BYTES)) {
+      if (!memory.tryAdmitLongResponse(admission.tokenId(), resourceId, LONG_RESPONSE_BYTES)) {
         return false;
       }
-      admission = new Admission(admission.tokenId(), admission.sizeBytes() + LONG_RESPONSE_BYTES);
+      admission = new Admission(admission.tokenId(), admission.sizeBytes(), resourceId);
     }
     hasLongResponse = true;
     return true;
@@ -128,6 +128,10 @@ final class ChargedEndPoint extends SocketChannelEndPoint {
     }
     if (ended != null) {
       memory.releaseRequest(ended.tokenId(), ended.sizeBytes());
+      if (ended.responseResourceId() != null) {
+        memory.releaseLongResponse(
+            ended.tokenId(), ended.responseResourceId(), LONG_RESPONSE_BYTES);
+      }
     }
   }
 

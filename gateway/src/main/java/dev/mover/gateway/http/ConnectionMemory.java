@@ -30,6 +30,7 @@ final class ConnectionMemory {
   private final RateLimiter logRate = RateLimiter.create(0.1);
 
   private final Map<String, Long> admittedBytesByToken = new HashMap<>();
+  private final Map<String, Long> responseBytesByResource = new HashMap<>();
   private volatile long admittedBytes;
 
   /** Follows a falling limit only as far as {@link #admittedBytes} has fallen. */
@@ -66,10 +67,9 @@ final class ConnectionMemory {
   synchronized boolean tryAdmitRequest(String tokenId, long sizeBytes) {
     long tokenBytes = admittedBytesByToken.getOrDefault(tokenId, 0L);
     long limitBytes = getLimitBytes();
-    long shareBytes =
-        Math.max(getFloorBytes() / 8, (limitBytes - admittedBytes + tokenBytes) / 8 * 7);
     retainedLimitBytes = Math.max(limitBytes, Math.min(retainedLimitBytes, admittedBytes));
-    if (tokenBytes >= shareBytes || admittedBytes >= retainedLimitBytes + getFloorBytes()) {
+    if (fillsShare(tokenBytes, limitBytes)
+        || admittedBytes >= retainedLimitBytes + getFloorBytes()) {
       return false;
     }
     admittedBytesByToken.put(tokenId, tokenBytes + sizeBytes);
@@ -77,10 +77,39 @@ final class ConnectionMemory {
     return true;
   }
 
+  /**
+   * Like {@link #tryAdmitRequest}, until {@link #releaseLongResponse}. A resource has a share as a
+   * token does, and all long responses together leave space for the heads of other requests.
+   */
+  synchronized boolean tryAdmitLongResponse(String tokenId, String resourceId, long sizeBytes) {
+    long limitBytes = getLimitBytes();
+    if (admittedBytes >= limitBytes - limitBytes / 16 + getFloorBytes() / 2
+        || fillsShare(responseBytesByResource.getOrDefault(resourceId, 0L), limitBytes)
+        || !tryAdmitRequest(tokenId, sizeBytes)) {
+      return false;
+    }
+    responseBytesByResource.merge(resourceId, sizeBytes, Long::sum);
+    return true;
+  }
+
   synchronized void releaseRequest(String tokenId, long sizeBytes) {
-    admittedBytesByToken.computeIfPresent(
-        tokenId, (_, tokenBytes) -> tokenBytes == sizeBytes ? null : tokenBytes - sizeBytes);
+    subtractBytes(admittedBytesByToken, tokenId, sizeBytes);
     admittedBytes = admittedBytes - sizeBytes;
+  }
+
+  synchronized void releaseLongResponse(String tokenId, String resourceId, long sizeBytes) {
+    subtractBytes(responseBytesByResource, resourceId, sizeBytes);
+    releaseRequest(tokenId, sizeBytes);
+  }
+
+  private static void subtractBytes(Map<String, Long> bytesByOwner, String owner, long sizeBytes) {
+    bytesByOwner.computeIfPresent(
+        owner, (_, ownerBytes) -> ownerBytes == sizeBytes ? null : ownerBytes - sizeBytes);
+  }
+
+  private boolean fillsShare(long ownerBytes, long limitBytes) {
+    return ownerBytes
+        >= Math.max(getFloorBytes() / 8, (limitBytes - admittedBytes + ownerBytes) / 8 * 7);
   }
 
   private boolean isOverLimit() {

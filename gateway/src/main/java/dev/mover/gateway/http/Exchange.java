@@ -67,21 +67,20 @@ public final class Exchange {
 
   /** Call after {@link #setTokenCheck}. Throws if the token has too many requests in progress. */
   public void admitConnection(String tokenId) throws HttpError {
-    checkAdmitted(ChargedEndPoint.tryAdmitRequest(request, tokenId));
+    if (!ChargedEndPoint.tryAdmitRequest(request, tokenId)) {
+      throw HttpError.unavailable(
+          "the token's requests in progress fill its share of the gateway's memory for connections, please retry");
+    }
   }
 
   /**
    * Call after {@link #admitConnection}, before a long response is forwarded from storage. Throws
-   * if the token's share has no space for its buffers.
+   * if the share of the token or of {@code resourceId} has no space for its buffers.
    */
-  public void admitLongResponse() throws HttpError {
-    checkAdmitted(ChargedEndPoint.tryAdmitLongResponse(request));
-  }
-
-  private static void checkAdmitted(boolean isAdmitted) throws HttpError {
-    if (!isAdmitted) {
+  public void admitLongResponse(String resourceId) throws HttpError {
+    if (!ChargedEndPoint.tryAdmitLongResponse(request, resourceId)) {
       throw HttpError.unavailable(
-          "the token's requests in progress fill its share of the gateway's memory for connections, please retry");
+          "responses in progress fill the gateway's memory for connections, or the share of this token or repository, please retry");
     }
   }
 

@@ -295,7 +295,7 @@ public final class GitService implements HttpService {
     return new ResumableRead(
         exchange.getResponseBody(),
         exchange.describeForLog(),
-        exchange::admitLongResponse,
+        () -> exchange.admitLongResponse(repository.getId()),
         client -> spools.createResponseSpool(repository, claims, client),
         largeRequest);
   }

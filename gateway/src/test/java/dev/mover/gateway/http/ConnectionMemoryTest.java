@@ -216,6 +216,26 @@ final class ConnectionMemoryTest {
     assertThat((long) tokenCount * requestBytes).isBetween(1L, budget.getHeapBytes() / 25);
   }
 
+  @Test
+  void longResponsesOfManyTokensLeaveSpaceForOtherRequests() {
+    ConnectionMemory memory = new ConnectionMemory(budget, connector);
+    int responseBytes = 4096;
+    int tokenCount = 0;
+    while (memory.tryAdmitLongResponse("t" + tokenCount, "web", responseBytes)) {
+      tokenCount++;
+    }
+
+    assertThat(memory.tryAdmitLongResponse("reader", "other", responseBytes)).isTrue();
+    memory.releaseLongResponse("reader", "other", responseBytes);
+    memory.releaseLongResponse("t0", "web", responseBytes);
+    assertThat(memory.tryAdmitLongResponse("t0", "web", responseBytes)).isTrue();
+
+    while (memory.tryAdmitLongResponse("t" + tokenCount, "r" + tokenCount, responseBytes)) {
+      tokenCount++;
+    }
+    assertThat(memory.tryAdmitRequest("writer", responseBytes)).isTrue();
+  }
+
   private void awaitConnectionCount(int maxCount) {
     Conditions.waitUntil(() -> connector.getConnectedEndPoints().size() <= maxCount, TIMEOUT);
     assertThat(connector.getConnectedEndPoints()).hasSizeLessThanOrEqualTo(maxCount);
@@ -244,7 +264,7 @@ final class ConnectionMemoryTest {
       try {
         exchange.admitConnection(String.valueOf(exchange.getHeader("Authorization")));
         if (exchange.getHeader("Long-Response") != null) {
-          exchange.admitLongResponse();
+          exchange.admitLongResponse("web");
         }
       } finally {
         decidedUploadCount.incrementAndGet();

@@ -26,6 +26,17 @@ final class HookRelocationCheck {
   /** A number sign before a quote may be inside a string. */
   private static final Pattern COMMENT = Pattern.compile("^\\h*#.*|\\h#[^\"']*$");
 
+  /** A line that only prints text: it has no substitution and no second command. */
+  private static final Pattern MESSAGE = Pattern.compile("\\h*(echo|printf)\\h[^`(|;&]*(&2)?");
+
+  /** The directory walks of Perl, Python and Ruby, which by default enter no symbolic link. */
+  private static final Pattern LIBRARY_WALK =
+      Pattern.compile("\\b(use\\h+File::Find|os\\.f?walk|Find\\.find)\\b|\\.rglob\\(");
+
+  private static final Pattern LIBRARY_WALK_FOLLOWS_LINKS =
+      Pattern.compile(
+          "\\bfollow(_fast)?\\h*=>\\h*1|\\b(followlinks|(follow|recurse)_symlinks)\\h*=\\h*True");
+
   /** Matches a command line or an argument list, but not a message such as "cannot find $ref". */
   private static final Pattern FIND_CALL =
       Pattern.compile(
@@ -39,7 +50,8 @@ final class HookRelocationCheck {
           "[\\h\"',]*+(-L|-H[\"'],|-H\\h(?>.*?(?=\\h-|\\h*+[|;]|$))(?<=[./][\\w-]{1,255}/?[\"')`]{0,3}))");
 
   private static final Pattern OWN_DIRECTORY =
-      Pattern.compile("dirname|%/\\*|__file__|__dir__|FindBin", Pattern.CASE_INSENSITIVE);
+      Pattern.compile(
+          "dirname|%/\\*|__file__|__dir__|FindBin|\\$\\{?0\\}?\"?[.*_-]", Pattern.CASE_INSENSITIVE);
 
   /** A segment of a path, or the argument of a shell's "." or "source". */
   private static final Pattern FILE_NAME =
@@ -115,6 +127,14 @@ final class HookRelocationCheck {
     List<String> lines = script.lines().toList();
     for (int index = 0; index < lines.size(); index++) {
       String line = COMMENT.matcher(lines.get(index)).replaceFirst("");
+      if (MESSAGE.matcher(line).matches()) {
+        continue;
+      }
+      if (LIBRARY_WALK.matcher(line).find() && !LIBRARY_WALK_FOLLOWS_LINKS.matcher(script).find()) {
+        throw new IOException(
+            "cannot block writes: line %d of %s walks a directory tree, which would skip the files beside the hook once they are symbolic links; make it follow links (Perl: 'follow => 1', Python: 'followlinks=True') or use a glob, and repeat the command"
+                .formatted(index + 1, file));
+      }
       for (Matcher call = FIND_CALL.matcher(line); call.find(); ) {
         if (!FOLLOWS_LINKS.matcher(line).region(call.end(), line.length()).lookingAt()) {
           throw new IOException(

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class FenceHooksTest {
   @Test
@@ -85,7 +86,10 @@ final class FenceHooksTest {
         "#!/bin/sh\nfor check in $(find -H \"$0.d\"); do $check; done\n",
         "#!/bin/sh\nfind -H \"$(dirname \"$0\")/lib\" -type f | sort\n",
         "#!/bin/sh\nFIND=/usr/bin/find\n\"$FIND\" -L \"$0.d\"\n",
-        "#!/bin/sh\necho \"You can find the policy in the wiki\"\n"
+        "#!/bin/sh\necho \"You can find the policy in the wiki\"\n",
+        "#!/bin/sh\necho \"Run git log and find origin/main\" >&2\n",
+        "#!/usr/bin/perl\nuse File::Find;\nfind({wanted => $run, follow => 1}, \"$0.d\");\n",
+        "#!/usr/bin/python3\nlist(os.walk(directory, followlinks=True))\n"
       })
   void movesTheOriginalFileUnmodified(String script, @TempDir Path root) throws IOException {
     Path hook = createHook(root, script);
@@ -151,6 +155,30 @@ final class FenceHooksTest {
     assertThatIOException()
         .isThrownBy(() -> FenceHooks.installHooks(root))
         .withMessageContaining("line 2 of");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "#!/usr/bin/perl\nuse File::Find;\nfind($run, \"$0.d\");\n",
+        "#!/usr/bin/python3\nlist(os.walk(os.path.dirname(__file__)))\n",
+        "#!/bin/sh\nfor check in $(find \"$0\".* -type f); do $check; done\n"
+      })
+  void refusesAnotherSearchThatSkipsLinks(String script, @TempDir Path root) throws IOException {
+    createHook(root, script);
+
+    assertThatIOException()
+        .isThrownBy(() -> FenceHooks.installHooks(root))
+        .withMessageContaining("line 2 of");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class, value = "the check reads only text")
+  void refusesAHookThatComputesTheNameOfFind(@TempDir Path root) throws IOException {
+    Path hook = createHook(root, "#!/bin/sh\nsuffix=nd; \"fi$suffix\" \"$0.d\" -type f\n");
+    Files.createDirectory(hook.resolveSibling("pre-receive.d"));
+
+    assertThatIOException().isThrownBy(() -> FenceHooks.installHooks(root));
   }
 
   private static Path createHook(Path gitDirectory, String script) throws IOException {

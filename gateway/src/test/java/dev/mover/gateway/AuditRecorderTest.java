@@ -32,6 +32,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -41,6 +42,13 @@ import org.junit.jupiter.api.io.TempDir;
 final class AuditRecorderTest {
   private static final AuditEvent EVENT =
       AuditRecorder.createEvent("repository.delete", "acme/web", "");
+
+  /** The statuses of a timeout during the call, the connection attempt, or an earlier call. */
+  private static final Set<RpcException.Status> TIMEOUT_STATUSES =
+      Set.of(
+          RpcException.Status.TIMEOUT,
+          RpcException.Status.UNREACHABLE,
+          RpcException.Status.DISCONNECTED);
 
   private final DirectoryStateMachine state =
       new DirectoryStateMachine(new InMemoryKeyValueStore());
@@ -166,7 +174,7 @@ final class AuditRecorderTest {
         recorder.forwardEvents();
         return;
       } catch (RpcException e) {
-        if (deadline.isExpired()) {
+        if (!TIMEOUT_STATUSES.contains(e.getStatus()) || deadline.isExpired()) {
           throw e;
         }
       }

@@ -3,6 +3,7 @@ package dev.mover.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.mover.protocol.FeatureLevel;
@@ -13,8 +14,10 @@ import dev.mover.replication.proto.JoinRequest;
 import dev.mover.rpc.RpcMethod;
 import dev.mover.rpc.service.GroupMethods;
 import dev.mover.rpc.service.GroupStatuses;
+import dev.mover.runtime.time.Deadline;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -219,7 +223,9 @@ class MembershipTest {
     try (TestGroup group = TestGroup.start(directory)) {
       TestNode leader = group.waitForLeader();
       TestNode old = group.getOtherMembers(leader).getFirst();
-      // The polls are at least 100 ms apart, so the large item outlasts one hold of 20 s.
+      // The large item outlasts one hold of 20 s, which begins just before the second poll.
+      Supplier<Deadline> fetchDeadline =
+          Suppliers.memoize(() -> Deadline.after(Duration.ofSeconds(23)));
       AtomicInteger checkCount = new AtomicInteger();
       group.spare.start(
           state ->
@@ -227,7 +233,9 @@ class MembershipTest {
                   () -> {
                     int count = checkCount.incrementAndGet();
                     state.fetching = count >= 2;
-                    return count >= 2 && count < 230 ? List.of("large") : List.of();
+                    return count >= 2 && !fetchDeadline.get().isExpired()
+                        ? List.of("large")
+                        : List.of();
                   });
       group.addSpare(old.id);
       group.waitUntil("the leader holds back commands", () -> checkCount.get() > 2);
@@ -360,6 +368,7 @@ class MembershipTest {
                             .getLog()
                             .proposeHeldBy(
                                 List.of(leader.id, old.id), ByteString.copyFromUtf8("late")))
+                .hasMessageFindingMatch("the voters are now|a membership change waits for a member")
                 .actual()
                 .getMessage()
                 .contains("the voters are now"));

@@ -30,6 +30,7 @@ import java.util.function.Consumer;
 /** A gateway with a route cache that may be stale. Each write follows a {@link ReplayProcedure}. */
 final class SimulatedGateway {
   private static final int MAX_ATTEMPTS = 12;
+  private static final int MAX_REDIRECT_COUNT = 1_000;
   private static final int MAX_REPLAY_DELAY_MILLIS = 100;
   private static final Set<Status> INVALID_STATUSES =
       Set.of(Status.INVALID, Status.STATUS_UNSPECIFIED, Status.UNRECOGNIZED);
@@ -157,6 +158,7 @@ final class SimulatedGateway {
     private final WriteRequest request;
     private final ReplayProcedure procedure;
     private int attemptCount;
+    private int redirectCount;
 
     Write(CacheEntry entry, WriteRequest request) {
       this.entry = entry;
@@ -205,6 +207,13 @@ final class SimulatedGateway {
       if (response.getStatus() == Status.MOVED && cluster.getNetwork().isHealed()) {
         // MAX_ATTEMPTS models the hold timeout, which redirects alone do not exhaust.
         attemptCount--;
+        InvariantViolation.checkInvariant(
+            ++redirectCount <= MAX_REDIRECT_COUNT,
+            "a write was redirected more than " + MAX_REDIRECT_COUNT + " times",
+            request);
+        if (redirectCount == MAX_ATTEMPTS) {
+          loop.recordEvent("gateway", "write redirected MAX_ATTEMPTS times", request);
+        }
       }
       if (response.getStatus() != Status.OK) {
         performAction(procedure.acceptRefusal(response));

@@ -19,8 +19,12 @@ final class Simulation {
   private static final int CONVERGENCE_TIMEOUT_MILLIS = 60_000;
   private static final int CHECK_INTERVAL_MILLIS = 1_000;
 
-  /** {@code failure} is empty if every invariant held. */
-  record Result(long seed, Optional<RuntimeException> failure, Trace trace) {}
+  /**
+   * {@code failure} is empty if every invariant held. The first {@code baselineEventCount} events
+   * of {@code trace} belong to the lowest feature level.
+   */
+  record Result(
+      long seed, Optional<RuntimeException> failure, Trace trace, int baselineEventCount) {}
 
   private final EventLoop loop;
   private final SimulatedCluster cluster;
@@ -32,14 +36,15 @@ final class Simulation {
 
   static Result runSeed(long seed) {
     Trace trace = new Trace();
+    int baselineEventCount = 0;
     try {
-      for (int featureLevel : List.of(FeatureLevel.BASELINE, FeatureLevel.CURRENT)) {
-        new Simulation(new EventLoop(seed, trace), featureLevel).runPhases();
-      }
+      new Simulation(new EventLoop(seed, trace), FeatureLevel.BASELINE).runPhases();
+      baselineEventCount = trace.getEventCount();
+      new Simulation(new EventLoop(seed, trace), FeatureLevel.CURRENT).runPhases();
       new ReplicaSimulation(new EventLoop(seed, trace)).runPhases();
-      return new Result(seed, Optional.empty(), trace);
+      return new Result(seed, Optional.empty(), trace, baselineEventCount);
     } catch (RuntimeException e) {
-      return new Result(seed, Optional.of(e), trace);
+      return new Result(seed, Optional.of(e), trace, baselineEventCount);
     }
   }
 

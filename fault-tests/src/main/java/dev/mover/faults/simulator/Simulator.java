@@ -20,7 +20,11 @@ import picocli.CommandLine.Option;
 public final class Simulator implements Callable<Integer> {
   private static final int MAX_REPORTED_FAILURES = 10;
 
-  /** The lowest failing seeds, and how often each kind of event occurred in all seeds. */
+  /**
+   * The lowest failing seeds, and how often each kind of event occurred in all seeds. The counts
+   * omit the runs at the lowest feature level, which could hide a path that the highest never
+   * takes.
+   */
   record Summary(
       long failureCount,
       SortedMap<Long, RuntimeException> failures,
@@ -70,7 +74,7 @@ public final class Simulator implements Callable<Integer> {
             result -> {
               result
                   .trace()
-                  .countByKind()
+                  .countByKind(result.baselineEventCount())
                   .forEach((kind, count) -> eventCounts.merge(kind, count, Long::sum));
               if (result.failure().isPresent()) {
                 failureCount.increment();

@@ -17,8 +17,14 @@ final class Trace {
     events.add(new Event(timeMillis, node, kind, detail));
   }
 
-  Map<String, Long> countByKind() {
-    return events.stream().collect(Collectors.groupingBy(Event::kind, Collectors.counting()));
+  int getEventCount() {
+    return events.size();
+  }
+
+  Map<String, Long> countByKind(int firstIndex) {
+    return events.stream()
+        .skip(firstIndex)
+        .collect(Collectors.groupingBy(Event::kind, Collectors.counting()));
   }
 
   List<String> formatLines() {

@@ -25,11 +25,14 @@ final class DescriptorShortageTest extends RecoveryTestBase {
         () -> {
           awaitCompleteReplicas(volume, source);
           setSoftLimit(nodeId, "3");
-          for (int index = 0; index < 8 && !readLog(nodeId).contains(SEGMENT_FAILURE); index++) {
-            volume.writeData(4 * MEBIBYTE);
+          try {
+            for (int index = 0; index < 8 && !readLog(nodeId).contains(SEGMENT_FAILURE); index++) {
+              volume.writeData(4 * MEBIBYTE);
+            }
+            assertThat(readLog(nodeId)).doesNotContain("Halting");
+          } finally {
+            setSoftLimit(nodeId, softLimit);
           }
-          assertThat(readLog(nodeId)).doesNotContain("Halting");
-          setSoftLimit(nodeId, softLimit);
           return readLog(nodeId).contains(SEGMENT_FAILURE);
         });
 
@@ -50,11 +53,14 @@ final class DescriptorShortageTest extends RecoveryTestBase {
         () -> {
           createResource(Kind.VOLUME, source, 4096);
           setSoftLimit(nodeId, "3");
-          for (int index = 0; index < 100 && !readLog(nodeId).contains(FLUSH_FAILURE); index++) {
-            createResource(Kind.VOLUME, source, 4096);
-            assertThat(readLog(nodeId)).doesNotContain("Halting");
+          try {
+            for (int index = 0; index < 100 && !readLog(nodeId).contains(FLUSH_FAILURE); index++) {
+              createResource(Kind.VOLUME, source, 4096);
+              assertThat(readLog(nodeId)).doesNotContain("Halting");
+            }
+          } finally {
+            setSoftLimit(nodeId, softLimit);
           }
-          setSoftLimit(nodeId, softLimit);
           return readLog(nodeId).contains(FLUSH_FAILURE);
         });
 

@@ -48,6 +48,9 @@ final class DivergedRecoveryTest extends RecoveryTestBase {
       resource.completeWrite();
       resource.assertContent();
     }
+    for (Path replica : replicas.get(volume)) {
+      assertThat(replica.resolve("notes")).hasContent("foreign");
+    }
     for (TestResource repository : List.of(small, large)) {
       for (Path replica : replicas.get(repository)) {
         assertThat(repository.hasForeignWrite(replica)).isTrue();

@@ -3,14 +3,11 @@ package dev.mover.faults.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.faults.fixture.TestCluster;
+import dev.mover.faults.fixture.WitnessFiles;
 import dev.mover.faults.injection.FaultCluster;
 import dev.mover.protocol.GroupStatus;
-import dev.mover.protocol.WitnessedPositions;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,7 +32,10 @@ final class RolledBackGroupTest extends RecoveryTestBase {
     var _ = createResource(TestResource.Kind.REPOSITORY, source, 4096);
     GroupStatus status = cluster.getGroupStatus(group.awaitLeader());
     witnesses.forEachMember(
-        id -> waitUntil(id + " has stored the position", () -> hasWitnessed(id, status)));
+        id ->
+            waitUntil(
+                id + " has stored the position",
+                () -> WitnessFiles.hasWitnessed(cluster.getCluster().getNode(id), status)));
 
     group.forEachMember(cluster::killNode);
     witnesses.forEachMember(cluster::killNode);
@@ -63,17 +63,5 @@ final class RolledBackGroupTest extends RecoveryTestBase {
     cluster.getCluster().start();
     resource.assertContent();
     resource.completeWrite();
-  }
-
-  private boolean hasWitnessed(String nodeId, GroupStatus status) throws IOException {
-    Path file = cluster.getCluster().getNode(nodeId).getConfig().dataDirectory().resolve("witness");
-    byte[] content = Files.readAllBytes(file);
-    return WitnessedPositions.parseFrom(Arrays.copyOf(content, content.length - Integer.BYTES))
-        .getPositionsList()
-        .stream()
-        .anyMatch(
-            position ->
-                position.getGroupId().equals(status.getGroupId())
-                    && position.getIndex() >= status.getCommitIndex());
   }
 }

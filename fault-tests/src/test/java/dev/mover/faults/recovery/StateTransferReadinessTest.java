@@ -7,6 +7,7 @@ import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.rpc.service.StorageMethods;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,13 +17,14 @@ final class StateTransferReadinessTest extends RecoveryTestBase {
   private static final String FAILPOINT = "storage.installCheckpoint";
 
   @Test
-  void memberIsNotReadyUntilItsStateTransferEnds() throws IOException {
+  void memberIsNotReadyUntilItsStateTransferEnds() throws Exception {
     TestResource repository = createResource(TestResource.Kind.REPOSITORY, source, 4096);
     String nodeId = source.awaitFollower();
     cluster.getFailpoints(nodeId).setAction(FAILPOINT, Action.BLOCK);
     network.partitionNodes(List.of(nodeId), source.getPeerIds(nodeId));
-    // The link holds up to 32 unanswered requests, which must not cover every entry.
-    for (int count = 0; count < 40; count++) {
+    // The unanswered requests that the link holds must not cover every entry.
+    int writeCount = readMaxRequestCount() + 8;
+    for (int count = 0; count < writeCount; count++) {
       repository.completeWrite();
     }
     source.awaitTruncation(nodeId);
@@ -37,6 +39,14 @@ final class StateTransferReadinessTest extends RecoveryTestBase {
 
     cluster.getFailpoints(nodeId).clearAction(FAILPOINT);
     waitUntil(nodeId + " is ready", () -> isListedAsReady(nodeId) && isReportingReady(nodeId));
+  }
+
+  private static int readMaxRequestCount() throws ReflectiveOperationException {
+    Field field =
+        Class.forName("dev.mover.replication.append.SendWindow")
+            .getDeclaredField("MAX_REQUEST_COUNT");
+    field.setAccessible(true);
+    return field.getInt(null);
   }
 
   private boolean isListedAsReady(String nodeId) {

@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mover.cli.cluster.LocalNode;
 import dev.mover.faults.fixture.TestCluster;
+import dev.mover.faults.fixture.WitnessFiles;
 import dev.mover.faults.injection.FaultCluster;
 import dev.mover.faults.injection.NodeDisk;
-import dev.mover.faults.injection.Polling;
 import dev.mover.faults.schedules.TestResource.Kind;
+import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.RunSweepResponse;
 import dev.mover.protocol.SweptCopy;
 import dev.mover.protocol.namespace.Copies;
@@ -50,6 +51,7 @@ class MisconfigurationTest extends ScheduleTestBase {
     ParallelTasks.runAll(listedResources, 1, TestResource::writeNewKey);
     List<Path> replicas = cluster.listReplicas();
 
+    awaitWitnessesOfDirectory();
     stopDirectory(NodeDisk::restoreSnapshot);
     startRolledBackDirectory();
 
@@ -87,6 +89,15 @@ class MisconfigurationTest extends ScheduleTestBase {
     cluster.assertConverges(resource, DESTINATION);
   }
 
+  private void awaitWitnessesOfDirectory() throws IOException {
+    GroupStatus status = faults.getGroupStatus(faults.awaitLeader(FaultCluster.DIRECTORY_GROUP));
+    for (LocalNode node : faults.getCluster().getNodes(NodeRole.STORAGE)) {
+      ScheduleCluster.waitUntil(
+          node.getId() + " has stored the directory's position",
+          () -> WitnessFiles.hasWitnessed(node, status));
+    }
+  }
+
   private void stopDirectory(ParallelTasks.Action<NodeDisk> diskAction) throws IOException {
     List<String> memberIds = faults.getNodeIds(NodeRole.DIRECTORY);
     cluster.killNodes(memberIds);
@@ -102,20 +113,14 @@ class MisconfigurationTest extends ScheduleTestBase {
       faults.startNode(memberId);
     }
     Path logFile = faults.getCluster().getNode(memberIds.getFirst()).getLogFile();
-    Polling.Condition hasRefused =
+    ScheduleCluster.waitUntil(
+        "the directory has refused to start",
         () ->
             Files.readString(logFile, StandardCharsets.ISO_8859_1)
-                .contains("their disks were rolled back");
-    ScheduleCluster.waitUntil(
-        "the directory has started or refused",
-        () ->
-            hasRefused.isSatisfied()
-                || faults.findLeader(FaultCluster.DIRECTORY_GROUP).isPresent());
-    if (hasRefused.isSatisfied()) {
-      TestCluster.attach(faults.getCluster().getDirectory())
-          .tryMover("node", "force-recover", memberIds.getFirst(), "--accept-data-loss")
-          .assertSuccess();
-    }
+                .contains("their disks were rolled back"));
+    TestCluster.attach(faults.getCluster().getDirectory())
+        .tryMover("node", "force-recover", memberIds.getFirst(), "--accept-data-loss")
+        .assertSuccess();
     cluster.healFaults();
   }
 

@@ -14,7 +14,7 @@ final class SimulatorTest {
 
     assertThat(summary.failures()).as("failures by seed; see Simulator --replay").isEmpty();
     assertThat(summary.eventCounts())
-        .as("the rare paths that the seeds must reach")
+        .as("the rare paths that the seeds must reach at the highest feature level")
         .containsKeys(
             "PAUSE",
             "RESUME",
@@ -79,7 +79,10 @@ final class SimulatorTest {
 
   @Test
   void convergesWhenEveryGatewayIsMoreMovesBehindThanItHasAttempts() {
-    assertThat(Simulation.runSeed(22015720).failure()).isEmpty();
+    Simulation.Result result = Simulation.runSeed(22015720);
+
+    assertThat(result.failure()).isEmpty();
+    assertThat(result.trace().countByKind(0)).containsKey("write redirected MAX_ATTEMPTS times");
   }
 
   @Test

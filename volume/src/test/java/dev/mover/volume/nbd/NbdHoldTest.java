@@ -77,6 +77,10 @@ class NbdHoldTest extends AbstractNbdTest {
 
     assertThat(List.of(readError(socket), readError(socket))).containsOnly(0);
     assertThat(volume.read(0, 3)).containsExactly(1, 2, 2);
+    // The first attempt arrives after its repeat and the next write have been acknowledged.
+    assertThatThrownBy(unknown.arrival.get()::call)
+        .hasMessageContaining("the fence is not current");
+    assertThat(volume.read(0, 3)).containsExactly(1, 2, 2);
   }
 
   @Test
@@ -88,6 +92,7 @@ class NbdHoldTest extends AbstractNbdTest {
     sendRequest(socket.getOutputStream(), NbdProtocol.CMD_WRITE, 0, 1, createBytes(1, 1));
 
     assertThat(readError(socket)).isZero();
+    assertThat(access.unknownSessionCount).hasValue(0);
   }
 
   /** With one call after another, the writes would exceed the timeout of the test. */

@@ -15,16 +15,19 @@ import dev.mover.runtime.time.Conditions;
 import dev.mover.volume.TestVolume;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
@@ -194,12 +197,30 @@ class NbdMemoryTest extends AbstractNbdTest {
 
     neighbour.write(1 << 30, data);
 
+    // No upload closes its spool file before the resumption.
+    waitUntil(this::hasOpenSpoolFile);
     resumption.countDown();
     for (int index = 0; index < errors.size(); index++) {
       assertThat(errors.get(index).get()).isZero();
       assertThat(Arrays.mismatch(neighbour.read((long) index * data.length, data.length), data))
           .isNegative();
     }
+  }
+
+  /** A spool file is unlinked when it is opened, so only its descriptor shows it. */
+  private boolean hasOpenSpoolFile() {
+    for (File descriptor : Objects.requireNonNull(new File("/proc/self/fd").listFiles())) {
+      try {
+        if (Files.readSymbolicLink(descriptor.toPath())
+            .toString()
+            .contains(directory.getFileName() + "/nbd-")) {
+          return true;
+        }
+      } catch (IOException _) {
+        // The descriptor has been closed since the listing.
+      }
+    }
+    return false;
   }
 
   /** Returns the error of the write, which cannot end before {@code resumption}. */

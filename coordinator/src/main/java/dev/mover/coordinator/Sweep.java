@@ -46,6 +46,7 @@ final class Sweep {
   private static final Logger LOG = LoggerFactory.getLogger(Sweep.class);
   private static final int NAMESPACE_CONCURRENCY = 16;
   private static final Duration MIN_LISTING_INTERVAL = Duration.ofMillis(25);
+  private static final Duration HEALTH_INTERVAL = Duration.ofSeconds(5);
 
   /** Repeated listings of the leftover copies take at most a tenth of the time. */
   private static final int LISTING_INTERVAL_FACTOR = 9;
@@ -80,9 +81,7 @@ final class Sweep {
         DirectoryQuery.newBuilder().setTable(DirectoryQuery.Table.NAMESPACES),
         page -> page.getNamespacesList().forEach(record -> namespaces.add(addNamespace(record))));
     findCandidates(namespaces, candidates);
-    health =
-        new ClusterHealth(
-            cluster.topology().probeNamespaces(cluster.topology().refresh(), _ -> true));
+    refreshHealth();
     try {
       List<CompletableFuture<Void>> tasks = submitCandidates();
       if (!dryRun) {
@@ -119,6 +118,12 @@ final class Sweep {
     return namespace.getName();
   }
 
+  private void refreshHealth() throws IOException {
+    health =
+        new ClusterHealth(
+            cluster.topology().probeNamespaces(cluster.topology().refresh(), _ -> true));
+  }
+
   private void findCandidates(List<String> namespaces, SweepCandidates result) throws IOException {
     forEachNamespace(namespaces, result::scanNamespace);
     for (DirectoryQuery.Subset subset : SweepProcedure.CANDIDATE_SUBSETS) {
@@ -145,9 +150,15 @@ final class Sweep {
 
   private void followEligibleCopies(List<String> namespaces) {
     Duration interval = MIN_LISTING_INTERVAL;
+    Stopwatch healthAge = Stopwatch.createStarted();
     for (sleepUninterruptibly(interval); !isFinished; sleepUninterruptibly(interval)) {
       Stopwatch listingTime = Stopwatch.createStarted();
       try {
+        if (healthAge.elapsed().compareTo(HEALTH_INTERVAL) >= 0) {
+          refreshHealth();
+          healthAge.reset().start();
+          listingTime.reset().start();
+        }
         cluster.forEachResource(
             DirectoryQuery.newBuilder()
                 .setResourceSubset(DirectoryQuery.Subset.WITH_LEFTOVER_COPIES),
@@ -168,6 +179,7 @@ final class Sweep {
   private void submitAllCandidates(List<String> namespaces) throws IOException {
     SweepCandidates latest = new SweepCandidates(cluster, report);
     findCandidates(namespaces, latest);
+    refreshHealth();
     latest.getResources().forEach(this::submitUnlessQueued);
   }
 

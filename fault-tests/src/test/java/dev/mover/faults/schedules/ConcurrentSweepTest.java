@@ -15,6 +15,7 @@ import dev.mover.faults.fixture.BackgroundClient;
 import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.schedules.TestResource.Kind;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.SweptCopy;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.config.Settings;
@@ -139,6 +140,31 @@ class ConcurrentSweepTest extends ScheduleTestBase {
                 firstSweep.join().getReclaimedList(), secondSweep.join().getReclaimedList()))
         .extracting(SweptCopy::getName)
         .containsOnlyOnce(blocked.getName(), moved.getName(), deleted.getName());
+  }
+
+  @Test
+  void aLongSweepNoticesThatAMemberHasReturned() throws IOException {
+    TestResource moved = createResource(Kind.REPOSITORY);
+    cluster.moveResource(moved, DESTINATION);
+    String memberId = faults.getMemberIds(SOURCE).getFirst();
+    faults.killNode(memberId);
+    Breakpoint reconcile =
+        cluster.armFailpoint(
+            cluster.getCoordinatorIds(), "coordinator.before.Reconcile", Action.BLOCK);
+    var firstSweep = Tasks.startCall(() -> cluster.runSweep(0));
+    reconcile.awaitReached();
+    cluster.assertCopyState(moved, SOURCE, 1, CopyState.RETIRED);
+    faults.startNode(memberId);
+    ScheduleCluster.waitUntil(
+        memberId + " is ready",
+        () -> faults.getGroupStatus(memberId).getPhase() == GroupStatus.Phase.READY);
+
+    var secondSweep = Tasks.startCall(() -> cluster.runSweep(0));
+
+    waitUntilSourceIsDeleted(moved);
+    assertThat(firstSweep).isNotDone();
+    reconcile.releaseThreads();
+    CompletableFuture.allOf(firstSweep, secondSweep).join();
   }
 
   @ParameterizedTest

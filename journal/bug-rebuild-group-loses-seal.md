@@ -15,5 +15,5 @@ The given-up group no longer revives while a [witness](bug-rolled-back-disks-ser
 
 **Test.** `LaggingSurvivorTest.sourceThatLostItsSealIsSealedAgainAndKept`, `RollbackCheckTest.groupThatARebuildGaveUpDoesNotRevive`.
 
-**Cost.** One directory query per 1,000 copies when a process first leads such a group; not measured. The survivor serves about a second later. A forced group does not
-wait for the pass, since it must serve without the directory, nor for [a silent destination](bug-rebuilt-source-serves-beside-destination.md); its writes to the source until then are in the DIVERGED copy.
+**Cost.** One directory query per 1,000 copies when a process first leads such a group; not measured. The survivor serves about a second later.
+Later fixes made [rebuilt](bug-rebuilt-source-serves-beside-destination.md) and [forced](bug-forced-source-serves-beside-destination.md) groups wait for a silent destination.

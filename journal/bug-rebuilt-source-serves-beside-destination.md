@@ -15,4 +15,4 @@ Below feature level 3, the survivor holds all of its clients instead. It also no
 `sourceServesOnceADestinationThatWasCutOffShowsNoActivation`; two cases in `CopyTransitionsTest`.
 
 **Cost.** After a rebuild, a resource with an open move is unavailable while its destination is. One log entry type at feature level 3, and two entries for each open move.
-A group that `node force-recover` has forced still does not wait, since it must serve without the directory.
+Forced groups [followed](bug-forced-source-serves-beside-destination.md).

@@ -28,6 +28,7 @@ import dev.mover.storage.replica.ReplicaHandle;
 import dev.mover.storage.replica.ReplicaLayout;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.spi.VersionedDigest;
+import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +37,7 @@ import java.util.function.ToLongFunction;
 /** Proposes the commands of coordinators and gateways, adding what only the leader can know. */
 final class CommandService {
   private final NamespaceGroup group;
+  private final NamespaceState state;
   private final ReplicaSet replicas;
   private final ReportCollector inspections;
   private final NamespaceLocator namespaces;
@@ -45,12 +47,13 @@ final class CommandService {
 
   CommandService(
       NamespaceGroup group,
-      ReplicaSet replicas,
+      NamespaceState state,
       ReportCollector inspections,
       NamespaceLocator namespaces) {
     this.namespaces = namespaces;
     this.group = group;
-    this.replicas = replicas;
+    this.state = state;
+    this.replicas = state.getReplicas();
     this.inspections = inspections;
   }
 
@@ -83,7 +86,12 @@ final class CommandService {
         return recoverCopy(command);
       }
       case SET_NAME, STORE_BACKUP -> checkFeatureLevel(command, FeatureLevel.BASELINE + 1);
-      case PIN, PAUSE, RESUME, RETIRE, ABORT, DISCARD -> {}
+      case ABORT -> {
+        if (!request.getAbort().getLacksDestination()) {
+          state.requireSealCheck();
+        }
+      }
+      case PIN, PAUSE, RESUME, RETIRE, DISCARD -> {}
       case QUARANTINE ->
           checkRetention(
               id, CopyRecord::getRetiredAtMillis, request.getQuarantine().getNotBeforeMillis());
@@ -92,7 +100,14 @@ final class CommandService {
               id,
               copy -> copy.getAttributes().getClosedAtMillis(),
               request.getPurge().getNotBeforeMillis());
-      case WRITE, RESTAGE, VERIFY, APPEND, FAST_FORWARD, HOLD_CLIENTS, OPERATION_NOT_SET ->
+      case WRITE,
+          RESTAGE,
+          VERIFY,
+          APPEND,
+          FAST_FORWARD,
+          HOLD_CLIENTS,
+          RECORD_SEAL_CHECK,
+          OPERATION_NOT_SET ->
           checkValid(false, "only the leader proposes " + request.getOperationCase());
     }
     return group.propose(command);

@@ -10,6 +10,7 @@ import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.Route;
+import dev.mover.protocol.namespace.Admission;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.plan.LostSealPlanner;
 import dev.mover.replication.HistoryPosition;
@@ -37,8 +38,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The survivor of a rebuild serves no client until then; its start needs the directory anyway.
  * The source of an open move also waits for its destination, under a hold in the log that binds
- * later leaders too. A forced group does not wait, because it must serve during an outage of the
- * directory.
+ * later leaders too.
+ *
+ * <p>A forced group waits likewise until its log has a SealCheck. It must serve during an outage of
+ * the directory, so after one failed query it holds only its pinned copies.
  */
 final class LostSealRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(LostSealRecovery.class);
@@ -51,6 +54,7 @@ final class LostSealRecovery {
   private final LostWriteRecovery lostWrites;
   private volatile boolean holdsClients;
   private long checkedHistoryId;
+  private boolean checkedWithHolds;
 
   /** The log has started. */
   LostSealRecovery(
@@ -67,8 +71,11 @@ final class LostSealRecovery {
   }
 
   void checkCall(RpcMethod<?, ?> method) throws RpcException {
-    if (holdsClients
-        && (method.equals(StorageMethods.READ) || method.equals(StorageMethods.WRITE))) {
+    if (!method.equals(StorageMethods.READ) && !method.equals(StorageMethods.WRITE)) {
+      return;
+    }
+    state.requireSealCheck();
+    if (holdsClients) {
       throw new RpcException(
           RpcException.Status.UNAVAILABLE,
           "the rebuilt group of node %s has yet to compare its copies with the directory"
@@ -100,12 +107,44 @@ final class LostSealRecovery {
   }
 
   private void compareWithDirectory() throws IOException {
-    long historyId = findLossyHistoryId(group).orElse(checkedHistoryId);
-    if (historyId == checkedHistoryId) {
+    OptionalLong historyId = findLossyHistoryId(group);
+    boolean canLogHolds = canLogHolds();
+    if (historyId.isEmpty()
+        || (historyId.getAsLong() == checkedHistoryId && canLogHolds == checkedWithHolds)) {
       return;
     }
+    int term = Math.toIntExact(group.getStatus().term());
     // An earlier leader's holds must be applied, or this pass would not end them.
     group.getLog().awaitReadIndex();
+    boolean needsSealCheck =
+        canLogHolds
+            && HistoryPosition.isInLaterHistory(term, 0)
+            && (state.isAwaitingSealCheck()
+                || !state.getRecords().getSealCheck().getHasReadDirectory());
+    boolean isComplete;
+    try {
+      isComplete = compareCopies(needsSealCheck || (holdsClients && canLogHolds));
+    } catch (RpcException e) {
+      if (needsSealCheck && state.isAwaitingSealCheck() && group.getStatus().term() == term) {
+        for (CopyRecord copy : state.getRecords().getRecords()) {
+          holdIfPinned(copy);
+        }
+        proposeSealCheck(term, false);
+      }
+      throw e;
+    }
+    if (needsSealCheck) {
+      proposeSealCheck(term, true);
+    }
+    if (isComplete) {
+      checkedHistoryId = historyId.getAsLong();
+      checkedWithHolds = canLogHolds;
+    }
+  }
+
+  /** Returns false if the pass must be repeated. */
+  private boolean compareCopies(boolean addsHolds) throws IOException {
+    boolean hasUnlistedHold = false;
     Set<String> silentNamespaces = new HashSet<>();
     boolean isSettled = true;
     for (List<CopyRecord> page :
@@ -122,27 +161,32 @@ final class LostSealRecovery {
       for (CopyRecord copy : page) {
         ResourceRecord resource = resourcesById.get(copy.getId().getResourceId());
         if (resource != null) {
-          isSettled &= recoverSeal(copy, resource, silentNamespaces);
+          isSettled &= recoverSeal(copy, resource, addsHolds, silentNamespaces);
+        } else {
+          // A directory that has lost the resource may be rebuilt.
+          if (addsHolds) {
+            holdIfPinned(copy);
+          }
+          hasUnlistedHold |= Admission.isHeld(state.getRecords().getRecord(copy.getId()));
         }
       }
     }
     if (isSettled && (silentNamespaces.isEmpty() || canLogHolds())) {
       holdsClients = false;
     }
-    if (isSettled && silentNamespaces.isEmpty()) {
-      checkedHistoryId = historyId;
-    }
+    return isSettled && silentNamespaces.isEmpty() && !hasUnlistedHold;
   }
 
   /** Returns false if a concurrent command has interfered. */
   private boolean recoverSeal(
-      CopyRecord listed, ResourceRecord resource, Set<String> silentNamespaces) throws IOException {
+      CopyRecord listed, ResourceRecord resource, boolean addsHolds, Set<String> silentNamespaces)
+      throws IOException {
     Optional<Route> successor = LostSealPlanner.findCommittedSuccessor(listed, resource);
     Optional<Route> destination =
         successor.isPresent() ? Optional.empty() : findOpenDestination(listed, resource);
     if (destination.isPresent()) {
       Route route = destination.get();
-      if (holdsClients && canLogHolds() && listed.getUnconfirmedMoveEpoch() != route.getEpoch()) {
+      if (addsHolds && listed.getUnconfirmedMoveEpoch() != route.getEpoch()) {
         LOG.info(
             "{} serves no client until namespace {} shows whether its move was sealed",
             resource.getName(),
@@ -170,6 +214,10 @@ final class LostSealRecovery {
           Copies.formatId(copy.getId()),
           resource.getName(),
           successor.get().getNamespace());
+      // A hold for an earlier move would reject the Abort that releases that move's pin.
+      if (addsHolds || Admission.isHeld(copy)) {
+        proposeHold(copy, successor.get().getEpoch());
+      }
     }
     for (NamespaceCommand command : LostSealPlanner.planCommands(copy, resource, successor.get())) {
       if (!group.propose(command.toBuilder()).getRejection().isEmpty()) {
@@ -217,6 +265,22 @@ final class LostSealRecovery {
       silentNamespaces.add(route.getNamespace());
       return false;
     }
+  }
+
+  /** Without the directory, the pin is the only evidence of an open move. */
+  private void holdIfPinned(CopyRecord copy) throws IOException {
+    if (Copies.isCurrent(copy) && copy.getPinEpoch() != 0 && !Admission.isHeld(copy)) {
+      LOG.warn(
+          "Copy {} serves no client until the directory names the destination of its move",
+          Copies.formatId(copy.getId()));
+      proposeHold(copy, copy.getPinEpoch());
+    }
+  }
+
+  private void proposeSealCheck(int term, boolean hasReadDirectory) throws IOException {
+    NamespaceCommand.Builder command = NamespaceCommand.newBuilder();
+    command.getRecordSealCheckBuilder().setTerm(term).setHasReadDirectory(hasReadDirectory);
+    var _ = group.propose(command);
   }
 
   /** A rejection means that the move was sealed or aborted meanwhile, which needs no hold. */

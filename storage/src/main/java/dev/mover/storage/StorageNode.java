@@ -280,7 +280,7 @@ public final class StorageNode implements Closeable {
                 request,
                 writes.createQueuedHandler()));
     server.registerMultiplexed(StorageMethods.READ, readBatcher::enqueueRead);
-    CommandService commands = new CommandService(group, replicas, reports, namespaces);
+    CommandService commands = new CommandService(group, state, reports, namespaces);
     server.register(StorageMethods.EXECUTE, commands::handleCommand);
     tasks.add(PeriodicTask.start("clock-steps", HOUSEKEEPING_INTERVAL, commands::sampleClocks));
     server.register(StorageMethods.GET_COPIES, queries::getCopies);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.faults.injection.FaultCluster;
-import dev.mover.faults.injection.NodeFailpoints.Action;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.util.List;
@@ -15,8 +14,6 @@ import org.junit.jupiter.api.Test;
 
 /** A group is rebuilt from a member that lacks the last entries. */
 final class LaggingSurvivorTest extends RecoveryTestBase {
-  private static final String COORDINATOR_ID = "coordinator-1";
-
   @Test
   void sourceThatLostItsSealIsSealedAgainAndKept() throws IOException {
     List<TestResource> resources = createResources(source, 4096);
@@ -218,16 +215,6 @@ final class LaggingSurvivorTest extends RecoveryTestBase {
     assertThat(gateway.postJson("/sweeps", Map.of()).toString()).doesNotContain(resource.getName());
     resource.completeWrite();
     resource.assertContent();
-  }
-
-  /** Releases a held move, and kills the coordinator between Activate and CommitMove. */
-  private void activateWithoutCommit(String movePath) throws IOException {
-    String failpoint = "coordinator.before.CommitMove";
-    cluster.getFailpoints(COORDINATOR_ID).setAction(failpoint, Action.BLOCK);
-    gateway.postJson(movePath + "/release", Map.of());
-    awaitFailpoint(COORDINATOR_ID, failpoint);
-    cluster.killNode(COORDINATOR_ID);
-    cluster.getFailpoints(COORDINATOR_ID).clearAction(failpoint);
   }
 
   /** Rebuilds the source from a disk image that precedes the move. */

@@ -41,6 +41,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 abstract class RecoveryTestBase {
+  static final String COORDINATOR_ID = "coordinator-1";
   static final int MEBIBYTE = 1 << 20;
   static final String STATE_TRANSFER_MESSAGE = "copies the state of";
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -169,6 +170,16 @@ abstract class RecoveryTestBase {
     String movePath = "/moves/" + gateway.postJson("/moves", fields).get("id").asText();
     awaitMove(movePath, "HELD");
     return movePath;
+  }
+
+  /** Releases a held move, and kills the coordinator between Activate and CommitMove. */
+  void activateWithoutCommit(String movePath) throws IOException {
+    String failpoint = "coordinator.before.CommitMove";
+    cluster.getFailpoints(COORDINATOR_ID).setAction(failpoint, NodeFailpoints.Action.BLOCK);
+    gateway.postJson(movePath + "/release", Map.of());
+    awaitFailpoint(COORDINATOR_ID, failpoint);
+    cluster.killNode(COORDINATOR_ID);
+    cluster.getFailpoints(COORDINATOR_ID).clearAction(failpoint);
   }
 
   /** Waits until the move has switched or aborted, and asserts which. */

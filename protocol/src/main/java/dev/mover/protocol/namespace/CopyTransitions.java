@@ -74,7 +74,7 @@ final class CopyTransitions {
       case PURGE -> applyPurge(command.getPurge(), command.getTimeMillis());
       case RESOLVE -> applyResolve(command.getResolve());
       case SET_NAME -> applySetName(command.getSetName().getName());
-      case STORE_BACKUP, OPERATION_NOT_SET ->
+      case STORE_BACKUP, RECORD_SEAL_CHECK, OPERATION_NOT_SET ->
           throw new IllegalArgumentException(
               "unknown operation for copy " + Copies.formatId(copy.getId()));
     };
@@ -293,7 +293,7 @@ final class CopyTransitions {
     return applyIf(
         !hasState(ABSENT) && !Copies.isSealedFor(copy, moveEpoch) && !isUnconfirmed,
         isUnconfirmed
-            ? "Abort needs an answer from the destination, because the source was rebuilt"
+            ? "Abort needs an answer from the destination, because the source has lost entries"
             : "Abort needs a recorded copy that is not sealed for its move",
         next.setAbortedEpoch(Math.max(copy.getAbortedEpoch(), moveEpoch)));
   }

@@ -10,6 +10,7 @@ import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.ReadBackupResponse;
 import dev.mover.protocol.ReceiptHistory;
 import dev.mover.protocol.ResourceKind;
+import dev.mover.protocol.SealCheck;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -33,6 +34,7 @@ public final class NamespaceStateMachine {
   private final Map<CopyId, ReceiptLog> receiptLogs = new ConcurrentHashMap<>();
   private final BackupState backup = new BackupState();
   private final AtomicLong unnamedCopyCount = new AtomicLong();
+  private volatile SealCheck sealCheck = SealCheck.getDefaultInstance();
   private volatile Function<CopyId, Optional<CopyRecord>> tombstoneLookup = _ -> Optional.empty();
 
   /** Returns the state that {@link #createCheckpoint} captured. */
@@ -51,6 +53,10 @@ public final class NamespaceStateMachine {
     if (command.hasStoreBackup()) {
       return backup.storeBackup(command.getStoreBackup());
     }
+    if (command.hasRecordSealCheck()) {
+      sealCheck = command.getRecordSealCheck();
+      return CommandResult.getDefaultInstance();
+    }
     CopyRecord copy = getRecord(command.getCopy());
     CommandResult result =
         backup
@@ -63,6 +69,14 @@ public final class NamespaceStateMachine {
       putRecord(result.getRecord());
     }
     return result;
+  }
+
+  public SealCheck getSealCheck() {
+    return sealCheck;
+  }
+
+  public void restoreSealCheck(SealCheck checkpoint) {
+    sealCheck = checkpoint;
   }
 
   public BackupState getBackup() {

@@ -19,7 +19,7 @@ final class AccessResponses {
         .setRecord(record)
         .setMessage(
             status == AccessResponse.Status.RETRY && Admission.isHeld(record)
-                ? "its rebuilt namespace waits for an answer from the destination of its move"
+                ? "its recovered namespace has yet to learn whether the destination of its move is active"
                 : Objects.toString(message, ""))
         .build();
   }

@@ -95,6 +95,8 @@ final class WriteQueue {
 
   private void commitSubmissions(List<WriteBatch.Submission> batch) {
     try {
+      // The write may have arrived before the group was forced.
+      state.requireSealCheck();
       new WriteBatch(replica, batch).commit(group, state.getRecords().getReceipts(replica.getId()));
     } catch (IOException | RuntimeException e) {
       if (e instanceof ReplicaUnavailableException && batch.size() > 1) {

@@ -3,6 +3,7 @@ package dev.mover.storage.state;
 import dev.mover.protocol.CopyCheckpoint;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.DirectoryBackup;
+import dev.mover.protocol.SealCheck;
 import dev.mover.storage.peer.CheckpointHeader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -13,10 +14,15 @@ record NamespaceCheckpoint(
     long index,
     List<CopyCheckpoint> copies,
     List<CopyId> faultyReplicas,
-    DirectoryBackup directoryBackup) {
+    DirectoryBackup directoryBackup,
+    SealCheck sealCheck) {
   static NamespaceCheckpoint fromHeader(CheckpointHeader header, List<CopyCheckpoint> copies) {
     return new NamespaceCheckpoint(
-        header.getIndex(), copies, header.getFaultyReplicasList(), header.getDirectoryBackup());
+        header.getIndex(),
+        copies,
+        header.getFaultyReplicasList(),
+        header.getDirectoryBackup(),
+        header.getSealCheck());
   }
 
   /** Returns the stored form, which needs the first {@code tombstoneBytes} of the tombstones. */
@@ -29,6 +35,7 @@ record NamespaceCheckpoint(
             .setCopyCount(copies.size())
             .addAllFaultyReplicas(faultyReplicas)
             .setDirectoryBackup(directoryBackup)
+            .setSealCheck(sealCheck)
             .setTombstoneBytes(tombstoneBytes)
             .build(),
         consumer -> {

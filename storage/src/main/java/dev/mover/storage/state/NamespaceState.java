@@ -11,15 +11,19 @@ import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.DirectoryBackup;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.Payload;
 import dev.mover.protocol.Receipt;
 import dev.mover.protocol.ResourceKind;
+import dev.mover.protocol.SealCheck;
 import dev.mover.protocol.namespace.ChangeIndex;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.namespace.NamespaceStateMachine;
 import dev.mover.protocol.namespace.ReclaimRules;
+import dev.mover.replication.HistoryPosition;
+import dev.mover.replication.LogStatus;
 import dev.mover.replication.ReplicatedStateMachine;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.RpcCall;
@@ -145,6 +149,24 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
         || !records.getBackup().getDirectoryId().isEmpty();
   }
 
+  /** Returns whether the group was forced, and the log has no {@link SealCheck} since. */
+  public boolean isAwaitingSealCheck() {
+    LogStatus status = group.getStatus();
+    return status.featureLevel() >= FeatureLevel.RELEASE_0_3
+        && HistoryPosition.isInLaterHistory(
+            Math.toIntExact(status.term()), records.getSealCheck().getTerm());
+  }
+
+  /** Throws while a copy that has lost its Seal may lack a hold. Call it before reading records. */
+  public void requireSealCheck() throws RpcException {
+    if (isAwaitingSealCheck()) {
+      throw new RpcException(
+          RpcException.Status.UNAVAILABLE,
+          "the forced group of node %s has yet to compare its copies with the directory"
+              .formatted(group.getNodeId()));
+    }
+  }
+
   public TombstoneStore getTombstones() {
     return checkpoints.getTombstones();
   }
@@ -247,10 +269,11 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     payloadBytesSinceCheckpoint = 0;
     Supplier<List<CopyCheckpoint>> copies = records.captureCheckpoint();
     DirectoryBackup backup = records.getBackup().createCheckpoint();
+    SealCheck sealCheck = records.getSealCheck();
     Map<Replica, Long> versions = unflushedReplicas.captureVersions();
     return () -> {
       if (unflushedReplicas.flushReplicas(versions)) {
-        writeCheckpoint(index, changeIndex.addIndexes(copies.get()), backup, List.of());
+        writeCheckpoint(index, changeIndex.addIndexes(copies.get()), backup, sealCheck, List.of());
       }
     };
   }
@@ -279,7 +302,11 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     Failpoints.reach("storage.installCheckpoint");
     installCheckpoint(
         writeCheckpoint(
-            checkpoint.index(), checkpoint.copies(), checkpoint.directoryBackup(), skippedIds));
+            checkpoint.index(),
+            checkpoint.copies(),
+            checkpoint.directoryBackup(),
+            checkpoint.sealCheck(),
+            skippedIds));
   }
 
   @Override
@@ -315,12 +342,16 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
 
   @CanIgnoreReturnValue
   private NamespaceCheckpoint writeCheckpoint(
-      long index, List<CopyCheckpoint> copies, DirectoryBackup backup, List<CopyId> skippedIds)
+      long index,
+      List<CopyCheckpoint> copies,
+      DirectoryBackup backup,
+      SealCheck sealCheck,
+      List<CopyId> skippedIds)
       throws IOException {
     Set<CopyId> suspectIds = new LinkedHashSet<>(repairer.listSuspectReplicas());
     suspectIds.addAll(skippedIds);
     NamespaceCheckpoint checkpoint =
-        new NamespaceCheckpoint(index, copies, List.copyOf(suspectIds), backup);
+        new NamespaceCheckpoint(index, copies, List.copyOf(suspectIds), backup, sealCheck);
     diskSpace.refresh();
     diskSpace.awaitWritable();
     Failpoints.reach("storage.writeCheckpoint");
@@ -343,6 +374,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   private void installCheckpoint(NamespaceCheckpoint checkpoint) {
     NamespaceStateMachine installed = NamespaceStateMachine.fromCheckpoint(checkpoint.copies());
     installed.getBackup().restoreCheckpoint(checkpoint.directoryBackup());
+    installed.restoreSealCheck(checkpoint.sealCheck());
     installed.setTombstoneLookup(getTombstones()::findTombstone);
     records = installed;
     changeIndex = ChangeIndex.fromCheckpoint(checkpoint.copies(), checkpoint.index());

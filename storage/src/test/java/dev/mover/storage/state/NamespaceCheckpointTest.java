@@ -12,6 +12,7 @@ import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.DirectoryBackup;
 import dev.mover.protocol.ReceiptHistory;
+import dev.mover.protocol.SealCheck;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.storage.peer.CheckpointHeader;
 import java.io.ByteArrayOutputStream;
@@ -30,7 +31,8 @@ final class NamespaceCheckpointTest {
           42,
           List.of(createCopy(1), createCopy(2)),
           List.of(createCopy(2).getRecord().getId()),
-          DirectoryBackup.newBuilder().addRevokedTokenIds("token").build());
+          DirectoryBackup.newBuilder().addRevokedTokenIds("token").build(),
+          SealCheck.newBuilder().setTerm(1 << 16).build());
 
   @Test
   void roundTripPreservesContent() throws IOException {

@@ -176,7 +176,7 @@ public final class GatewayNode implements Closeable {
     startHeartbeats(directory, topology, locator, httpAddress);
     components.register(
         PeriodicTask.start("suspension-refresh", SUSPENSION_INTERVAL, locator::refreshIfSuspended));
-    RepositoryRenamer renamer = new RepositoryRenamer(directory, router);
+    RepositoryRenamer renamer = new RepositoryRenamer(directory, topology, router);
     PeriodicTask renames =
         PeriodicTask.start(
             "pending-renames",

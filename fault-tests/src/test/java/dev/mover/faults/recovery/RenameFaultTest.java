@@ -160,6 +160,22 @@ final class RenameFaultTest extends RecoveryTestBase {
     assertThat(listRefs("rebuild/former")).isEqualTo(secondRefs);
   }
 
+  @Test
+  void sourceThatIsSealedDuringARenameReservesOnlyTheNameThatItRecords() throws IOException {
+    TestResource resource = createResource(Kind.REPOSITORY, source, 100);
+    String movePath = holdMove(resource);
+    activateWithoutCommit(movePath);
+    renameRepository(resource.getName(), "cutover/second");
+    cluster.startNode(COORDINATOR_ID);
+    awaitMove(movePath, "SWITCHED");
+
+    renameRepository("cutover/second", "cutover/third");
+
+    gateway.postJson("/repositories", Map.of("name", "cutover/second"));
+    assertNameReserved(resource.getName(), "cutover/second");
+    sweepOldCopy(movePath, "COMPLETED");
+  }
+
   private void assertNameReserved(String name, String otherName) {
     for (HttpResponse<String> response :
         List.of(

@@ -53,7 +53,7 @@ public record ApiRoutes(
             new ListingRoutes(directory, topology).getRoutes(),
             new ResourceWriteRoutes(directory, audit, authorizer, router, tokens, nbdEndpoint)
                 .getRoutes(),
-            new RepositoryRenamer(directory, router).getRoutes(),
+            new RepositoryRenamer(directory, topology, router).getRoutes(),
             new FeedRoutes(directory, topology).getRoutes(),
             new MoveRoutes(directory, topology, coordinators).getRoutes(),
             new DrainRoutes(directory, cache, coordinators, drains).getRoutes(),

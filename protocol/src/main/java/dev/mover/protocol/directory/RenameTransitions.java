@@ -83,10 +83,16 @@ final class RenameTransitions {
     }
     ResourceRecord.Builder updated = resource.toBuilder().setName(newName).clearPendingName();
     if (DirectoryCommands.hasRevisedRules(command) && !newName.equals(resource.getName())) {
-      // A copy that was sealed during the rename has either name, if the write was repeated.
+      commit
+          .getSealedNamesMap()
+          .forEach(
+              (epoch, name) ->
+                  reserveNames(
+                      updated, copy -> copy.getRoute().getEpoch() == epoch, List.of(name)));
+      // Another copy that was sealed during the rename has either name, if the write was repeated.
       reserveNames(
           updated,
-          copy -> isSealedBefore(copy, commit.getEpoch()),
+          copy -> Resources.isSealedBefore(copy, commit.getEpoch()),
           List.of(resource.getName(), newName));
     }
     tables.putResource(updated);
@@ -125,14 +131,6 @@ final class RenameTransitions {
       tables.putResource(updated);
       tables.appendEvent(command, "repository.rename", resource.getName(), "to " + newName);
     }
-  }
-
-  /** The directory may not have committed the move yet. {@code epoch} is 0 if it is unknown. */
-  private static boolean isSealedBefore(CopyLocation copy, long epoch) {
-    return epoch == 0
-        ? Resources.isOldCopy(copy)
-        : copy.getRoute().getEpoch() < epoch
-            && (Resources.isOldCopy(copy) || copy.getRole() == CopyLocation.Role.CURRENT);
   }
 
   /** A copy that already reserves a name was sealed before an earlier rename. */

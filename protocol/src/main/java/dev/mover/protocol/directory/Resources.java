@@ -44,6 +44,13 @@ public final class Resources {
     return copy.getRole() == Role.OLD || copy.getRole() == Role.DIVERGED;
   }
 
+  /** The directory may not have committed the move yet. {@code epoch} is 0 if it is unknown. */
+  public static boolean isSealedBefore(CopyLocation copy, long epoch) {
+    return epoch == 0
+        ? isOldCopy(copy)
+        : copy.getRoute().getEpoch() < epoch && (isOldCopy(copy) || copy.getRole() == Role.CURRENT);
+  }
+
   /**
    * Returns false if {@code timeMillis} of a move may stem from a directory rebuild, which sets the
    * creation time of a resource and of its moves to its own time.

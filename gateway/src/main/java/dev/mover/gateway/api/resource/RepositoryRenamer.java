@@ -9,6 +9,8 @@ import dev.mover.gateway.api.request.ApiRoute;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.routing.Router;
 import dev.mover.protocol.ClusterView;
+import dev.mover.protocol.CopyIds;
+import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
@@ -16,10 +18,15 @@ import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.directory.ResourceNames;
+import dev.mover.protocol.directory.Resources;
+import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.RpcException;
+import dev.mover.rpc.service.NamespaceLocator;
+import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.AccessException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +35,10 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /** Drives renames through the directory and the namespaces. Any gateway may finish any rename. */
-public record RepositoryRenamer(DirectoryClient directory, Router router) {
+public record RepositoryRenamer(
+    DirectoryClient directory, NamespaceLocator namespaces, Router router) {
+  private static final Duration RECORD_TIMEOUT = Duration.ofSeconds(1);
+
   public List<ApiRoute> getRoutes() {
     return List.of(
         ApiRoute.forPost(
@@ -66,7 +76,8 @@ public record RepositoryRenamer(DirectoryClient directory, Router router) {
   /** Returns the renamer for one request, whose calls share one hold timeout. */
   private RepositoryRenamer beginHold() {
     Deadline deadline = router.createHoldDeadline();
-    return new RepositoryRenamer(directory.withDeadline(deadline), router.withDeadline(deadline));
+    return new RepositoryRenamer(
+        directory.withDeadline(deadline), namespaces, router.withDeadline(deadline));
   }
 
   private ResourceView renameRepository(ApiRequest request) throws IOException {
@@ -114,6 +125,7 @@ public record RepositoryRenamer(DirectoryClient directory, Router router) {
         .setResourceId(resource.getId())
         .setNameVersion(resource.getNameVersion())
         .setEpoch(copy.getId().getEpoch())
+        .putAllSealedNames(readSealedNames(resource, copy.getId().getEpoch()))
         .setConflictingNameVersion(isRecorded ? 0 : copy.getAttributes().getNameVersion());
     ResourceRecord result = DirectoryCalls.executeOrThrow(directory, commit).getResource();
     return !isRecorded
@@ -121,6 +133,32 @@ public record RepositoryRenamer(DirectoryClient directory, Router router) {
             && result.getNameVersion() > resource.getNameVersion()
         ? finishRename(result)
         : result;
+  }
+
+  /** Reads the copies below {@code currentEpoch} that were sealed during the rename. */
+  private Map<Long, String> readSealedNames(ResourceRecord resource, long currentEpoch) {
+    Map<Long, String> namesByEpoch = new TreeMap<>();
+    for (CopyLocation location : resource.getCopiesList()) {
+      long epoch = location.getRoute().getEpoch();
+      if (location.getReservedNamesCount() > 0
+          || !Resources.isSealedBefore(location, currentEpoch)) {
+        continue;
+      }
+      CopyIds ids = CopyIds.newBuilder().addIds(Copies.createId(resource.getId(), epoch)).build();
+      try {
+        CopyRecord copy =
+            namespaces
+                .getClient(location.getRoute().getNamespace())
+                .call(StorageMethods.GET_COPIES, ids, RECORD_TIMEOUT)
+                .getRecords(0);
+        if (copy.hasSuccessor() && !copy.getAttributes().getName().isEmpty()) {
+          namesByEpoch.put(epoch, copy.getAttributes().getName());
+        }
+      } catch (RpcException _) {
+        // The directory then reserves both names for this copy.
+      }
+    }
+    return namesByEpoch;
   }
 
   /** At feature level 1, a namespace would keep serving the old name, and a gateway neither. */

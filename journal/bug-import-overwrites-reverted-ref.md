@@ -18,4 +18,4 @@ existed leave the same state. Recording every repository would not help, because
 
 **Test.** `LiveImportTest.repeatKeepsARefThatWasChangedInMoverAndChangedBack`, `ClientChangedRefsTest` and four cases of `ImportRaceTest`. Its `adoptionUndoesNoDeletionThatPrecedesTheFirstImport` is expected to fail.
 
-**Cost.** Up to 1.5 KiB in the record of an imported repository, and in each log entry that adds a name; one hash for each pushed ref (not measured). With hundreds of refs that clients have changed, a change of the source can be a false conflict, and from about 1,400 each is, until both sides are equal.
+**Cost.** Up to 1.5 KiB in the record of an imported repository, and in each log entry that adds a name; one hash for each pushed ref (not measured). With hundreds of refs that clients have changed, a change of the source can be a false conflict, and from about 1,400 each is, until both sides are equal ([import-reports-false-conflict](bug-import-reports-false-conflict.md)).

@@ -17,6 +17,8 @@ they elected a leader, and gateways served refs from before the rebuild.
 
 An old member can still be revived if it has never reached the rebuilt group, the survivor is erased, no current member answers, and nothing else
 records the rebuild: the directory is erased too, or the group is the directory and has had no replacement. No disk then knows of the rebuild.
+Every node that answers is in the same state as after the erasure of one member and a restart of the others, from which the group must recover by itself,
+so no rule can separate the two. `GroupBootstrapTest.erasedSurvivorDoesNotAdoptTheGroupFromBeforeAnUnrecordedRebuild` is expected to fail.
 
 **Test.** `GroupBootstrapTest.erasedSurvivorDoesNotAdoptTheGroupFromBeforeItsRebuild` and `memberThatHasLearnedOfTheRebuildNeverRejoins`.
 

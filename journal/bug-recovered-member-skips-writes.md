@@ -30,4 +30,7 @@ can have needs no report, but every store assumes consecutive versions.
 have the record's version, and no write is missing.
 
 **Cost.** A new entry at feature level 3. Recovering an open move's destination needs all of its members, and is PENDING
-with the member's name until then. If the only newest replica is lost before the others have copied it, the recovery cannot finish.
+with the member's name until then.
+
+**What remains; no fix was tried.** If the only newest replica is lost before the others have copied it, no replica has the record's version, and the recovery cannot finish.
+A fix would take the record back to the newest remaining replica, but `FastForward` only advances it. `RecoveryRulesTest.recoveryContinuesAfterItsOnlyNewestReplicaIsLost` is expected to fail.

@@ -12,5 +12,7 @@ accepted a trim all the same. An attach or a new session had the same effect, al
 
 **Test.** `DiskSpaceLimitTest.volumeStaysReadableAfterATrimAndAConnectionThatNoMemberCanStore`. The original case passes.
 
-**Cost.** Below a quarter of the critical level (64 MiB by default) on the leader, a trim fails with `ENOSPC`. If another program fills
-the disk between a write's commit and its application, that volume's reads still wait for space.
+**Cost.** Below a quarter of the critical level (64 MiB by default) on the leader, a trim fails with `ENOSPC`.
+
+**What remains; no fix was tried.** If another program fills the disk between a write's commit and its application, that volume's reads wait for space.
+A fix would overlay the pending changes on each read. `FullDiskReadTest.replicaServesTheWriteWhileTheDiskIsFull` is expected to fail.

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An erased disk finds its current group, and neither founds a second nor revives a former one. */
 final class GroupBootstrapTest {
@@ -165,6 +166,25 @@ final class GroupBootstrapTest {
       lost.crash();
       survivor.start();
       assertThat(runOnDisk(group, lost, GroupBootstrapTest::tryPassBarrier)).isFalse();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      withExceptions = AssertionError.class,
+      value = "old-group-serves-after-rebuild-group: no node that answers knows of the rebuild")
+  void erasedSurvivorDoesNotAdoptTheGroupFromBeforeAnUnrecordedRebuild() throws IOException {
+    try (TestGroup group = TestGroup.start(directory, 2, Map.of())) {
+      TestNode survivor = rebuildFromFirstMember(group);
+      survivor.crash();
+      survivor.wipeDisk();
+      TestNode lost = group.members.getLast();
+      lost.start();
+
+      // A probe that times out also leaves the survivor without a group.
+      for (int attempt = 0; attempt < 10; attempt++) {
+        assertThat(tryFindGroup(group, survivor)).isFalse();
+      }
     }
   }
 

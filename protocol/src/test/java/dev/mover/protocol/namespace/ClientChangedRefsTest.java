@@ -9,6 +9,7 @@ import dev.mover.protocol.RefSet;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ClientChangedRefsTest {
   private final Random random = new Random(1);
@@ -29,6 +30,18 @@ final class ClientChangedRefsTest {
   void saturatedFilterBecomesTheSetOfAllNames() {
     assertThat(recordWrites(random.longs(2000).boxed().toList()))
         .isEqualTo(ClientChangedRefs.ALL_NAMES);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class, value = "import-reports-false-conflict")
+  void importOfAnUnchangedRefIsAdmittedAfterClientsHaveChangedManyOthers() {
+    RefSet changedRefs = recordWrites(random.longs(2000).boxed().toList());
+    Attributes attributes = Attributes.newBuilder().setClientChangedRefs(changedRefs).build();
+    ImportCondition condition =
+        ImportCondition.newBuilder().setResolvedRefs(RefSet.getDefaultInstance()).build();
+
+    assertThat(ClientChangedRefs.admitImport(attributes, condition, List.of(random.nextLong())))
+        .isPresent();
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecoveryRulesTest {
   private static final CopyRecord COPY =
@@ -55,6 +56,23 @@ class RecoveryRulesTest {
     assertThat(next.getAttributes().getLastImport().getWriteId()).startsWith("unknown");
     assertThat(RecoveryRules.findObstacle(next, reports)).isPresent();
     assertThat(Copies.predictResult(next, command.build()).getRejection()).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      withExceptions = AssertionError.class,
+      value = "recovered-member-skips-writes: no replica has the record's version")
+  void recoveryContinuesAfterItsOnlyNewestReplicaIsLost() {
+    CopyRecord advanced =
+        COPY.toBuilder().setVersion(9).setDigest(createReport(9).getDigest()).build();
+    ReplicaReport erased = ReplicaReport.newBuilder().setCondition(Condition.MISSING).build();
+    List<ReplicaReport> reports = List.of(createReport(5), erased, createReport(7));
+
+    assertThat(
+            RecoveryRules.planFastForward(
+                    advanced, reports, NamespaceCommand.Recover.getDefaultInstance())
+                .map(NamespaceCommand.FastForward::getVersion))
+        .contains(7L);
   }
 
   @Test

@@ -1,0 +1,83 @@
+package dev.mover.storage.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.mover.protocol.Change;
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.CopyState;
+import dev.mover.protocol.Receipt;
+import dev.mover.protocol.ResourceKind;
+import dev.mover.protocol.ResourceSpec;
+import dev.mover.protocol.namespace.Copies;
+import dev.mover.runtime.file.FileSystemUsage;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Another program fills the disk between the commit of a write and its application. */
+final class FullDiskReadTest {
+  private static final long CAPACITY_BYTES = 1L << 40;
+
+  private volatile long usableBytes = CAPACITY_BYTES;
+  private DiskSpace diskSpace;
+  private Replica replica;
+
+  @BeforeEach
+  void commitWriteOnFullDisk(@TempDir Path directory) throws IOException {
+    diskSpace =
+        new DiskSpace(() -> new FileSystemUsage(usableBytes, CAPACITY_BYTES, 0, 0), 1 << 30);
+    ReplicaSet replicas =
+        TestReplicas.createReplicaSet(directory, diskSpace, new FakeResourceStore());
+    CopyRecord record =
+        CopyRecord.newBuilder()
+            .setId(Copies.createId("0".repeat(32), 1))
+            .setSpec(ResourceSpec.newBuilder().setKind(ResourceKind.VOLUME))
+            .setState(CopyState.ACTIVE)
+            .build();
+    replicas.advanceReplica(record, List.of()).acquireHandle().close();
+    setUsableBytes(0);
+    Change write =
+        Change.newBuilder()
+            .setReceipt(Receipt.newBuilder().setVersion(1))
+            .setBody(ByteString.copyFromUtf8("blocks"))
+            .build();
+    replica = replicas.advanceReplica(record.toBuilder().setVersion(1).build(), List.of(write));
+  }
+
+  @AfterEach
+  void releaseSpace() {
+    setUsableBytes(CAPACITY_BYTES);
+  }
+
+  @Test
+  void replicaServesTheWriteOnceSpaceIsFree() throws IOException {
+    releaseSpace();
+
+    assertThat(readVersion()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      withExceptions = ReplicaUnavailableException.class,
+      value = "trim-blocks-reads-of-full-volume")
+  void replicaServesTheWriteWhileTheDiskIsFull() throws IOException {
+    assertThat(readVersion()).isOne();
+  }
+
+  private long readVersion() throws IOException {
+    try (ReplicaHandle handle = replica.acquireHandle()) {
+      return handle.getStore().getVersionedDigest().version();
+    }
+  }
+
+  private void setUsableBytes(long byteCount) {
+    usableBytes = byteCount;
+    diskSpace.refresh();
+  }
+}

@@ -1184,7 +1184,7 @@ components:
     Sweep:
       type: object
       required: [dryRun, startedAtMillis, finishedAtMillis, reclaimedCount, keptCount, divergedCount,
-        releasedNameCount, unexplainedCount, directoryCount, reclaimed, kept, unexplained, errors]
+        releasedNameCount, unexplainedCount, savedCount, directoryCount, reclaimed, kept, unexplained, saved, errors]
       properties:
         dryRun: {type: boolean}
         startedAtMillis: {type: integer, format: int64}
@@ -1194,10 +1194,12 @@ components:
         divergedCount: {type: integer, format: int64}
         releasedNameCount: {type: integer, format: int64}
         unexplainedCount: {type: integer, format: int64}
+        savedCount: {type: integer, format: int64}
         directoryCount: {type: integer, format: int64}
         reclaimed: {type: array, items: {$ref: '#/components/schemas/SweptCopy'}}
         kept: {type: array, items: {$ref: '#/components/schemas/SweptCopy'}}
         unexplained: {type: array, items: {$ref: '#/components/schemas/UnexplainedPath'}}
+        saved: {type: array, items: {$ref: '#/components/schemas/UnexplainedPath'}}
         errors: {type: array, items: {type: string}}
         underReplicated:
           description: Only in an audit

@@ -263,14 +263,15 @@ export function renderKeptCopies(sweep) {
   const { dryRun, startedAtMillis, keptCount, reclaimedCount, unexplainedCount } = sweep;
   const copies = sweep.kept.slice(0, MAX_KEPT_ROW_COUNT);
   const paths = sweep.unexplained.slice(0, MAX_KEPT_ROW_COUNT);
-  const shownCount = copies.length + paths.length;
+  const savedPaths = sweep.saved.slice(0, MAX_KEPT_ROW_COUNT);
+  const shownCount = copies.length + paths.length + savedPaths.length;
   return [
     createNote(
       `${dryRun ? "Audit" : "Sweep"} of ${formatTimestamp(startedAtMillis)}: ` +
         `${formatCount(reclaimedCount)} ${dryRun ? "eligible" : "reclaimed"}, ` +
         `${formatCount(keptCount)} kept, ${formatCount(unexplainedCount)} unexplained.`,
     ),
-    shownCount < keptCount + unexplainedCount
+    shownCount < keptCount + unexplainedCount + sweep.savedCount
       ? createNote(`Only ${shownCount} are shown; 'mover audit' has more.`)
       : [],
     sweep.errors.map(createNote),
@@ -280,6 +281,7 @@ export function renderKeptCopies(sweep) {
       Reason: (copy) => copy.reason,
     }),
     createTable(paths, { Node: (entry) => entry.node, "Unexplained path": (entry) => entry.path }),
+    createTable(savedPaths, { Node: (entry) => entry.node, "Saved by a repair": (entry) => entry.path }),
   ];
 }
 

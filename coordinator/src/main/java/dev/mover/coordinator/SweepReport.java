@@ -31,6 +31,7 @@ final class SweepReport {
   synchronized void begin(boolean dryRun) {
     response.setDryRun(dryRun).setStartedAtMillis(System.currentTimeMillis());
     response.clearErrors().clearDirectoryCount().clearUnexplained().clearUnexplainedPathCount();
+    response.clearSaved().clearSavedPathCount();
     outcomesByResourceId.clear();
     unlistedCopies.clear();
   }
@@ -77,6 +78,10 @@ final class SweepReport {
         response.addUnexplained(path);
       }
     }
+    response.setSavedPathCount(response.getSavedPathCount() + reconciliation.getSavedCount());
+    reconciliation.getSavedList().stream()
+        .limit(MAX_LISTED_ENTRIES - response.getSavedCount())
+        .forEach(response::addSaved);
     for (String nodeId : reconciliation.getUnreachableNodesList()) {
       addError(
           namespace, nodeId + " did not answer; it unlinks its deleted copies when it returns");

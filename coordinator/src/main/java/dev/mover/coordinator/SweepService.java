@@ -137,6 +137,7 @@ final class SweepService {
             .clearKept()
             .addAllKept(sampleKeptCopies(response))
             .clearUnexplained()
+            .clearSaved()
             .build();
     SweepRecord.Builder record =
         SweepRecord.newBuilder()

@@ -56,6 +56,7 @@ public final class NamespaceContents {
       scan.getKeptReplicasList()
           .forEach(
               kept -> addItem(kept.getReport().getPath() + " on " + kept.getReport().getNodeId()));
+      scan.getSavedList().forEach(entry -> addItem(entry.getPath() + " on " + entry.getNodeId()));
       isUnlinking = itemCount == 0 && scan.getDirectoryCount() > 0;
       if (isUnlinking) {
         addItem(scan.getDirectoryCount() + " replicas that are not unlinked yet");

@@ -29,6 +29,14 @@ class NamespaceContentsTest {
         /* preventsDrain= */ false);
   }
 
+  @Test
+  void savedDataPreventsOnlyRemoval() {
+    ReplicaReport.Builder entry =
+        ReplicaReport.newBuilder().setPath("/data/saved/" + "a".repeat(32) + "-1");
+    assertObstacle(
+        addScan(ReconcileResponse.newBuilder().addSaved(entry)), /* preventsDrain= */ false);
+  }
+
   private static void assertObstacle(Consumer<NamespaceContents> evidence, boolean preventsDrain) {
     NamespaceContents drain = NamespaceContents.forDrain();
     NamespaceContents removal = NamespaceContents.forRemoval();

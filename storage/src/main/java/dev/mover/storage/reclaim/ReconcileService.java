@@ -78,6 +78,15 @@ public final class ReconcileService {
                       .addUnexplainedBuilder()
                       .setNodeId(group.getNodeId())
                       .setPath(path.toAbsolutePath().toString()));
+      layout.listSavedEntries().stream()
+          .limit(MAX_UNEXPLAINED_COUNT)
+          .forEach(
+              path ->
+                  response
+                      .addSavedBuilder()
+                      .setNodeId(group.getNodeId())
+                      .setPath(path.toAbsolutePath().toString())
+                      .setDetail("unexpected data that a repair overwrote"));
     }
     reclaimer
         .listKeptReplicas()

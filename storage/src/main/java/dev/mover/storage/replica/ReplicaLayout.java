@@ -120,7 +120,17 @@ public final class ReplicaLayout {
 
   /** Returns where a repair saves the data that it overwrites in place. */
   Path getSavedDataPath(CopyId id) {
-    return copiesDirectory.resolveSibling("saved").resolve(Copies.formatId(id));
+    return getSavedDirectory().resolve(Copies.formatId(id));
+  }
+
+  /** Lists the directories in which repairs have saved data. Only an operator deletes them. */
+  public List<Path> listSavedEntries() throws IOException {
+    Path directory = getSavedDirectory();
+    return DurableFiles.exists(directory) ? MoreFiles.listFiles(directory) : List.of();
+  }
+
+  private Path getSavedDirectory() {
+    return copiesDirectory.resolveSibling("saved");
   }
 
   Path getMarkerDirectory() {

@@ -16,10 +16,12 @@ record SweepView(
     long divergedCount,
     long releasedNameCount,
     long unexplainedCount,
+    long savedCount,
     long directoryCount,
     List<SweptCopyView> reclaimed,
     List<SweptCopyView> kept,
     List<UnexplainedPathView> unexplained,
+    List<UnexplainedPathView> saved,
     List<String> errors) {
 
   record SweptCopyView(
@@ -56,10 +58,12 @@ record SweepView(
         sweep.getDivergedCount(),
         sweep.getReleasedNameCount(),
         sweep.getUnexplainedPathCount(),
+        sweep.getSavedPathCount(),
         sweep.getDirectoryCount(),
         sweep.getReclaimedList().stream().map(SweptCopyView::from).toList(),
         sweep.getKeptList().stream().map(SweptCopyView::from).toList(),
         sweep.getUnexplainedList().stream().map(UnexplainedPathView::from).toList(),
+        sweep.getSavedList().stream().map(UnexplainedPathView::from).toList(),
         List.copyOf(sweep.getErrorsList()));
   }
 }

@@ -15,5 +15,6 @@ Bundles keep every version, so they only get the warning. `volume export` never 
 **Test.** `RecoveredExportTest`.
 
 **Cost.** One API field, the file `mover-export.epoch` in the export of a moved repository, and up to two more requests for each changed repository (not measured).
-The first change after a recovery copies the export even if nothing was lost. So does the first after a `directory rebuild`, if the repository has moved since its last export, or 0.2.0 wrote the export of a moved one.
+The first change after a recovery copies the export even if nothing was lost. A rebuilt directory reports its epoch as a recovery's, which at first caused needless copies (`RenameAcceptanceTest`).
+The gateway now asks that epoch's copy, so they remain only if it is gone. A recovery that a move and a rebuild both follow before the next export is detected only by a missing object.
 A forced recovery of a group starts no epoch, so a write of refs alone that it loses is not detected; the objects of those refs are in the cluster.

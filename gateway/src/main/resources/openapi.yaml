@@ -957,7 +957,7 @@ components:
         recoveryEpoch:
           type: integer
           format: int64
-          description: The epoch of the latest recovery by declare-lost or at the latest directory rebuild, or 0
+          description: The epoch of the latest recovery by declare-lost, or 0. After a directory rebuild it may be the epoch at that time
         closed: {type: boolean}
         sizeBytes: {oneOf: [{type: integer, format: int64}, {type: 'null'}]}
         moveId: {oneOf: [{type: string}, {type: 'null'}]}

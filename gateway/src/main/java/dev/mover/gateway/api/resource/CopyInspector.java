@@ -41,6 +41,7 @@ final class CopyInspector {
     List<CopyView> copies = new ArrayList<>();
     boolean closed = resource.getClosed();
     boolean isClosedKnown = false;
+    long recoveryEpoch = resource.getClosedEpoch();
     for (CopyLocation location : resource.getCopiesList().reversed()) {
       Route route = location.getRoute();
       InspectResponse response;
@@ -60,6 +61,10 @@ final class CopyInspector {
         closed = copy.getAttributes().getClosed();
       }
       if (hasFiles(copy)) {
+        // A rebuild sets the directory's value whether or not the copy was recovered.
+        if (route.getEpoch() == recoveryEpoch && !copy.getRecovered()) {
+          recoveryEpoch = 0;
+        }
         List<ReplicaView> replicas =
             response.getReportsList().stream().map(ReplicaView::from).toList();
         copies.add(
@@ -72,7 +77,7 @@ final class CopyInspector {
                 replicas));
       }
     }
-    return ResourceView.from(resource, closed, copies.reversed());
+    return ResourceView.from(resource, closed, recoveryEpoch, copies.reversed());
   }
 
   /** An attach and a new session each raise the version and one number of the fence by 1. */

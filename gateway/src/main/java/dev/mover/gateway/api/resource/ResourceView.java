@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * The JSON form of a repository or volume. Only "show" includes {@code copies}.
  *
  * @param recoveryEpoch the epoch of the latest recovery, or 0. A rebuilt directory knows no earlier
- *     recoveries, and reports the epoch at the time of the rebuild
+ *     recoveries, and reports the epoch at the time of the rebuild, unless "show" finds that its
+ *     copy was not recovered
  */
 public record ResourceView(
     String id,
@@ -48,11 +49,14 @@ public record ResourceView(
   }
 
   public static ResourceView from(ResourceRecord resource) {
-    return from(resource, resource.getClosed(), null);
+    return from(resource, resource.getClosed(), resource.getClosedEpoch(), null);
   }
 
   static ResourceView from(
-      ResourceRecord resource, boolean closed, @Nullable List<CopyView> copies) {
+      ResourceRecord resource,
+      boolean closed,
+      long recoveryEpoch,
+      @Nullable List<CopyView> copies) {
     return new ResourceView(
         resource.getId(),
         resource.getName(),
@@ -60,7 +64,7 @@ public record ResourceView(
         resource.getState(),
         resource.getRoute().getNamespace(),
         resource.getRoute().getEpoch(),
-        resource.getClosedEpoch(),
+        recoveryEpoch,
         closed,
         findSizeBytes(resource, copies == null ? List.of() : copies),
         resource.getOpenMoveId().isEmpty() ? null : resource.getOpenMoveId(),

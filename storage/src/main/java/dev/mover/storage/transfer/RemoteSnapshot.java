@@ -104,6 +104,12 @@ final class RemoteSnapshot {
     }
   }
 
+  /** {@link CopyStore#patchDamage} or {@link CopyStore#rebuildDamagedFiles}. */
+  @FunctionalInterface
+  interface StorePatch {
+    void applyPatch(List<SnapshotSource> peers, SavedDataTarget target) throws IOException;
+  }
+
   /**
    * Rewrites the damaged parts of {@code store} in place from {@code members}, which may be damaged
    * in other parts. The caller holds the store open and verifies it afterwards.
@@ -111,7 +117,7 @@ final class RemoteSnapshot {
   static void patchStore(
       RelayService relays,
       Replica replica,
-      CopyStore store,
+      StorePatch patch,
       CopyId copy,
       List<NodeAddress> members,
       TransferObserver observer)
@@ -139,7 +145,7 @@ final class RemoteSnapshot {
                 peer.getPlan(), peer.getSnapshot(), relays.createRelay(peer.getPlan()), observer));
       }
       if (!sources.isEmpty() && !replica.getState().isDiverged(record)) {
-        store.patchDamage(sources, replica.getRewriter().getSavedDataTarget());
+        patch.applyPatch(sources, replica.getRewriter().getSavedDataTarget());
       }
     } finally {
       peers.forEach(SnapshotSessions::close);

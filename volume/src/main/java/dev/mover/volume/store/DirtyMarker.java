@@ -10,7 +10,6 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -41,9 +40,6 @@ final class DirtyMarker {
   /** Unknown changes reached the files before the replica was opened. */
   private boolean inherited;
 
-  /** The host has restarted since those changes, so a power loss may have torn them. */
-  private final boolean predatesBoot;
-
   /** The latest version that began to modify the files since the replica was opened. */
   private long modifiedVersion;
 
@@ -54,8 +50,6 @@ final class DirtyMarker {
     this.directory = directory;
     file = directory.resolve(FILE_NAME);
     inherited = isPresent(directory);
-    predatesBoot =
-        inherited && Files.getLastModifiedTime(file).toInstant().isBefore(readBootTime());
   }
 
   static boolean isPresent(Path directory) {
@@ -69,10 +63,6 @@ final class DirtyMarker {
 
   synchronized boolean isInherited() {
     return inherited;
-  }
-
-  synchronized boolean predatesBoot() {
-    return inherited && predatesBoot;
   }
 
   /** Runs before the change with {@code version} writes {@code runs} to the files. */
@@ -151,12 +141,6 @@ final class DirtyMarker {
       created.close();
       throw e;
     }
-  }
-
-  private static Instant readBootTime() throws IOException {
-    String uptime = Files.readString(Path.of("/proc/uptime"));
-    double seconds = Double.parseDouble(uptime.substring(0, uptime.indexOf(' ')));
-    return Instant.now().minusMillis((long) (seconds * 1000));
   }
 
   private ByteBuffer readIntents() throws IOException {

@@ -1,7 +1,6 @@
 package dev.mover.volume.store;
 
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
-import static dev.mover.volume.VolumeGeometry.SECTOR_BYTES;
 
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -21,7 +20,8 @@ import org.slf4j.LoggerFactory;
  * overwritten, and unexpected content is saved in {@link OverwrittenChunks}.
  *
  * <p>After a crash, a chunk may hold the data of a change that redo has not reached. It is saved
- * too, and that change removes the entry. Thread-safe if the runs of one chunk come in order.
+ * too, and that change removes the entry. A chunk that a power loss tore between sectors cannot be
+ * told from a modification, so its entry stays. Thread-safe if the runs of one chunk come in order.
  */
 final class OverwriteGuard {
   private static final Logger logger = LoggerFactory.getLogger(OverwriteGuard.class);
@@ -167,7 +167,7 @@ final class OverwriteGuard {
   private boolean removeExplainedEntries(ChunkRun run) throws IOException {
     boolean hasEntries = false;
     for (Entry entry : savedChunks.findEntries(ChunkRange.ofRun(run))) {
-      if (matchesHash(entry, run) || (dirtyMarker.predatesBoot() && sharesSector(entry, run))) {
+      if (matchesHash(entry, run)) {
         savedChunks.removeEntry(entry);
       } else {
         hasEntries = true;
@@ -181,19 +181,6 @@ final class OverwriteGuard {
     long newPrefix = getNewPrefix(run, entry.chunk());
     return entry.actualPrefix() == newPrefix
         || (entry.isExpectationUncertain() && entry.expectedPrefix() == newPrefix);
-  }
-
-  /** A power loss, unlike the death of a process, can tear a chunk between two sectors. */
-  private boolean sharesSector(Entry entry, ChunkRun run) throws IOException {
-    ByteString saved = savedChunks.readData(entry);
-    ByteString written = ChunkContent.getChunkData(run, entry.chunk());
-    for (int offset = 0; offset < CHUNK_BYTES; offset += SECTOR_BYTES) {
-      int end = offset + SECTOR_BYTES;
-      if (saved.substring(offset, end).equals(written.substring(offset, end))) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private static long getNewPrefix(ChunkRun run, long chunk) {

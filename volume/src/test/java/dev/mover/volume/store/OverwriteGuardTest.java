@@ -227,7 +227,7 @@ class OverwriteGuardTest extends TemporaryDirectoryTest {
   }
 
   @Example
-  void chunkThatAPowerLossToreBetweenSectorsIsNoModification() throws IOException {
+  void chunkThatAPowerLossToreBetweenSectorsIsKeptAndRedone() throws IOException {
     List<Change> changes = decideChanges(MissedWrite.WHOLE_CHUNK);
     try (TestVolume follower = createFollower(changes.subList(0, 2))) {
       follower.applyChange(changes.get(2));
@@ -238,6 +238,11 @@ class OverwriteGuardTest extends TemporaryDirectoryTest {
 
     try (TestVolume follower = openFollower()) {
       follower.applyChange(changes.get(2));
+      follower.getStore().verify(true);
+      assertThatThrownBy(follower.getStore()::verifyOverwrittenData)
+          .isInstanceOf(CorruptCopyException.class);
+
+      follower.getStore().discardOverwrittenData(Long.MAX_VALUE);
       follower.getStore().verifyOverwrittenData();
     }
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mover.protocol.Change;
 import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.volume.BlockWrite;
 import dev.mover.volume.TestVolume;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,14 +20,23 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TornChunkEditTest {
   @Test
-  @ExpectedToFail(value = "old-copy-edit-undetected", withExceptions = AssertionError.class)
   void editOfAChunkThatAPowerLossMayHaveTornIsFound(@TempDir Path directory) throws IOException {
+    assertEditIsFound(directory, createWrite(0, CHUNK_BYTES, 2));
+  }
+
+  @Test
+  @ExpectedToFail(value = "old-copy-edit-undetected", withExceptions = AssertionError.class)
+  void editOfAChunkUnderAnUnflushedTrimIsFound(@TempDir Path directory) throws IOException {
+    assertEditIsFound(directory, BlockWrite.ofZeros(0, CHUNK_BYTES));
+  }
+
+  private static void assertEditIsFound(Path directory, BlockWrite write) throws IOException {
     Path replica = directory.resolve("replica");
     Change unflushed;
     try (TestVolume volume = TestVolume.create(replica, CHUNK_BYTES)) {
       volume.write(createWrite(0, CHUNK_BYTES, 1));
       volume.getStore().flush();
-      unflushed = volume.write(createWrite(0, CHUNK_BYTES, 2));
+      unflushed = volume.write(write);
     }
     Files.setLastModifiedTime(replica.resolve(DirtyMarker.FILE_NAME), FileTime.fromMillis(0));
     Files.write(replica.resolve("data"), createBytes(1, 9), StandardOpenOption.WRITE);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mover.faults.injection.NodeFailpoints.Action;
 import java.io.IOException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,6 +43,48 @@ final class InterruptedTransferForceTest extends RecoveryTestBase {
       resource.completeWrite();
       awaitCompleteReplicas(resource, source);
     }
+  }
+
+  @Test
+  void followerThatHasCopiedTheCheckpointSkipsNoEntry() throws IOException {
+    List<TestResource> resources = createResources(source, 4096);
+    String followerId = source.awaitFollower();
+    String forcedId = source.getPeerIds(followerId).getFirst();
+    String lostId = source.getPeerIds(followerId).getLast();
+    saveLongerLog(forcedId, followerId, /* truncatesLog= */ true);
+    transferUnrecordedWrites(resources, followerId);
+    long previousIndex = cluster.getGroupStatus(followerId).getAppliedIndex();
+    cluster.killNode(forcedId);
+    cluster.killNode(lostId);
+    cluster.getFailpoints(followerId).clearAction(INSTALL_FAILPOINT);
+    waitUntil(
+        followerId + " has installed the checkpoint",
+        () -> cluster.getGroupStatus(followerId).getAppliedIndex() > previousIndex);
+    cluster.getDisk(lostId).wipeData();
+    cluster.getDisk(forcedId).restoreSnapshot();
+
+    forceRecovery(List.of(forcedId), lostId);
+    // Since its restart, the follower has waited for the logs that the others reported then.
+    tryMover("node", "force-recover", followerId, "--accept-data-loss").assertSuccess();
+    waitUntil(
+        "the group has a leader, or asks for a rebuild",
+        () -> cluster.findLeader(source.name()).isPresent() || asksForRebuild(followerId));
+    if (asksForRebuild(followerId)) {
+      cluster.killNode(followerId);
+      rebuildGroup(source, followerId);
+    }
+
+    for (TestResource resource : resources) {
+      resource.completeWrite();
+    }
+    source.startMembers();
+    for (TestResource resource : resources) {
+      awaitCompleteReplicas(resource, source);
+    }
+  }
+
+  private boolean asksForRebuild(String nodeId) throws IOException {
+    return readLog(nodeId).contains("run 'node rebuild-group " + nodeId + "'");
   }
 
   /** Leaves the stopped follower running, with the writes in its files but not in its log. */

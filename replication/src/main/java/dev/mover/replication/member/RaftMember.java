@@ -222,7 +222,7 @@ public final class RaftMember implements PeerTransport.Receiver, Closeable {
 
   private void dispatchMessage(Endpoint sender, Envelope envelope) throws IOException {
     int term = envelope.getTerm();
-    if (!parts.recoveryBarrier().permitsMessage(envelope)) {
+    if (!parts.recoveryBarrier().permitsMessage(envelope) || lacksCopiedEntries(sender, envelope)) {
       return;
     }
     switch (envelope.getMessageCase()) {
@@ -244,6 +244,30 @@ public final class RaftMember implements PeerTransport.Receiver, Closeable {
               MessageCodec.decodeElectionResponse(sender, term, envelope.getElectionResponse()));
       case MESSAGE_NOT_SET -> throw new IOException("the envelope has no known message");
     }
+  }
+
+  /**
+   * After a state transfer, the checkpoint is ahead of the log until the leader's next request.
+   * Raft compares only logs, so after a forced recovery it could elect a candidate that lacks those
+   * entries, and this member would skip the new ones with their indexes.
+   */
+  private boolean lacksCopiedEntries(Endpoint sender, Envelope envelope) {
+    if (!envelope.hasElectionRequest()) {
+      return false;
+    }
+    long appliedIndex = parts.applier().getAppliedIndex();
+    long lastIndex = envelope.getElectionRequest().getLast().getIndex();
+    if (appliedIndex <= Math.max(lastIndex, store.getLastIndex())) {
+      return false;
+    }
+    LOG.warn(
+        "{} does not vote for {}, whose log ends at index {}, below the copied checkpoint at {}. If the members that have those entries are lost, run 'node rebuild-group {}'",
+        context.getNodeId(),
+        sender.member().getNodeId(),
+        lastIndex,
+        appliedIndex,
+        context.getNodeId());
+    return true;
   }
 
   private void sendMessage(Endpoint target, RaftMessage message) {

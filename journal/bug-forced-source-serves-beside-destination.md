@@ -13,6 +13,6 @@ instead, and the comparison follows when it returns. [One case remains](bug-forc
 
 **Tests.** `ForcedRecoveryTest`.
 
-**Cost.** Once per forced recovery, the group serves after the leader's first pass: that adds the 10 s call timeout for each silent destination, or the 20 s one for a silent directory.
+**Cost.** Once per forced recovery, the group serves after the leader's first pass: about a second later, or after the 20 s timeout of a silent directory.
 A resource with an open move is unavailable while its destination or the directory is. A group that was forced before its upgrade makes that pass when it reaches feature level 3;
 below that level it does not wait, since an older leader would not either. One log entry type and one checkpoint field.

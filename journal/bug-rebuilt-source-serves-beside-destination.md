@@ -9,10 +9,10 @@ it acknowledged a push. The move then switched, and the push was only in the DIV
 
 **Fix.** Before it serves, the survivor logs `HoldClients` for the source of each open move. Such a copy asks every client to retry, under later leaders too, and refuses the move's `Abort`,
 which would strand the destination's writes. The hold ends when the destination answers or is declared lost, or when a directory rebuild finds no destination.
-Below feature level 3, the survivor holds all of its clients instead. It also no longer releases them after a pass that a concurrent command has disturbed.
+Below feature level 3, [the hold is local](bug-upgraded-survivor-skips-hold.md).
 
 **Tests.** In `LaggingSurvivorTest`, `sourceHoldsItsClientsUntilADestinationThatIsCutOffAnswers`, which failed before the fix, and
-`sourceServesOnceADestinationThatWasCutOffShowsNoActivation`; two cases in `CopyTransitionsTest`.
+`sourceServesOnceADestinationThatWasCutOffShowsNoActivation`; two cases in `CopyTransitionsTest`. `LostDestinationTest` ends a hold with `declare-lost`.
 
 **Cost.** After a rebuild, a resource with an open move is unavailable while its destination is. One log entry type at feature level 3, and two entries for each open move.
 Forced groups [followed](bug-forced-source-serves-beside-destination.md).

@@ -89,6 +89,15 @@ final class CommandService {
       case ABORT -> {
         if (!request.getAbort().getLacksDestination()) {
           state.requireSealCheck();
+          if (state.getLocalHolds().hasHold(id)) {
+            CopyRecord record = state.getRecords().getRecord(id);
+            if (Copies.isCurrent(record)) {
+              return CommandResult.newBuilder()
+                  .setRecord(record)
+                  .setRejection("Abort waits for the end of the hold on the source")
+                  .build();
+            }
+          }
         }
       }
       case PIN, PAUSE, RESUME, RETIRE, DISCARD -> {}

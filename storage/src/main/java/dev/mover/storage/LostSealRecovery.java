@@ -1,6 +1,7 @@
 package dev.mover.storage;
 
 import com.google.common.collect.Iterables;
+import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyIds;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryQuery;
@@ -38,10 +39,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The survivor of a rebuild serves no client until then; its start needs the directory anyway.
  * The source of an open move also waits for its destination, under a hold in the log that binds
- * later leaders too.
+ * later leaders too. Below feature level 3, the hold is local until the level rises.
  *
- * <p>A forced group waits likewise until its log has a SealCheck. It must serve during an outage of
- * the directory, so after one failed query it holds only its pinned copies.
+ * <p>Any other leader waits until the log has a SealCheck. It must serve during an outage of the
+ * directory, so after one failed query it holds only its pinned copies.
  */
 final class LostSealRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(LostSealRecovery.class);
@@ -67,7 +68,8 @@ final class LostSealRecovery {
     this.namespaces = namespaces;
     this.directory = directory;
     lostWrites = new LostWriteRecovery(group, state.getReplicas());
-    holdsClients = isRebuilt() && group.getStatus().voterIds().equals(Set.of(group.getNodeId()));
+    holdsClients =
+        getRebuildCount() > 0 && group.getStatus().voterIds().equals(Set.of(group.getNodeId()));
   }
 
   void checkCall(RpcMethod<?, ?> method) throws RpcException {
@@ -118,12 +120,12 @@ final class LostSealRecovery {
     group.getLog().awaitReadIndex();
     boolean needsSealCheck =
         canLogHolds
-            && HistoryPosition.isInLaterHistory(term, 0)
             && (state.isAwaitingSealCheck()
                 || !state.getRecords().getSealCheck().getHasReadDirectory());
+    boolean addsHolds = needsSealCheck || holdsClients;
     boolean isComplete;
     try {
-      isComplete = compareCopies(needsSealCheck || (holdsClients && canLogHolds));
+      isComplete = compareCopies(addsHolds);
     } catch (RpcException e) {
       if (needsSealCheck && state.isAwaitingSealCheck() && group.getStatus().term() == term) {
         for (CopyRecord copy : state.getRecords().getRecords()) {
@@ -136,13 +138,18 @@ final class LostSealRecovery {
     if (needsSealCheck) {
       proposeSealCheck(term, true);
     }
-    if (isComplete) {
+    if (isComplete || (addsHolds && compareCopies(/* addsHolds= */ false))) {
       checkedHistoryId = historyId.getAsLong();
       checkedWithHolds = canLogHolds;
     }
   }
 
-  /** Returns false if the pass must be repeated. */
+  /**
+   * Returns false if the pass must be repeated.
+   *
+   * @param addsHolds holds the source of each open move, and leaves its destination to the next
+   *     pass, so that a silent one delays no other copy's hold or client
+   */
   private boolean compareCopies(boolean addsHolds) throws IOException {
     boolean hasUnlistedHold = false;
     Set<String> silentNamespaces = new HashSet<>();
@@ -167,17 +174,16 @@ final class LostSealRecovery {
           if (addsHolds) {
             holdIfPinned(copy);
           }
-          hasUnlistedHold |= Admission.isHeld(state.getRecords().getRecord(copy.getId()));
+          hasUnlistedHold |= isHeld(copy.getId());
         }
       }
     }
-    if (isSettled && (silentNamespaces.isEmpty() || canLogHolds())) {
-      holdsClients = false;
-    }
+    // Each copy that is unsettled has a hold of its own by now.
+    holdsClients = false;
     return isSettled && silentNamespaces.isEmpty() && !hasUnlistedHold;
   }
 
-  /** Returns false if a concurrent command has interfered. */
+  /** Returns false if the copy needs another pass for a reason other than a silent namespace. */
   private boolean recoverSeal(
       CopyRecord listed, ResourceRecord resource, boolean addsHolds, Set<String> silentNamespaces)
       throws IOException {
@@ -186,12 +192,17 @@ final class LostSealRecovery {
         successor.isPresent() ? Optional.empty() : findOpenDestination(listed, resource);
     if (destination.isPresent()) {
       Route route = destination.get();
-      if (addsHolds && listed.getUnconfirmedMoveEpoch() != route.getEpoch()) {
+      if (addsHolds) {
         LOG.info(
             "{} serves no client until namespace {} shows whether its move was sealed",
             resource.getName(),
             route.getNamespace());
-        proposeHold(listed, route.getEpoch());
+        setHold(listed.getId(), route.getEpoch());
+        return false;
+      }
+      if (isHeld(listed.getId())) {
+        // The feature level may have risen since a local hold began.
+        setHold(listed.getId(), route.getEpoch());
       }
       if (isActivated(listed, route, silentNamespaces)) {
         successor = destination;
@@ -200,9 +211,7 @@ final class LostSealRecovery {
       }
     }
     if (successor.isEmpty()) {
-      if (state.getRecords().getRecord(listed.getId()).getUnconfirmedMoveEpoch() != 0) {
-        proposeHold(listed, 0);
-      }
+      setHold(listed.getId(), 0);
       return true;
     }
     // In an ordinary move, the Seal has been applied by now.
@@ -215,8 +224,8 @@ final class LostSealRecovery {
           resource.getName(),
           successor.get().getNamespace());
       // A hold for an earlier move would reject the Abort that releases that move's pin.
-      if (addsHolds || Admission.isHeld(copy)) {
-        proposeHold(copy, successor.get().getEpoch());
+      if (addsHolds || isHeld(copy.getId())) {
+        setHold(copy.getId(), successor.get().getEpoch());
       }
     }
     for (NamespaceCommand command : LostSealPlanner.planCommands(copy, resource, successor.get())) {
@@ -224,6 +233,7 @@ final class LostSealRecovery {
         return false;
       }
     }
+    state.getLocalHolds().setHold(copy.getId(), 0);
     return true;
   }
 
@@ -269,32 +279,44 @@ final class LostSealRecovery {
 
   /** Without the directory, the pin is the only evidence of an open move. */
   private void holdIfPinned(CopyRecord copy) throws IOException {
-    if (Copies.isCurrent(copy) && copy.getPinEpoch() != 0 && !Admission.isHeld(copy)) {
+    if (Copies.isCurrent(copy) && copy.getPinEpoch() != 0 && !isHeld(copy.getId())) {
       LOG.warn(
           "Copy {} serves no client until the directory names the destination of its move",
           Copies.formatId(copy.getId()));
-      proposeHold(copy, copy.getPinEpoch());
+      setHold(copy.getId(), copy.getPinEpoch());
     }
   }
 
   private void proposeSealCheck(int term, boolean hasReadDirectory) throws IOException {
     NamespaceCommand.Builder command = NamespaceCommand.newBuilder();
-    command.getRecordSealCheckBuilder().setTerm(term).setHasReadDirectory(hasReadDirectory);
+    command
+        .getRecordSealCheckBuilder()
+        .setTerm(term)
+        .setHasReadDirectory(hasReadDirectory)
+        .setRebuildCount(getRebuildCount());
     var _ = group.propose(command);
   }
 
-  /** A rejection means that the move was sealed or aborted meanwhile, which needs no hold. */
-  private void proposeHold(CopyRecord copy, long moveEpoch) throws IOException {
-    NamespaceCommand.Builder command = NamespaceCommand.newBuilder().setCopy(copy.getId());
-    command.getHoldClientsBuilder().setMoveEpoch(moveEpoch);
-    var _ = group.propose(command);
+  private boolean isHeld(CopyId id) {
+    return state.getLocalHolds().hasHold(id) || Admission.isHeld(state.getRecords().getRecord(id));
+  }
+
+  /** Logs the hold, and otherwise keeps it in this process. A {@code moveEpoch} of 0 ends it. */
+  private void setHold(CopyId id, long moveEpoch) throws IOException {
+    boolean isLogged = state.getRecords().getRecord(id).getUnconfirmedMoveEpoch() == moveEpoch;
+    if (!isLogged && canLogHolds()) {
+      NamespaceCommand.Builder command = NamespaceCommand.newBuilder().setCopy(id);
+      command.getHoldClientsBuilder().setMoveEpoch(moveEpoch);
+      isLogged = group.propose(command).getRejection().isEmpty();
+    }
+    state.getLocalHolds().setHold(id, isLogged ? 0 : moveEpoch);
   }
 
   private boolean canLogHolds() {
     return group.getStatus().featureLevel() >= FeatureLevel.RELEASE_0_3;
   }
 
-  private boolean isRebuilt() {
-    return group.getLog().getCommittedPosition().getFormerGroupIdsCount() > 0;
+  private int getRebuildCount() {
+    return group.getLog().getCommittedPosition().getFormerGroupIdsCount();
   }
 }

@@ -133,8 +133,8 @@ public final class ReadBatcher implements Closeable {
         .submitHandler(pool, read.request().getCopy().getResourceId(), read.request(), handler);
   }
 
-  private static boolean tryServeFromMemory(QueuedRead read, Replica replica) {
-    CopyRecord record = replica.getRecord();
+  private boolean tryServeFromMemory(QueuedRead read, Replica replica) {
+    CopyRecord record = reads.applyLocalHold(replica.getRecord());
     if (Admission.checkReadRequest(record, read.request()) != AccessResponse.Status.OK) {
       return false;
     }

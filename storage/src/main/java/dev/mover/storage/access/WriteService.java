@@ -133,6 +133,10 @@ public final class WriteService {
    */
   private Optional<AccessResponse> checkBeforeBody(WriteRequest request, CopyRecord record)
       throws IOException {
+    CopyRecord heldRecord = state.getLocalHolds().applyHold(record);
+    if (Admission.isHeld(heldRecord)) {
+      return Optional.of(createRetry(heldRecord, ""));
+    }
     AccessResponse.Status ownership = Admission.checkOwnership(record);
     if (ownership == AccessResponse.Status.NOT_ACTIVE) {
       // A deposed leader may not know the copy.

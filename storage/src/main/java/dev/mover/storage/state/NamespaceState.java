@@ -72,6 +72,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   private final UnflushedReplicas unflushedReplicas;
   private final MissingReplicas missingReplicas;
   private final TombstoneRepairer tombstoneRepairer;
+  private final LocalHolds localHolds = new LocalHolds();
   private final AtomicLong writeCount = new AtomicLong();
   private final Map<CopyId, Cutover> cutovers = new ConcurrentHashMap<>();
   private final Map<CopyId, CopyRecord> pendingDeletions = new ConcurrentHashMap<>();
@@ -79,7 +80,10 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   private volatile NamespaceStateMachine records = new NamespaceStateMachine();
   private volatile ChangeIndex changeIndex = new ChangeIndex();
   private volatile long durableIndex;
+  private volatile RebuildCount rebuildCount = new RebuildCount(-1, 0);
   private long payloadBytesSinceCheckpoint;
+
+  private record RebuildCount(long term, int count) {}
 
   /** A PAUSED or SEALED copy, and when this member applied the entry that made it so. */
   public record Cutover(CopyRecord record, long startNanos) {}
@@ -137,6 +141,10 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     return replicas;
   }
 
+  public LocalHolds getLocalHolds() {
+    return localHolds;
+  }
+
   public ChangeIndex getChangeIndex() {
     return changeIndex;
   }
@@ -149,12 +157,26 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
         || !records.getBackup().getDirectoryId().isEmpty();
   }
 
-  /** Returns whether the group was forced, and the log has no {@link SealCheck} since. */
+  /**
+   * Returns whether the group was rebuilt or forced, and the log has no {@link SealCheck} since.
+   */
   public boolean isAwaitingSealCheck() {
     LogStatus status = group.getStatus();
+    SealCheck check = records.getSealCheck();
     return status.featureLevel() >= FeatureLevel.RELEASE_0_3
-        && HistoryPosition.isInLaterHistory(
-            Math.toIntExact(status.term()), records.getSealCheck().getTerm());
+        && (HistoryPosition.isInLaterHistory(Math.toIntExact(status.term()), check.getTerm())
+            || getRebuildCount(status.term()) > check.getRebuildCount());
+  }
+
+  /** Takes the log's lock once per term. A member knows its group before any term that it leads. */
+  private int getRebuildCount(long term) {
+    RebuildCount cached = rebuildCount;
+    if (cached.term() != term) {
+      cached =
+          new RebuildCount(term, group.getLog().getCommittedPosition().getFormerGroupIdsCount());
+      rebuildCount = cached;
+    }
+    return cached.count();
   }
 
   /** Throws while a copy that has lost its Seal may lack a hold. Call it before reading records. */
@@ -162,7 +184,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     if (isAwaitingSealCheck()) {
       throw new RpcException(
           RpcException.Status.UNAVAILABLE,
-          "the forced group of node %s has yet to compare its copies with the directory"
+          "the recovered group of node %s has yet to compare its copies with the directory"
               .formatted(group.getNodeId()));
     }
   }

@@ -151,7 +151,11 @@ final class ImportRaceTest extends ImportTestBase {
               .toByteString()
               .toString(ISO_8859_1),
           "");
-      runner.runCommand(command + " --url " + proxy.getUrl());
+      CommandRunner.Result result = runner.runCommand(command + " --url " + proxy.getUrl());
+      // An AssertionError would count as the expected failure.
+      if (result.exitStatus() != 0) {
+        throw new IllegalStateException("the proxied import failed: " + result.standardError());
+      }
     }
     commitRandomFile(work, "third", 10);
 

@@ -140,6 +140,7 @@ final class PurgedDestinationTest {
       assertThat(sinceDeletion.elapsed()).as("the purge of " + name).isLessThan(TIMEOUT);
       runner.runJson("sweep run");
     }
+    runner.assertFailure("repo show " + name, 1, "no repository or volume is named '" + name + "'");
   }
 
   private static void loseSecondNamespace() throws Exception {

@@ -77,7 +77,13 @@ class MoveInterleavingTest extends ScheduleTestBase {
 
       assertThat(staged.getState()).isEqualTo(CopyState.STAGING);
       assertThat(cluster.readCopy(resource, DESTINATION, 2)).isEqualTo(staged);
+      Breakpoint admission = cluster.blockNamespace(DESTINATION, "storage.admitWrite", resource);
       CompletableFuture<Void> writeOfNewConnection = Tasks.startTask(resource::writeNewKey);
+      // An NBD handshake waits in the gateway for the first write, where no failpoint shows it.
+      if (kind == Kind.REPOSITORY) {
+        admission.awaitReached();
+      }
+      admission.releaseThreads();
       commit.releaseThreads();
       move.finishMove();
       write.join();

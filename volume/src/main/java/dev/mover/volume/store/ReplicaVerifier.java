@@ -29,7 +29,7 @@ final class ReplicaVerifier {
       new TreeSet<>(Comparator.comparingLong(ChunkRange::start));
 
   private final BitSet nonZeroGroups = new BitSet();
-  private final Map<Integer, char[]> fingerprintPages = new HashMap<>();
+  private final Map<Integer, int[]> fingerprintPages = new HashMap<>();
   private long mismatchedChunkCount;
   private boolean reloadsHashes;
 

@@ -11,19 +11,19 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Two bytes in memory of each group's sum. A disk that loses the writes of a group's hashes and of
+ * Four bytes in memory of each group's sum. A disk that loses the writes of a group's hashes and of
  * its sum leaves the two consistent, and the next change would derive a wrong digest from them.
  * Thread-safe.
  */
 final class SumFingerprints {
   /** The array and its entry in the map. */
-  private static final int PAGE_HEAP_BYTES = SUMS_PER_PAGE * Character.BYTES + 80;
+  private static final int PAGE_HEAP_BYTES = SUMS_PER_PAGE * Integer.BYTES + 80;
 
   /** By page index; zeros if absent. Null until the sums have been checked against the digest. */
-  private @Nullable NavigableMap<Integer, char[]> pages;
+  private @Nullable NavigableMap<Integer, int[]> pages;
 
-  static char[] computePage(byte[] sumPage) {
-    char[] page = new char[SUMS_PER_PAGE];
+  static int[] computePage(byte[] sumPage) {
+    int[] page = new int[SUMS_PER_PAGE];
     for (int index = 0; index < page.length; index++) {
       page[index] = computeFingerprint(sumPage, index);
     }
@@ -31,7 +31,7 @@ final class SumFingerprints {
   }
 
   /** {@code verified} describes pages that match the digest. No change is being applied. */
-  synchronized void setPages(Map<Integer, char[]> verified) {
+  synchronized void setPages(Map<Integer, int[]> verified) {
     pages = new TreeMap<>(verified);
   }
 
@@ -41,8 +41,8 @@ final class SumFingerprints {
 
   synchronized void setSum(long group, byte[] sum) {
     if (pages != null) {
-      char[] page =
-          pages.computeIfAbsent((int) (group / SUMS_PER_PAGE), _ -> new char[SUMS_PER_PAGE]);
+      int[] page =
+          pages.computeIfAbsent((int) (group / SUMS_PER_PAGE), _ -> new int[SUMS_PER_PAGE]);
       page[(int) (group % SUMS_PER_PAGE)] = computeFingerprint(sum, 0);
     }
   }
@@ -60,7 +60,7 @@ final class SumFingerprints {
                   page,
                   Math.clamp(startGroup - pageStart, 0, SUMS_PER_PAGE),
                   Math.clamp(endGroup - pageStart, 0, SUMS_PER_PAGE),
-                  (char) 0);
+                  0);
             });
   }
 
@@ -69,11 +69,11 @@ final class SumFingerprints {
     if (pages == null) {
       return true;
     }
-    char[] page = pages.get(group / SUMS_PER_PAGE);
+    int[] page = pages.get(group / SUMS_PER_PAGE);
     return computeFingerprint(sum, 0) == (page == null ? 0 : page[group % SUMS_PER_PAGE]);
   }
 
-  private static char computeFingerprint(byte[] sums, int index) {
-    return ByteBuffer.wrap(sums).getChar(index * HASH_BYTES);
+  private static int computeFingerprint(byte[] sums, int index) {
+    return ByteBuffer.wrap(sums).getInt(index * HASH_BYTES);
   }
 }

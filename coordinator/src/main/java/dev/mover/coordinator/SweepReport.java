@@ -9,6 +9,7 @@ import dev.mover.protocol.RunSweepResponse;
 import dev.mover.protocol.SweptCopy;
 import dev.mover.protocol.plan.SweepProcedure;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -93,10 +94,14 @@ final class SweepReport {
   }
 
   synchronized RunSweepResponse buildResponse() {
-    outcomesByResourceId
-        .values()
-        .forEach(outcome -> outcome.keptCopies().forEach(this::addKeptCopy));
-    unlistedCopies.forEach(this::addKeptCopy);
+    List<SweptCopy> keptCopies = new ArrayList<>();
+    outcomesByResourceId.values().forEach(outcome -> keptCopies.addAll(outcome.keptCopies()));
+    keptCopies.addAll(unlistedCopies);
+    if (keptCopies.size() > MAX_LISTED_ENTRIES) {
+      // No dry run can reproduce a failed check, so the truncation omits those last.
+      keptCopies.sort(Comparator.comparing(copy -> !copy.getFailedCheck()));
+    }
+    keptCopies.forEach(this::addKeptCopy);
     return response
         .setReleasedNameCount(releasedResourceIds.size())
         .setFinishedAtMillis(System.currentTimeMillis())
@@ -107,6 +112,9 @@ final class SweepReport {
     response.setKeptCopyCount(response.getKeptCopyCount() + 1);
     if (copy.getState() == CopyState.DIVERGED) {
       response.setDivergedCount(response.getDivergedCount() + 1);
+    }
+    if (copy.getFailedCheck()) {
+      response.setFailedCheckCount(response.getFailedCheckCount() + 1);
     }
     if (response.getKeptCopyCount() <= MAX_LISTED_ENTRIES) {
       response.addKept(copy);

@@ -90,23 +90,34 @@ final class SweepService {
     return cluster.directory().query(latest).getSweepsList().stream().findFirst();
   }
 
-  /** A dry run reads no files, so the latest sweep's failed checks overrule it. */
+  /**
+   * A dry run reads no files, so the latest sweep's failed checks overrule it. If that sweep's
+   * record omits some, any copy may be one of them.
+   */
   private RunSweepResponse runDryRun() throws IOException {
     RunSweepResponse dryRun =
         new Sweep(cluster, policy, new SweepQueue(), /* dryRun= */ true).sweepCluster();
     Map<CopyId, String> failedChecks = new HashMap<>();
     ByteString report = findLatestSweep().map(SweepRecord::getReport).orElse(ByteString.EMPTY);
-    RunSweepResponse.parseFrom(report).getKeptList().stream()
-        .filter(SweptCopy::getFailedCheck)
-        .forEach(copy -> failedChecks.put(copy.getCopy(), copy.getReason()));
+    RunSweepResponse latestSweep = RunSweepResponse.parseFrom(report);
+    List<SweptCopy> recordedFailures =
+        latestSweep.getKeptList().stream().filter(SweptCopy::getFailedCheck).toList();
+    recordedFailures.forEach(
+        copy -> failedChecks.put(copy.getCopy(), "the last sweep kept it: " + copy.getReason()));
+    long omittedCount = latestSweep.getFailedCheckCount() - recordedFailures.size();
+    String defaultReason =
+        omittedCount > 0
+            ? "the last sweep may have kept it: its record omits %d copies that failed a check; `mover sweep run` lists them"
+                .formatted(omittedCount)
+            : null;
     RunSweepResponse.Builder result = dryRun.toBuilder().clearReclaimed();
     for (SweptCopy copy : dryRun.getReclaimedList()) {
-      String reason = failedChecks.get(copy.getCopy());
+      String reason = failedChecks.getOrDefault(copy.getCopy(), defaultReason);
       if (reason == null) {
         result.addReclaimed(copy);
       } else {
         result
-            .addKept(copy.toBuilder().setReason("the last sweep kept it: " + reason))
+            .addKept(copy.toBuilder().setReason(reason))
             .setKeptCopyCount(result.getKeptCopyCount() + 1)
             .setReclaimedCopyCount(result.getReclaimedCopyCount() - 1);
       }

@@ -121,6 +121,23 @@ final class CoordinatorNodeTest {
   }
 
   @Test
+  void aDryRunKeepsTheOldCopiesWhoseFailedChecksExceedTheSweepRecord() throws Exception {
+    destinations.forEach(namespace -> namespace.isDamaged = true);
+    createResources(150);
+    startDrain(0, 0);
+    waitUntil(() -> readDrain().getState() == DrainRecord.State.COMPLETED);
+    assertThat(runSweep(false).getKeptList()).hasSize(150).allMatch(copy -> copy.getFailedCheck());
+
+    RunSweepResponse dryRun = runSweep(true);
+
+    assertThat(dryRun.getReclaimedCopyCount()).isZero();
+    assertThat(dryRun.getKeptList())
+        .hasSize(150)
+        .anyMatch(copy -> copy.getReason().startsWith("the last sweep kept it"))
+        .anyMatch(copy -> copy.getReason().startsWith("the last sweep may have kept it"));
+  }
+
+  @Test
   void keepsADrainsLimitsWhenAnotherCoordinatorTakesOver() throws Exception {
     createResources(10);
     destinations.forEach(namespace -> namespace.transfersBlocked = true);

@@ -16,7 +16,9 @@ gateway, which forwards it later under the same request id. A failed action gets
 | Always queue the event on the gateway | Not built. A gateway that loses its disk would lose events while the directory is healthy |
 | Store the event in the namespace's entry | Not built. Node commands have no such entry, and a purge or a lost namespace would drop it |
 
-An event is still lost if its gateway's disk is lost before the directory returns. A delete whose `closed` hint the directory has
+An event is still lost if its gateway's disk is lost before the directory returns; a second copy on another node was not tried.
+`AuditRecorderTest.eventOfAnOutageSurvivesTheLossOfTheGatewayDisk` is expected to fail. `node rebuild-group` and `force-recover --config` use no gateway and leave no event, which no test shows.
+A delete whose `closed` hint the directory has
 not taken still answers 503 with "has taken effect; repeat the request", because listings and the sweep need that hint.
 
 **Tests.** `AuditOutageTest` kills the gateway before the directory returns. `AuditRecorderTest` covers a crash during the action, a lost

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.io.MoreFiles;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.DirectoryMethods;
 import dev.mover.gateway.api.client.AuditRecorder;
@@ -38,6 +39,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class AuditRecorderTest {
   private static final AuditEvent EVENT =
@@ -99,6 +101,19 @@ final class AuditRecorderTest {
     assertThat(events).extracting(AuditEvent::getActor).containsExactly(request.claims().tokenId());
     assertThat(events.getFirst().getDetail()).startsWith("(occurred at ");
     assertThat(queueDirectory).isEmptyDirectory();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class, value = "audit-log-misses-deletion")
+  void eventOfAnOutageSurvivesTheLossOfTheGatewayDisk() throws IOException {
+    setDirectoryAvailable(false);
+    openRecorder().runRecorded(request, EVENT, Durability.REQUIRED, () -> "");
+    MoreFiles.deleteRecursively(queueDirectory);
+    setDirectoryAvailable(true);
+
+    forwardEvents(openRecorder());
+
+    assertThat(listEvents()).hasSize(1);
   }
 
   @Test

@@ -37,6 +37,14 @@ final class SavedImages {
 
   private record Image(Path path, boolean hasChunk) {}
 
+  private static final class SourceUnavailableException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    SourceUnavailableException(IOException cause) {
+      super(cause);
+    }
+  }
+
   private final Path replicaDirectory;
   private final SavedDataTarget target;
   private final Set<Path> unsyncedFiles = new LinkedHashSet<>();
@@ -79,11 +87,21 @@ final class SavedImages {
 
   /**
    * Durably adds the chunks of a closed replica that differ from their hashes and from those of
-   * {@code source}, or none if they do not fit. It omits unreadable groups, and the chunks that
+   * {@code source} if that answers, or none if they do not fit. It omits unreadable groups, and the chunks that
    * changes were writing at a crash.
    */
   void saveModifiedChunks(VolumeFiles files, long flushedVersion, @Nullable SnapshotSource source)
       throws IOException {
+    try {
+      saveUnconfirmedChunks(files, flushedVersion, source);
+    } catch (SourceUnavailableException e) {
+      LOG.debug("Every modified chunk of {} is saved", replicaDirectory, e);
+      saveUnconfirmedChunks(files, flushedVersion, null);
+    }
+  }
+
+  private void saveUnconfirmedChunks(
+      VolumeFiles files, long flushedVersion, @Nullable SnapshotSource source) throws IOException {
     RangeSet<Long> tornChunks =
         DirtyMarker.isPresent(replicaDirectory)
             ? new DirtyMarker(replicaDirectory)
@@ -145,7 +163,7 @@ final class SavedImages {
                 && !tornChunks.contains(range.start() + index);
     List<ChunkRange> modifiedRanges = range.selectChunks(isUnexpected);
     if (source != null && !modifiedRanges.isEmpty()) {
-      byte[] sourceHashes = VolumeRestore.fetchHashPage(source, group);
+      byte[] sourceHashes = fetchHashPage(source, group);
       modifiedRanges =
           range.selectChunks(
               isUnexpected.and(index -> ChunkHashes.differsAt(actualHashes, sourceHashes, index)));
@@ -153,6 +171,15 @@ final class SavedImages {
     return modifiedRanges.stream()
         .map(modified -> new ModifiedRun(modified.start(), content.getSlice(modified).getData()))
         .toList();
+  }
+
+  private static byte[] fetchHashPage(SnapshotSource source, int group)
+      throws SourceUnavailableException {
+    try {
+      return VolumeRestore.fetchHashPage(source, group);
+    } catch (IOException e) {
+      throw new SourceUnavailableException(e);
+    }
   }
 
   private void addChunk(long offset, byte[] chunk) throws IOException {

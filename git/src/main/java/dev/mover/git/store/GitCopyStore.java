@@ -192,17 +192,6 @@ final class GitCopyStore implements BufferingCopyStore {
   }
 
   @Override
-  public void rebuildDamagedFiles(List<SnapshotSource> peers, SavedDataTarget target)
-      throws IOException {
-    checkIntact();
-    try {
-      flusher.rebuildPacks(peers, target);
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
-    }
-  }
-
-  @Override
   public CopySnapshot openSnapshot() throws IOException {
     if (applied.getState().getMemoryPackBytes() > MAX_SNAPSHOT_MEMORY_BYTES) {
       flush();

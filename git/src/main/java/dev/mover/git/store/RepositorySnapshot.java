@@ -145,10 +145,7 @@ final class RepositorySnapshot implements CopySnapshot {
 
   private void serveOverview(SnapshotRequest.Overview request, OutputStream response)
       throws IOException {
-    List<StoredPack> inlinePacks =
-        request.getOmitsInlinePacks()
-            ? List.of()
-            : selectInlinePacks(Set.copyOf(request.getHeldPackIdsList()));
+    List<StoredPack> inlinePacks = selectInlinePacks(Set.copyOf(request.getHeldPackIdsList()));
     RefTable refs = state.refState().refs();
     ByteArrayOutputStream buffer = new ByteArrayOutputStream();
     SnapshotHeader.newBuilder()

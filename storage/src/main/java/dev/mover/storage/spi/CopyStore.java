@@ -103,16 +103,6 @@ public interface CopyStore extends Closeable {
     patchDamage(peers);
   }
 
-  /**
-   * Replaces the files that {@link #patchDamage} cannot repair with new ones, built from what this
-   * replica and {@code peers} have intact. It is the last resort if no member is intact.
-   *
-   * @param target receives the replaced files
-   * @throws CorruptCopyException if the result would lack data; nothing is then replaced
-   */
-  default void rebuildDamagedFiles(List<SnapshotSource> peers, SavedDataTarget target)
-      throws IOException {}
-
   /** Opens the source side of {@link ResourceStore#restore}. Changes may be applied meanwhile. */
   CopySnapshot openSnapshot() throws IOException;
 

@@ -104,12 +104,6 @@ final class RemoteSnapshot {
     }
   }
 
-  /** {@link CopyStore#patchDamage} or {@link CopyStore#rebuildDamagedFiles}. */
-  @FunctionalInterface
-  interface StorePatch {
-    void applyPatch(List<SnapshotSource> peers, SavedDataTarget target) throws IOException;
-  }
-
   /**
    * Rewrites the damaged parts of {@code store} in place from {@code members}, which may be damaged
    * in other parts. The caller holds the store open and verifies it afterwards.
@@ -117,7 +111,7 @@ final class RemoteSnapshot {
   static void patchStore(
       RelayService relays,
       Replica replica,
-      StorePatch patch,
+      CopyStore store,
       CopyId copy,
       List<NodeAddress> members,
       TransferObserver observer)
@@ -145,7 +139,7 @@ final class RemoteSnapshot {
                 peer.getPlan(), peer.getSnapshot(), relays.createRelay(peer.getPlan()), observer));
       }
       if (!sources.isEmpty() && !replica.getState().isDiverged(record)) {
-        patch.applyPatch(sources, replica.getRewriter().getSavedDataTarget());
+        store.patchDamage(sources, replica.getRewriter().getSavedDataTarget());
       }
     } finally {
       peers.forEach(SnapshotSessions::close);

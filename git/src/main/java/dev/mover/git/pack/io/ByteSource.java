@@ -122,10 +122,8 @@ public final class ByteSource {
 
   /** Unlinks the file. Current users can still read it; there must be no new ones. */
   public void deleteFile() throws IOException {
-    if (!Files.notExists(Objects.requireNonNull(path))) {
-      openIfRetained();
-    }
-    Files.deleteIfExists(path);
+    openIfRetained();
+    Files.deleteIfExists(Objects.requireNonNull(path));
   }
 
   /** Reads exactly {@code length} bytes, bypassing the block cache. */

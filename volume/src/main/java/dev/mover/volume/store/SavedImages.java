@@ -87,8 +87,8 @@ final class SavedImages {
 
   /**
    * Durably adds the chunks of a closed replica that differ from their hashes and from those of
-   * {@code source} if that answers, or none if they do not fit. It omits unreadable groups, and the chunks that
-   * changes were writing at a crash.
+   * {@code source} if that answers, or none if they do not fit. It omits unreadable groups, and the
+   * chunks that changes were writing at a crash.
    */
   void saveModifiedChunks(VolumeFiles files, long flushedVersion, @Nullable SnapshotSource source)
       throws IOException {

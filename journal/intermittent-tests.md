@@ -20,3 +20,12 @@ Each failure of a CI run, or race found by reading, with its cause and its fix.
 | `MisconfigurationTest.aSweepAgainstAStaleDirectoryDeletesNothing`, failed a full run | It rolls back every directory member, which [now refuse to start](bug-rolled-back-disks-serve-older-data.md) | It accepts the loss with `force-recover`, and keeps its assertions |
 | `InboundMoveDrainTest` and the fresh-heartbeat case of `PartitionedNamespaceTest`, by reading; neither has failed | A late heartbeat could add a blocker, and a gateway that was cut off could refuse the first request after the partition | None. Waiting for those states was tried and withdrawn, because an independent reading found it less strict |
 | `DiskSpaceLimitTest`, `ModifiedReplicaTest`, by reading | A repeated fill first freed the disk, and a failpoint was set after the start that could open the replica | The fill appends, and the failpoint precedes the start |
+
+## Failures after the repair changes
+
+| Test | Cause | Fix |
+|---|---|---|
+| `DamagedLeaderTest.volumeIsServedAfterTheLeadersRestoreWasInterrupted` | A restore did not begin while its source's hashes were unavailable | It then saves every modified chunk, if they fit |
+| `DamagedLeaderTest.readIsServedByAnotherMemberBeforeTheRepair` | Probably the rebuild of a pack from all members, which repaired the replica despite the test's failpoint | That change is withdrawn, and the test passes again |
+| `RenameAcceptanceTest` | An export took a directory rebuild for a recovery | In the gateway |
+| `RepairSpaceTest.repairWaitsUntilTheDataThatItSavesFits`, with a deleted state file | Unknown. The repair saves some data before it reports the lack of space | None yet |

@@ -28,4 +28,4 @@ Each failure of a CI run, or race found by reading, with its cause and its fix.
 | `DamagedLeaderTest.volumeIsServedAfterTheLeadersRestoreWasInterrupted` | A restore did not begin while its source's hashes were unavailable | It then saves every modified chunk, if they fit |
 | `DamagedLeaderTest.readIsServedByAnotherMemberBeforeTheRepair` | Probably the rebuild of a pack from all members, which repaired the replica despite the test's failpoint | That change is withdrawn, and the test passes again |
 | `RenameAcceptanceTest` | An export took a directory rebuild for a recovery | In the gateway |
-| `RepairSpaceTest.repairWaitsUntilTheDataThatItSavesFits`, with a deleted state file | Unknown. The repair saves some data before it reports the lack of space | None yet |
+| `RepairSpaceTest.repairWaitsUntilTheDataThatItSavesFits`, with a deleted state file | [The member freed spare log segments](bug-repair-space-test-race.md) after the test had filled its disk, so the data did fit | The test gives the member a new log first |

@@ -83,6 +83,12 @@ final class RepairSpaceTest extends RecoveryTestBase {
   private Path mountWithoutSpaceForACopy(TestResource volume, String nodeId) throws IOException {
     awaitCompleteReplicas(volume, destination);
     destination.awaitTruncation();
+    // A member that is short of space deletes its spare log segments, which can free enough for a
+    // copy. A new log has none.
+    cluster.killNode(nodeId);
+    cluster.getDisk(nodeId).wipeData();
+    destination.startMembers();
+    awaitCompleteReplicas(volume, destination);
     fileSystem = new SmallFileSystem(cluster, nodeId);
     destination.startMembers();
     Path replica = locateReplica(volume, nodeId);

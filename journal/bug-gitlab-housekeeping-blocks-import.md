@@ -9,10 +9,10 @@
 **Fix.** A missing one counts only if the source has also lost an imported value below it. Even then it does not count if `packed-refs` is newer than the baseline and has a new or advanced ref below it:
 git has then packed those refs since the last import, so no `rm` can have taken an imported value. That covers a merged branch that was deleted.
 
-Without such a ref, the source is still refused, and the message says to create the directory again. Deleting a loose ref and packing leaves the same file contents as `rm -r`
+**What remains.** Without such a ref, the source is still refused, and the message says to create the directory again. Deleting a loose ref and packing leaves the same file contents as `rm -r`
 (`housekeepingAfterADeletionLeavesTheSameFilesAsARemoval`). The time of `packed-refs` alone is no evidence, because deleting any packed ref rewrites it
 (`refusesARemovalOfLooseRefsAfterGitHasRewrittenPackedRefs`). A baseline that recorded which refs were packed could accept the deletion of only such refs, but not that of a loose one.
 
-**Test.** `SourceIdentityTest.mirrorsASourceWhoseEmptyRefDirectoriesWereRemoved` and `mirrorsADeletionThatHousekeepingHasPacked`.
+**Test.** `SourceIdentityTest.mirrorsASourceWhoseEmptyRefDirectoriesWereRemoved` and `mirrorsADeletionThatHousekeepingHasPacked`. `mirrorsADeletionThatOnlyHousekeepingFollows` is expected to fail.
 
 **Cost.** None.

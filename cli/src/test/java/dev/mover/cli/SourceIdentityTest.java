@@ -100,6 +100,18 @@ final class SourceIdentityTest extends ImportTestBase {
   }
 
   @Test
+  @ExpectedToFail(
+      withExceptions = AssertionError.class,
+      value = "gitlab-housekeeping-blocks-import")
+  void mirrorsADeletionThatOnlyHousekeepingFollows() throws Exception {
+    runScript(source, "git branch -D topic; git pack-refs --all; rmdir refs/heads");
+
+    runner.runJson(command);
+
+    assertReplicaMatches(name, source);
+  }
+
+  @Test
   void refusesARemovalOfLooseRefsAfterGitHasRewrittenPackedRefs() throws Exception {
     runScript(source, "git branch -D release; rm -r refs/heads");
 

@@ -16,5 +16,5 @@ Bundles keep every version, so they only get the warning. `volume export` never 
 
 **Cost.** One API field, the file `mover-export.epoch` in the export of a moved repository, and up to two more requests for each changed repository (not measured).
 The first change after a recovery copies the export even if nothing was lost. A rebuilt directory reports its epoch as a recovery's, which at first caused needless copies (`RenameAcceptanceTest`).
-The gateway now asks that epoch's copy, so they remain only if it is gone. A recovery that a move and a rebuild both follow before the next export is detected only by a missing object.
-A forced recovery of a group starts no epoch, so a write of refs alone that it loses is not detected; the objects of those refs are in the cluster.
+The gateway now asks that epoch's copy, so they remain only if it is gone.
+A forced recovery of a group starts no epoch: see [export-drops-lost-refs](bug-export-drops-lost-refs.md).

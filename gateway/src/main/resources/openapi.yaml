@@ -964,13 +964,16 @@ components:
         copies: {type: array, items: {$ref: '#/components/schemas/Copy'}}
     Copy:
       type: object
-      required: [namespace, epoch, state, version, contentVersion, replicas]
+      required: [namespace, epoch, state, version, contentVersion, historyId, replicas]
       properties:
         namespace: {type: string}
         epoch: {type: integer, format: int64}
         state: {type: string}
         version: {type: integer, format: int64}
         contentVersion: {type: integer, format: int64}
+        historyId:
+          description: Changes whenever the namespace may have lost writes. Null if it does not answer, or its leader is older than 0.3.0
+          oneOf: [{type: string}, {type: 'null'}]
         replicas: {type: array, items: {$ref: '#/components/schemas/Replica'}}
     Replica:
       type: object

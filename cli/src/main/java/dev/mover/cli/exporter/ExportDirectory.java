@@ -1,5 +1,7 @@
 package dev.mover.cli.exporter;
 
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.runtime.RandomIds;
 import dev.mover.runtime.file.DurableFiles;
@@ -7,6 +9,7 @@ import dev.mover.runtime.file.JsonFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -31,6 +34,8 @@ public final class ExportDirectory implements Closeable {
 
   /** The marker that an export has after its rename. */
   static final String NEXT_MARKER_FILE_NAME = "mover-export.next.json";
+
+  private static final String REFS_FILE_PREFIX = "mover-export.refs-";
 
   /** Writes the files of one export. */
   @FunctionalInterface
@@ -179,6 +184,18 @@ public final class ExportDirectory implements Closeable {
         yield archivePath;
       }
     };
+  }
+
+  /** Keeps HEAD and the refs of {@code snapshot} in a file. A bundle already has them. */
+  void preserveRefs(Path directory, RefSnapshot snapshot) throws IOException {
+    if (format == ExportFormat.BARE) {
+      byte[] content =
+          Bytes.concat(
+              ("ref: " + snapshot.headTarget() + "\n").getBytes(StandardCharsets.ISO_8859_1),
+              snapshot.encodeRefs());
+      temporaryFiles.replaceFile(
+          directory.resolve(REFS_FILE_PREFIX + Hashing.sha256().hashBytes(content)), content);
+    }
   }
 
   /** Moves the repository's archived export to its free path. Returns false if there is none. */

@@ -17,11 +17,15 @@ import java.util.function.Consumer;
  *
  * <p>A repository never drops an object, so a missing one proves a rollback, whatever its cause. A
  * lost write of refs alone looks like a later change, so it is assumed if the repository was
- * recovered since the export's last update.
+ * recovered since the export's last update, or the log of the exported copy has a new history. If
+ * that history is unknown, only the refs are kept, because the repository has their objects.
  */
 record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
   /** Holds the repository's epoch at the export's last update. Absent for the first epoch. */
   private static final String EPOCH_FILE_NAME = "mover-export.epoch";
+
+  /** Holds the {@link CopyHistory} of the export's last update. */
+  private static final String HISTORY_FILE_NAME = "mover-export.history";
 
   private static final long FIRST_EPOCH = 1;
 
@@ -38,12 +42,23 @@ record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
     }
     Path epochFile = directory.resolve(EPOCH_FILE_NAME);
     long exportedEpoch = readEpoch(epochFile);
+    Path historyFile = directory.resolve(HISTORY_FILE_NAME);
+    CopyHistory exported = CopyHistory.readFrom(historyFile);
     JsonNode shown = source.checkIdentity();
-    boolean isRecovered = shown.path("recoveryEpoch").asLong() > exportedEpoch;
-    if (isRecovered) {
-      // The first listing may have been that of the lost copy.
+    // The listing may have been that of a lost copy or history, unless the same precedes it.
+    CopyHistory current = exported;
+    long listedEpoch = exportedEpoch;
+    while (!current.equals(CopyHistory.findCurrent(shown))
+        || getRecoveryEpoch(shown) > listedEpoch) {
+      current = CopyHistory.findCurrent(shown);
+      listedEpoch = getRecoveryEpoch(shown);
       next = source.listRefs();
+      shown = source.checkIdentity();
     }
+    CopyHistory reported = CopyHistory.findAtEpoch(shown, exported.epoch());
+    boolean isRecovered =
+        getRecoveryEpoch(shown) > exportedEpoch
+            || (reported.isKnown() && !reported.equals(exported));
     if (!previous.equals(RefSnapshot.ABSENT)
         && ((isRecovered && !next.includes(previous))
             || !source.hasObjects(Sets.difference(previous.collectIds(), next.collectIds())))) {
@@ -51,12 +66,23 @@ record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
           "%s was recovered or rolled back after its last export, which may have the only copy of later pushes; that version is kept in %s"
               .formatted(
                   repository.name(), output.preserveVersion(repository, directory, previous)));
+    } else if (!previous.equals(RefSnapshot.ABSENT)
+        && !reported.isKnown()
+        && !next.includes(previous)) {
+      output.preserveRefs(directory, previous);
+    }
+    if (!current.equals(exported)) {
+      current.writeTo(historyFile, output.getTemporaryFiles());
     }
     long epoch = shown.path("epoch").asLong();
     if (epoch > exportedEpoch) {
       output.getTemporaryFiles().replaceFile(epochFile, Long.toString(epoch).getBytes(ISO_8859_1));
     }
     return next;
+  }
+
+  private static long getRecoveryEpoch(JsonNode shown) {
+    return shown.path("recoveryEpoch").asLong();
   }
 
   /** A damaged file counts as absent, which at worst preserves a version needlessly. */

@@ -6,6 +6,7 @@ import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyIds;
 import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.CopyRecords;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
@@ -44,12 +45,22 @@ final class CopyInspector {
     long recoveryEpoch = resource.getClosedEpoch();
     for (CopyLocation location : resource.getCopiesList().reversed()) {
       Route route = location.getRoute();
+      CopyId id =
+          CopyId.newBuilder().setResourceId(resource.getId()).setEpoch(route.getEpoch()).build();
+      CopyRecords records;
       InspectResponse response;
       try {
-        response = inspectCopy(resource.getId(), location, includeReplicas);
+        records =
+            namespaces
+                .getClient(route.getNamespace())
+                .call(
+                    StorageMethods.GET_COPIES,
+                    CopyIds.newBuilder().addIds(id).build(),
+                    RECORD_TIMEOUT);
+        response = inspectCopy(id, records.getRecords(0), location, includeReplicas);
       } catch (RpcException e) {
         copies.add(
-            new CopyView(route.getNamespace(), route.getEpoch(), "UNKNOWN", 0, 0, List.of()));
+            new CopyView(route.getNamespace(), route.getEpoch(), "UNKNOWN", 0, 0, null, List.of()));
         continue;
       }
       CopyRecord copy = response.getRecord();
@@ -74,6 +85,7 @@ final class CopyInspector {
                 copy.getState().name(),
                 copy.getVersion(),
                 getContentVersion(copy),
+                records.hasHistoryId() ? Long.toHexString(records.getHistoryId()) : null,
                 replicas));
       }
     }
@@ -87,15 +99,9 @@ final class CopyInspector {
   }
 
   private InspectResponse inspectCopy(
-      String resourceId, CopyLocation location, boolean includeReplicas) throws RpcException {
-    Route route = location.getRoute();
-    GroupClient namespace = namespaces.getClient(route.getNamespace());
-    CopyId id = CopyId.newBuilder().setResourceId(resourceId).setEpoch(route.getEpoch()).build();
-    CopyRecord copy =
-        namespace
-            .call(
-                StorageMethods.GET_COPIES, CopyIds.newBuilder().addIds(id).build(), RECORD_TIMEOUT)
-            .getRecords(0);
+      CopyId id, CopyRecord copy, CopyLocation location, boolean includeReplicas)
+      throws RpcException {
+    GroupClient namespace = namespaces.getClient(location.getRoute().getNamespace());
     // Only an inspection shows a replica that its member has kept of a DELETED copy.
     return (hasFiles(copy) ? includeReplicas : location.getRole() == CopyLocation.Role.DIVERGED)
         ? namespace.call(

@@ -34,6 +34,7 @@ public record ResourceView(
       String state,
       long version,
       long contentVersion,
+      @Nullable String historyId,
       List<ReplicaView> replicas) {}
 
   record ReplicaView(

@@ -1,0 +1,179 @@
+package dev.mover.cli;
+
+import static dev.mover.cli.ImportTestBase.runGit;
+import static dev.mover.cli.ImportTestBase.runScript;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Stopwatch;
+import com.google.common.io.MoreFiles;
+import dev.mover.cli.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Exports of a repository whose group has lost a write that added no object. */
+final class RolledBackExportTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  @TempDir static Path clusterDirectory;
+  private static CommandRunner runner;
+  @TempDir Path directory;
+  private String url = "";
+  private String name = "";
+  private Path work = Path.of("");
+  private Path backup = Path.of("");
+  private Path export = Path.of("");
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    JGitEnvironment.isolateConfiguration();
+    runner = new CommandRunner(clusterDirectory);
+    runner.runJson(
+        "cluster up --namespaces 2 --gateways 1 --replicas 1 --set sweep.oldCopyRetention=0s");
+  }
+
+  @AfterAll
+  static void killCluster() throws IOException {
+    LocalCluster.open(clusterDirectory).kill();
+  }
+
+  @BeforeEach
+  void importRepository() throws Exception {
+    name = directory.getFileName().toString();
+    LocalCluster cluster = LocalCluster.open(clusterDirectory);
+    url =
+        "http://x:%s@%s/%s.git"
+            .formatted(
+                cluster.getAdminToken(), cluster.getGatewayUrls().getFirst().getAuthority(), name);
+    runScript(
+        directory,
+        "git init --initial-branch=trunk work; git -C work commit --allow-empty -m first");
+    work = directory.resolve("work");
+    backup = directory.resolve("backup");
+    export = backup.resolve(name + ".git");
+    runner.runJson(
+        "repo import %s --name %s --namespace ns-1 --state-dir %s/state"
+            .formatted(work, name, directory));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void archivesTheVersionWithALostTag(boolean movesAfterRecovery) throws Exception {
+    String expectedRefs = exportAndLoseTag();
+    if (movesAfterRecovery) {
+      runner.runJson("move start " + name + " --to ns-2 --wait");
+    }
+
+    String warning = exportRepository();
+
+    assertThat(runGit(export, "tag")).isEmpty();
+    assertThat(listArchive()).hasSize(1);
+    Path archived = listArchive().getFirst();
+    assertThat(warning).contains(archived.getFileName().toString());
+    assertThat(runGit(archived, "show-ref")).isEqualTo(expectedRefs);
+
+    createAndDeleteBranch();
+    assertThat(listArchive()).containsExactly(archived);
+  }
+
+  @Test
+  void savesTheRefsIfTheExportedCopyIsDeleted() throws Exception {
+    String expectedRefs = exportAndLoseTag();
+    runner.runJson("move start " + name + " --to ns-2 --wait");
+    Stopwatch sinceMove = Stopwatch.createStarted();
+    while (runner.runJson("repo show " + name).get("copies").size() > 1) {
+      JsonNode sweep = runner.runJson("sweep run");
+      assertThat(sinceMove.elapsed()).as("%s", sweep).isLessThan(TIMEOUT);
+    }
+
+    assertThat(exportRepository()).doesNotContain("warning");
+
+    assertThat(runGit(export, "tag")).isEmpty();
+    assertThat(listSavedRefs()).hasSize(1);
+    assertThat(listSavedRefs().getFirst()).hasContent("ref: refs/heads/trunk\n" + expectedRefs);
+    createAndDeleteBranch();
+    assertThat(listSavedRefs()).hasSize(1);
+  }
+
+  @Test
+  void savesTheRefsOfAnExportOfThePreviousRelease() throws Exception {
+    String expectedRefs = exportAndLoseTag();
+    Files.deleteIfExists(export.resolve("mover-export.history"));
+
+    assertThat(exportRepository()).doesNotContain("warning");
+
+    assertThat(listSavedRefs()).hasSize(1);
+    assertThat(listSavedRefs().getFirst()).hasContent("ref: refs/heads/trunk\n" + expectedRefs);
+  }
+
+  @Test
+  void restartAndMovePreserveNoVersion() throws Exception {
+    runGit(work, "push " + url + " trunk:refs/tags/deleted");
+    assertThat(exportRepository()).doesNotContain("warning");
+    LocalCluster cluster = LocalCluster.open(clusterDirectory);
+    String nodeId = cluster.getNamespaceNodes("ns-1").getFirst().getId();
+    cluster.killNode(nodeId);
+    cluster.startNode(nodeId);
+    runner.runJson("move start " + name + " --to ns-2 --wait");
+    runGit(work, "push " + url + " :refs/tags/deleted");
+
+    assertThat(exportRepository()).doesNotContain("warning");
+
+    assertThat(runGit(export, "tag")).isEmpty();
+    assertThat(listArchive()).isEmpty();
+    assertThat(listSavedRefs()).isEmpty();
+  }
+
+  /** Rebuilds the group from a disk that lacks an exported tag, and returns the exported refs. */
+  private String exportAndLoseTag() throws Exception {
+    LocalCluster cluster = LocalCluster.open(clusterDirectory);
+    String nodeId = cluster.getNamespaceNodes("ns-1").getFirst().getId();
+    Path dataDirectory = cluster.getNode(nodeId).getConfig().dataDirectory();
+    cluster.killNode(nodeId);
+    runScript(directory, "cp -a %s saved".formatted(dataDirectory));
+    cluster.startNode(nodeId);
+    runGit(work, "push " + url + " trunk:refs/tags/lost");
+    assertThat(exportRepository()).doesNotContain("warning");
+    cluster.killNode(nodeId);
+    runScript(directory, "rm -rf %1$s; mv saved %1$s".formatted(dataDirectory));
+    runner.runJson("node rebuild-group " + nodeId + " --accept-data-loss");
+    cluster.startNode(nodeId);
+    String refs = runGit(export, "show-ref");
+    assertThat(refs).contains("refs/tags/lost");
+    return refs;
+  }
+
+  private void createAndDeleteBranch() throws Exception {
+    for (String refSpec : List.of("trunk:topic", ":topic")) {
+      runGit(work, "push " + url + " " + refSpec);
+      assertThat(exportRepository()).doesNotContain("warning");
+    }
+  }
+
+  /** Returns the standard error. */
+  private String exportRepository() throws Exception {
+    CommandRunner.Result result = runner.runCommand("repo export " + name + " --to " + backup);
+    assertThat(result.exitStatus()).as(result.standardError()).isZero();
+    return result.standardError();
+  }
+
+  private List<Path> listArchive() throws IOException {
+    return MoreFiles.listFiles(backup.resolve("@mover-export/archive"));
+  }
+
+  private List<Path> listSavedRefs() throws IOException {
+    return MoreFiles.listFiles(export).stream()
+        .filter(file -> file.getFileName().toString().startsWith("mover-export.refs-"))
+        .toList();
+  }
+}

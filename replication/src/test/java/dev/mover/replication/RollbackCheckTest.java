@@ -155,6 +155,66 @@ class RollbackCheckTest {
   }
 
   @Test
+  void twoRolledBackMembersFollowTheIntactOneWithoutAWitness() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      List<String> expected = group.proposeNames("a", 5);
+      Map<TestNode, Path> images = createImages(group);
+      expected.addAll(group.proposeNames("b", 5));
+      group.waitForNames(expected);
+      images.remove(group.members.getLast());
+
+      restoreImagesWithoutWitness(group, images);
+
+      assertLeaderHasNames(group, expected);
+    }
+  }
+
+  @Test
+  void membersRolledBackToASmallerGroupFollowTheAddedOne() throws IOException {
+    try (TestGroup group = TestGroup.start(directory, 2, Map.of())) {
+      List<String> expected = rollBackAddition(group);
+
+      assertLeaderHasNames(group, expected);
+    }
+  }
+
+  @Test
+  void memberRolledBackToAGroupOfOneDoesNotElectItself() throws IOException {
+    try (TestGroup group = TestGroup.start(directory, 1, Map.of())) {
+      TestNode member = group.members.getFirst();
+
+      var _ = rollBackAddition(group);
+
+      group.waitUntil(
+          "the member has decided",
+          () ->
+              group.getStatus(member).getPhase() == GroupStatus.Phase.NOT_MEMBER
+                  || group.findLeader().isPresent());
+      assertThat(group.findLeader()).isEmpty();
+    }
+  }
+
+  @Test
+  void membersRolledBackToBeforeAReplacementFollowTheNewMember() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      List<String> expected = group.proposeNames("a", 5);
+      Map<TestNode, Path> images = createImages(group);
+      group.waitForNames(expected);
+      TestNode replaced = group.members.getLast();
+      replaced.crash();
+      group.spare.start();
+      group.addSpare(replaced.id);
+      group.waitForVoters(group.getRunningNodes());
+      expected.addAll(group.proposeNames("b", 5));
+      group.waitForNames(expected);
+
+      restoreImagesWithoutWitness(group, images);
+
+      assertLeaderHasNames(group, expected);
+    }
+  }
+
+  @Test
   void onlyARestartOfEveryMemberWaitsForTheWitness() throws IOException {
     try (TestGroup group = TestGroup.start(directory)) {
       List<String> expected = group.proposeNames("a", 5);
@@ -267,6 +327,40 @@ class RollbackCheckTest {
       image.getKey().restoreDisk(image.getValue());
     }
     restartMembers(group);
+  }
+
+  /** Adds the spare, rolls the others back to before that, and returns the committed names. */
+  private static List<String> rollBackAddition(TestGroup group) throws IOException {
+    List<String> names = group.proposeNames("a", 5);
+    Map<TestNode, Path> images = createImages(group);
+    group.spare.start();
+    group.addSpare("");
+    group.waitForVoters(group.getRunningNodes());
+    names.addAll(group.proposeNames("b", 5));
+    group.waitForNames(names);
+    restoreImagesWithoutWitness(group, images);
+    return names;
+  }
+
+  /** Restarts only the nodes of {@code images}. */
+  private static void restoreImagesWithoutWitness(TestGroup group, Map<TestNode, Path> images)
+      throws IOException {
+    group.witness = _ -> new Observation(List.of(), false);
+    for (Map.Entry<TestNode, Path> image : images.entrySet()) {
+      if (image.getKey().isRunning()) {
+        image.getKey().crash();
+      }
+      image.getKey().restoreDisk(image.getValue());
+    }
+    group.waitUntil("no member leads", () -> group.findLeader().isEmpty());
+    for (TestNode member : images.keySet()) {
+      member.start();
+    }
+  }
+
+  private static void assertLeaderHasNames(TestGroup group, List<String> expected)
+      throws IOException {
+    assertThat(group.waitForLeader().getState().getNames()).isEqualTo(expected);
   }
 
   private static void crashMembers(TestGroup group) throws IOException {

@@ -47,7 +47,11 @@ public final class Prober {
 
   /** Returns the configured peers and the contacts. */
   Stream<NodeAddress> streamKnownNodes() {
-    return Stream.concat(context.options().peers().stream(), contactsByNodeId.values().stream());
+    return Stream.concat(context.options().peers().stream(), streamContacts());
+  }
+
+  Stream<NodeAddress> streamContacts() {
+    return contactsByNodeId.values().stream();
   }
 
   public ProbeResponse answerProbe(ProbeRequest request, boolean recovering) throws RpcException {

@@ -15,8 +15,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,6 +69,7 @@ public final class RecoveryBarrier {
     prober.probeNodes(targets).stream()
         .filter(reply -> reply.getGroupId().equals(context.getGroupId()))
         .forEach(reply -> repliesByNodeId.put(reply.getMember().getNodeId(), reply));
+    discoverNewerVoters();
     if (rollbackCheck.isSuperseded()) {
       prober.markSuperseded("A witness");
     }
@@ -74,7 +77,7 @@ public final class RecoveryBarrier {
       var _ = hasRequiredReplies(); // Updates the awaited nodes for the status.
       return false;
     }
-    if (!isListed() && !repliesByNodeId.isEmpty()) {
+    if ((!isListed() && !repliesByNodeId.isEmpty()) || isOutdatedSoleVoter()) {
       // A new identity has never voted or acknowledged, so it has nothing to forget.
       context.store().updateState(state -> state.setDiskId(UUID.randomUUID().toString()));
     } else if (hasRequiredReplies() && passesRollbackCheck()) {
@@ -144,6 +147,36 @@ public final class RecoveryBarrier {
             repliesByNodeId.values().stream().map(ProbeResponse::getCommittedMembership))
         .reduce((first, second) -> second.getIndex() > first.getIndex() ? second : first)
         .orElseThrow();
+  }
+
+  /**
+   * Adds the reply of each contact that has become a voter after every known membership, which the
+   * other voters' disks may have forgotten too. A contact from a history that a forced recovery has
+   * given up has a lower term, and is ignored.
+   */
+  private void discoverNewerVoters() {
+    Set<String> voterIds = streamOtherVoters().map(Member::getNodeId).collect(Collectors.toSet());
+    for (ProbeResponse reply :
+        prober.probeNodes(
+            prober.streamContacts().filter(node -> !voterIds.contains(node.getNodeId())))) {
+      Membership membership = reply.getCommittedMembership();
+      if (reply.getGroupId().equals(context.getGroupId())
+          && Memberships.isVoter(membership, reply.getMember().getDiskId())
+          && membership.getIndex() > getCommittedMembership().getIndex()
+          && LOG_ORDER.compare(
+                  reply.getLast(), rollbackCheck.findLastPosition(repliesByNodeId.values()))
+              > 0) {
+        repliesByNodeId.put(reply.getMember().getNodeId(), reply);
+      }
+    }
+  }
+
+  /** A log's only voter elects itself without a message, so it needs a new identity instead. */
+  private boolean isOutdatedSoleVoter() {
+    Membership local = context.store().getLatestMembership();
+    return local.getVotersCount() == 1
+        && Memberships.isVoter(local, context.getDiskId())
+        && getCommittedMembership().getIndex() > local.getIndex();
   }
 
   private boolean hasRequiredReplies() {

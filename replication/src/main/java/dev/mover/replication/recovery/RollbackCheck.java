@@ -113,7 +113,7 @@ final class RollbackCheck {
         .stream();
   }
 
-  private LogPosition findLastPosition(Collection<ProbeResponse> replies) {
+  LogPosition findLastPosition(Collection<ProbeResponse> replies) {
     return Stream.concat(
             Stream.of(context.store().getLastPosition()),
             replies.stream().map(ProbeResponse::getLast))

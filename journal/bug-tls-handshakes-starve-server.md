@@ -14,7 +14,10 @@ The host's load average was between 45 and 90 on 32 cores, so the server's share
 
 **Cause.** The server divides its time among all handshakes, each client abandons its own after 2 s of silence, and the next call starts another.
 
-**Why it is open.** Neither change helped, and a longer backoff would delay the recovery from every pause of a peer. Admitting a few handshakes at a time on the server was not tried: a client
-without credentials could hold those permits. Give a directory member four cores in a large cluster.
+**Why it is open.** Neither change helped, and a longer backoff would delay the recovery from every pause of a peer. Give a directory member four cores in a large cluster.
 
-**Test.** `MutualTlsTest.handshakesWithASilentServerBackOff` is expected to fail.
+**Failed attempt on the server.** With two handshakes admitted at a time, the test below passed. But two connections that sent nothing held both permits,
+and a call to an idle server then timed out, so anyone without credentials could stop a node. Releasing the permit around every read of the TLS layer was not built.
+
+**Test.** `MutualTlsTest.slowServerServesEveryClient` is expected to fail. Its server simulates one core on which a handshake takes 250 ms. It serves one client alone,
+and in one run served 1 of 24 clients with eight attempts each. The test that it replaces only required a backoff, which the table shows to be no remedy.

@@ -1,5 +1,6 @@
 package dev.mover.rpc;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,16 +14,18 @@ import dev.mover.runtime.tls.TlsDirectory;
 import dev.mover.runtime.tls.TlsTrust;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -61,28 +64,22 @@ class MutualTlsTest extends RpcFixture {
   @Test
   @ExpectedToFail(
       withExceptions = AssertionError.class,
-      value = "tls-handshakes-starve-server: every call starts another handshake")
-  void handshakesWithASilentServerBackOff() throws IOException {
-    int callCount = 8;
-    try (ServerSocket silent = new ServerSocket(0, callCount, InetAddress.getLoopbackAddress())) {
-      for (int index = 0; index < callCount; index++) {
-        assertThatThrownBy(
-                () ->
-                    client.call(
-                        "127.0.0.1:" + silent.getLocalPort(),
-                        ECHO,
-                        REQUEST,
-                        Duration.ofMillis(200)))
-            .isInstanceOf(RpcException.class);
-      }
-      silent.setSoTimeout(1000);
-      assertThatThrownBy(
-              () -> {
-                for (int index = 0; index < 3; index++) {
-                  silent.accept().close();
-                }
-              })
-          .isInstanceOf(SocketTimeoutException.class);
+      value = "tls-handshakes-starve-server: every handshake is abandoned before it ends")
+  void slowServerServesEveryClient() throws Exception {
+    // One at a time, the handshakes would take three of the eight attempts.
+    int clientCount = 24;
+    try (SlowTlsContext slowContext =
+            new SlowTlsContext(
+                issueCertificate("ca", "127.0.0.1"), ConnectionPool.SILENCE_TIMEOUT.dividedBy(8));
+        RpcServer slowServer = RpcServer.start("127.0.0.1:0", secret, slowContext.getContext());
+        ExecutorService executor = Executors.newCachedThreadPool()) {
+      slowServer.register(ECHO, request -> request);
+      Callable<Boolean> caller = () -> tryCallWithNewClient(slowServer.getAddress(), 8);
+      checkState(caller.call(), "the slow server does not serve a single client");
+
+      List<Future<Boolean>> results = executor.invokeAll(Collections.nCopies(clientCount, caller));
+
+      assertThat(results.stream().filter(Future::resultNow).count()).isEqualTo(clientCount);
     }
   }
 
@@ -154,6 +151,20 @@ class MutualTlsTest extends RpcFixture {
       assertStatus(RpcException.Status.TIMEOUT, reading::awaitResponse);
       assertStatus(
           RpcException.Status.TIMEOUT, () -> writeMebibytes(writing.getRequestBody(), 1024));
+    }
+  }
+
+  private boolean tryCallWithNewClient(String address, int attemptCount) {
+    try (RpcClient other = new RpcClient(secret, nodeContext, Map.of())) {
+      for (int attempt = 0; attempt < attemptCount; attempt++) {
+        try {
+          other.call(address, ECHO, REQUEST, TIMEOUT);
+          return true;
+        } catch (RpcException _) {
+          // The next attempt starts another handshake.
+        }
+      }
+      return false;
     }
   }
 

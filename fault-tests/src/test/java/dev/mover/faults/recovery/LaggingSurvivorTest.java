@@ -143,6 +143,7 @@ final class LaggingSurvivorTest extends RecoveryTestBase {
     network.partitionNodes(source.getMemberIds(), destination.getMemberIds());
     rebuildGroup(source, survivorId);
     awaitLogMessage(survivorId, resource.getName() + " serves no client until");
+    assertThat(resource.tryWrite()).as("the held source acknowledges a write").isFalse();
 
     network.healAllLinks();
 
@@ -228,6 +229,16 @@ final class LaggingSurvivorTest extends RecoveryTestBase {
   }
 
   @Test
+  void sourceThatLostACompletedMoveIsSealedAgainAndReported() throws IOException {
+    TestResource resource = createResource(TestResource.Kind.REPOSITORY, source, 4096);
+
+    rollBackCompletedMove(resource);
+
+    resource.completeWrite();
+    resource.assertContent();
+  }
+
+  @Test
   void sourceThatLostACompletedMoveIsListedAgain() throws IOException {
     TestResource resource = createResource(TestResource.Kind.REPOSITORY, source, 4096);
 
@@ -268,8 +279,15 @@ final class LaggingSurvivorTest extends RecoveryTestBase {
     cluster.getDisk(survivorId).restoreSnapshot();
     rebuildGroup(source, survivorId);
     awaitLogMessage(survivorId, resource.getName() + " has lost the Seal");
+    assertThat(readLog(survivorId))
+        .contains(
+            "%s has lost the Seal of its move to %s; it is sealed again and kept as DIVERGED"
+                .formatted(resource.getName(), destination.name()));
     waitUntil(
         "a sweep reports the old copy",
-        () -> gateway.tryPostJson("/sweeps", Map.of()).body().contains("checks it as move"));
+        () -> {
+          String report = gateway.tryPostJson("/sweeps", Map.of()).body();
+          return report.contains(resource.getName()) && report.contains("checks it as move");
+        });
   }
 }

@@ -32,6 +32,8 @@ class DeploymentTest {
     assertThat(config.dataDirectory()).isEqualTo(Path.of("/var/lib/mover/ns-1-b"));
     assertThat(config.advertisedAddress()).isEqualTo("host-2.example.com:7101");
     assertThat(config.directoryAddresses()).hasSize(3);
+    assertThat(NodeConfig.load(installed.resolve("directory-2.json")).clusterNamespaces())
+        .containsExactly("ns-1", "ns-2");
     assertThat(config.loadTlsContext()).isNotNull();
     SecretFiles.requireOwnerOnly(config.clusterSecretFile());
     assertThat(PemFiles.readCertificates(installed.resolve("tls/node-cert.pem")).toString())

@@ -76,7 +76,14 @@ public final class DirectoryNode implements Closeable {
       ReplicatedLog<DirectoryResults> log =
           RaftLog.start(RaftOptions.fromConfig(config), store, witness, server, client);
       DirectoryService service =
-          new DirectoryService(config.id(), store, log, heartbeats, client, InstantSource.system());
+          new DirectoryService(
+              config.id(),
+              config.clusterNamespaces(),
+              store,
+              log,
+              heartbeats,
+              client,
+              InstantSource.system());
       service.registerMethods(server);
       server.register(
           DirectoryMethods.EXCHANGE_POSITIONS,

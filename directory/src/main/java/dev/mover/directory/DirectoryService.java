@@ -60,6 +60,7 @@ final class DirectoryService implements Closeable {
 
   DirectoryService(
       String nodeId,
+      List<String> clusterNamespaces,
       DirectoryStore store,
       ReplicatedLog<DirectoryResults> log,
       HeartbeatRegistry heartbeats,
@@ -69,7 +70,8 @@ final class DirectoryService implements Closeable {
     this.store = store;
     this.log = log;
     this.heartbeats = heartbeats;
-    this.incarnations = new IncarnationService(store, log, heartbeats, this::executeCommand);
+    this.incarnations =
+        new IncarnationService(clusterNamespaces, store, log, heartbeats, this::executeCommand);
     this.clock = clock;
     this.redundancyCheck = new RedundancyCheck(store, heartbeats, client);
     this.backups =

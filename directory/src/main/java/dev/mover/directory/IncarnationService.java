@@ -16,14 +16,17 @@ import dev.mover.rpc.RpcException;
 import dev.mover.runtime.config.NodeRole;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Answers heartbeats, and decides whether this directory may answer anything else.
  *
  * <p>An empty directory cannot tell a new cluster from its own erased disks. It therefore serves
  * only after a namespace has registered, and registers the first only while no node reports a
- * previous directory. Thread-safe.
+ * previous directory and every configured namespace has reported. Thread-safe.
  */
 final class IncarnationService {
   /** Every running node sends a heartbeat within this time. */
@@ -34,6 +37,7 @@ final class IncarnationService {
     void executeCommand(DirectoryCommand.Builder command) throws IOException;
   }
 
+  private final List<String> clusterNamespaces;
   private final DirectoryStore store;
   private final ReplicatedLog<DirectoryResults> log;
   private final HeartbeatRegistry heartbeats;
@@ -42,10 +46,12 @@ final class IncarnationService {
   private volatile boolean hadNamespaces;
 
   IncarnationService(
+      List<String> clusterNamespaces,
       DirectoryStore store,
       ReplicatedLog<DirectoryResults> log,
       HeartbeatRegistry heartbeats,
       CommandExecutor executor) {
+    this.clusterNamespaces = clusterNamespaces;
     this.store = store;
     this.log = log;
     this.heartbeats = heartbeats;
@@ -72,7 +78,7 @@ final class IncarnationService {
                       id ->
                           " (node %s has used another directory; a new cluster needs it to restart with an empty data directory)"
                               .formatted(id))
-                  .orElse(""));
+                  .orElseGet(this::describeSilentNamespaces));
     }
   }
 
@@ -174,7 +180,26 @@ final class IncarnationService {
   private boolean mayRegisterNewNamespace() throws IOException {
     return hasNamespaces()
         || (sinceStart.elapsed().compareTo(FIRST_REGISTRATION_DELAY) >= 0
+            && listSilentNamespaces().isEmpty()
             && findPreviousDirectoryWitness().isEmpty());
+  }
+
+  /** Only a member that has caught up knows whether its namespace has used another directory. */
+  private List<String> listSilentNamespaces() {
+    Set<String> readyNamespaces =
+        heartbeats.listAllNodes().stream()
+            .map(NodeHeartbeat::getStorage)
+            .filter(StorageReport::getReady)
+            .map(StorageReport::getNamespace)
+            .collect(Collectors.toSet());
+    return clusterNamespaces.stream().filter(name -> !readyNamespaces.contains(name)).toList();
+  }
+
+  private String describeSilentNamespaces() {
+    List<String> names = listSilentNamespaces();
+    return names.isEmpty()
+        ? ""
+        : " (a new cluster needs a ready member of each of %s)".formatted(names);
   }
 
   /** Meaningful only while this directory has never served. */

@@ -31,6 +31,11 @@ final class DirectoryCluster implements Closeable {
   private final DirectoryNode[] nodes = new DirectoryNode[MEMBER_COUNT];
 
   DirectoryCluster(Path root, Settings settings) throws IOException {
+    this(root, settings, List.of());
+  }
+
+  DirectoryCluster(Path root, Settings settings, List<String> clusterNamespaces)
+      throws IOException {
     List<NodeConfig.Peer> peers = new ArrayList<>();
     for (int index = 0; index < MEMBER_COUNT; index++) {
       servers[index] = RpcServer.start("127.0.0.1:0", secret);
@@ -41,6 +46,7 @@ final class DirectoryCluster implements Closeable {
           NodeConfig.builder(peer.id(), NodeRole.DIRECTORY, root.resolve(peer.id()))
               .setListenAddress(peer.address())
               .setPeers(peers)
+              .setClusterNamespaces(clusterNamespaces)
               .setSettings(settings)
               .build());
     }

@@ -12,7 +12,9 @@ import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,7 +23,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ErasedDirectoryAloneTest {
   @Test
   @ExpectedToFail(
-      value = "erased-directory-serves-as-new: no running node knows the erased directory",
+      value = "erased-directory-serves-as-new: no running node and no configuration names ns-1",
       withExceptions = AssertionError.class)
   void erasedDirectoryAmongNewNodesRegistersNoNamespace(@TempDir Path root) throws IOException {
     try (DirectoryCluster cluster = new DirectoryCluster(root, Settings.DEFAULTS)) {
@@ -38,15 +40,41 @@ class ErasedDirectoryAloneTest {
     }
   }
 
+  @Test
+  void emptyDirectoryWaitsForEveryConfiguredNamespace(@TempDir Path root) throws IOException {
+    try (DirectoryCluster cluster =
+        new DirectoryCluster(root, Settings.DEFAULTS, List.of("ns-1", "ns-2"))) {
+      // A member that has not caught up cannot tell whether ns-1 is new.
+      try (PeriodicTask _ = startReports(cluster, createReport("ns-1").setReady(false).build())) {
+        // The answers span more than the delay of the first registration.
+        AtomicInteger answerCount = new AtomicInteger();
+        reportNamespace(cluster, "ns-2", _ -> answerCount.incrementAndGet() >= 30);
+
+        assertThat(cluster.client.getClusterView().getNamespacesList()).isEmpty();
+      }
+
+      try (PeriodicTask _ = startReports(cluster, createReport("ns-1").build())) {
+        reportNamespace(cluster, "ns-2", IncarnationVerdict.CONFIRMED::equals);
+      }
+    }
+  }
+
+  private static PeriodicTask startReports(DirectoryCluster cluster, StorageReport report) {
+    return PeriodicTask.start(
+        "report", Duration.ofMillis(100), () -> cluster.client.reportStorage(report, _ -> {}));
+  }
+
+  private static StorageReport.Builder createReport(String name) {
+    return StorageReport.newBuilder()
+        .setNamespace(name)
+        .setNodeId(name + "-1")
+        .addMembers(NodeAddress.newBuilder().setNodeId(name + "-1"))
+        .setReady(true);
+  }
+
   private static void reportNamespace(
       DirectoryCluster cluster, String name, Predicate<IncarnationVerdict> isAwaited) {
-    StorageReport report =
-        StorageReport.newBuilder()
-            .setNamespace(name)
-            .setNodeId(name + "-1")
-            .addMembers(NodeAddress.newBuilder().setNodeId(name + "-1"))
-            .setReady(true)
-            .build();
+    StorageReport report = createReport(name).build();
     AtomicBoolean isAnswered = new AtomicBoolean();
     try (PeriodicTask _ =
         PeriodicTask.start(

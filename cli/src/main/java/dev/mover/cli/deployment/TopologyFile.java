@@ -136,6 +136,14 @@ record TopologyFile(
           .setHttpAddress(formatListenAddress(node.port()))
           .setNbdAddress(formatListenAddress(node.nbdPort()));
     }
+    if (node.parseRole() == NodeRole.DIRECTORY) {
+      config.setClusterNamespaces(
+          nodes.stream()
+              .map(TopologyNode::namespace)
+              .filter(name -> !Strings.isNullOrEmpty(name))
+              .distinct()
+              .toList());
+    }
     return config.build();
   }
 

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param peers storage and directory only: the initial members of the group, this node included;
  *     for a node that joins an existing group, the current members without this node
  * @param directoryAddresses advertised addresses of the directory's members
+ * @param clusterNamespaces directory only: the namespaces that must be new before an empty
+ *     directory serves
  * @param tlsDirectory the certificates for all listeners and connections; null for plaintext
  * @param addressOverrides advertised address to the address to dial instead, for NAT and proxies
  */
@@ -39,6 +41,7 @@ public record NodeConfig(
     @Nullable String nbdAddress,
     List<Peer> peers,
     List<String> directoryAddresses,
+    List<String> clusterNamespaces,
     Path clusterSecretFile,
     @Nullable TlsDirectory tlsDirectory,
     Map<String, String> addressOverrides,
@@ -64,6 +67,8 @@ public record NodeConfig(
         "role gateway requires httpAddress and nbdAddress");
     peers = List.copyOf(peers);
     directoryAddresses = List.copyOf(directoryAddresses);
+    clusterNamespaces = List.copyOf(clusterNamespaces);
+    clusterNamespaces.forEach(name -> validateIdentifier("clusterNamespaces", name));
     addressOverrides = Map.copyOf(addressOverrides);
     Stream.of(listenAddress, advertisedAddress, httpAddress, nbdAddress)
         .filter(Objects::nonNull)
@@ -124,6 +129,7 @@ public record NodeConfig(
         .setNbdAddress(nbdAddress)
         .setPeers(peers)
         .setDirectoryAddresses(directoryAddresses)
+        .setClusterNamespaces(clusterNamespaces)
         .setClusterSecretFile(clusterSecretFile)
         .setTlsDirectory(tlsDirectory)
         .setAddressOverrides(addressOverrides)
@@ -142,6 +148,7 @@ public record NodeConfig(
     private @Nullable String nbdAddress;
     private List<Peer> peers = List.of();
     private List<String> directoryAddresses = List.of();
+    private List<String> clusterNamespaces = List.of();
     private Path clusterSecretFile = Path.of("cluster.secret");
     private @Nullable TlsDirectory tlsDirectory;
     private Map<String, String> addressOverrides = Map.of();
@@ -188,6 +195,11 @@ public record NodeConfig(
       return this;
     }
 
+    public Builder setClusterNamespaces(List<String> clusterNamespaces) {
+      this.clusterNamespaces = clusterNamespaces;
+      return this;
+    }
+
     public Builder setClusterSecretFile(Path clusterSecretFile) {
       this.clusterSecretFile = clusterSecretFile;
       return this;
@@ -220,6 +232,7 @@ public record NodeConfig(
           nbdAddress,
           peers,
           directoryAddresses,
+          clusterNamespaces,
           clusterSecretFile,
           tlsDirectory,
           addressOverrides,

@@ -24,6 +24,7 @@ record NodeConfigFile(
     @Nullable String nbdAddress,
     @Nullable List<NodeConfig.Peer> peers,
     @Nullable List<String> directoryAddresses,
+    @Nullable List<String> clusterNamespaces,
     @Nullable String clusterSecretFile,
     @Nullable String tlsDirectory,
     @Nullable Map<String, String> addressOverrides,
@@ -55,6 +56,7 @@ record NodeConfigFile(
             config.nbdAddress(),
             config.peers(),
             config.directoryAddresses(),
+            config.clusterNamespaces(),
             baseDirectory.relativize(config.clusterSecretFile().toAbsolutePath()).toString(),
             config.tlsDirectory() == null
                 ? null
@@ -77,6 +79,7 @@ record NodeConfigFile(
         .setNbdAddress(nbdAddress)
         .setPeers(peers == null ? List.of() : peers)
         .setDirectoryAddresses(requireField("directoryAddresses", directoryAddresses))
+        .setClusterNamespaces(clusterNamespaces == null ? List.of() : clusterNamespaces)
         .setClusterSecretFile(
             baseDirectory.resolve(requireField("clusterSecretFile", clusterSecretFile)).normalize())
         .setTlsDirectory(

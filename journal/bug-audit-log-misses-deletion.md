@@ -16,13 +16,17 @@ gateway, which forwards it later under the same request id. A failed action gets
 | Always queue the event on the gateway | Not built. A gateway that loses its disk would lose events while the directory is healthy |
 | Store the event in the namespace's entry | Not built. Node commands have no such entry, and a purge or a lost namespace would drop it |
 
-An event is still lost if its gateway's disk is lost before the directory returns; a second copy on another node was not tried.
-`AuditRecorderTest.eventOfAnOutageSurvivesTheLossOfTheGatewayDisk` is expected to fail. `node rebuild-group` and `force-recover --config` use no gateway and leave no event, which no test shows.
+**Second fix.** That left one copy of a queued event, and no event of `node rebuild-group` and `force-recover --config`, which use no gateway.
+Storage and directory nodes now have the same `AuditQueue`. The gateway also stores a queued event on the members of the namespace that the action needs,
+or on three storage nodes for other actions. The two commands store theirs on the recovered node. A node command never depends on its event: if no disk takes it, it proceeds with a warning.
+
 A delete whose `closed` hint the directory has
 not taken still answers 503 with "has taken effect; repeat the request", because listings and the sweep need that hint.
 
 **Tests.** `AuditOutageTest` kills the gateway before the directory returns. `AuditRecorderTest` covers a crash during the action, a lost
 answer and a failed disk. The original case passes.
+`AuditOutageTest` also erases the gateway's disk during the outage, and runs both commands on a directory without a majority.
 
 **Cost.** No command needs the directory that did not before. Without it, each of these actions begins 2 s later. A gateway now has
-durable files, and a refused action has two events where it had none.
+durable files, and a refused action has two events where it had none. Without the directory, a delete whose namespace is unreachable is refused at once instead of held,
+and a silent member delays it by 2 s more. Members of 0.2.0 store no event.

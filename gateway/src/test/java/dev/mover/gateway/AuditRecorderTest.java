@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.io.MoreFiles;
+import dev.mover.directory.AuditQueue;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.DirectoryMethods;
 import dev.mover.gateway.api.client.AuditRecorder;
@@ -39,7 +40,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class AuditRecorderTest {
   private static final AuditEvent EVENT =
@@ -104,16 +104,47 @@ final class AuditRecorderTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class, value = "audit-log-misses-deletion")
   void eventOfAnOutageSurvivesTheLossOfTheGatewayDisk() throws IOException {
     setDirectoryAvailable(false);
-    openRecorder().runRecorded(request, EVENT, Durability.REQUIRED, () -> "");
+    Path replicaDirectory = queueDirectory.resolveSibling("replica");
+    AuditQueue replica = AuditQueue.open(replicaDirectory, InstantSource.system());
+    openRecorder()
+        .withReplicator((command, _) -> replica.storeEvent(command))
+        .runRecorded(request, EVENT, Durability.REQUIRED, () -> "");
     MoreFiles.deleteRecursively(queueDirectory);
     setDirectoryAvailable(true);
 
+    queueDirectory = replicaDirectory;
     forwardEvents(openRecorder());
 
     assertThat(listEvents()).hasSize(1);
+  }
+
+  @Test
+  void withoutDirectoryAndStorageNodesOnlyABestEffortActionRuns() throws IOException {
+    setDirectoryAvailable(false);
+    AuditRecorder recorder =
+        openRecorder()
+            .withReplicator(
+                (_, _) -> {
+                  throw new IOException("scripted failure");
+                });
+    AtomicBoolean hasRun = new AtomicBoolean();
+
+    assertThatThrownBy(
+            () ->
+                recorder.runRecorded(
+                    request, EVENT, Durability.REQUIRED, () -> hasRun.getAndSet(true)))
+        .hasMessageContaining("was not attempted");
+    assertThat(hasRun).isFalse();
+    recorder.runRecorded(request, EVENT, Durability.BEST_EFFORT, () -> hasRun.getAndSet(true));
+    assertThat(hasRun).isTrue();
+
+    setDirectoryAvailable(true);
+    forwardEvents(recorder);
+    assertThat(listEvents())
+        .extracting(AuditEvent::getAction)
+        .containsExactly("repository.delete", "repository.delete.failed", "repository.delete");
   }
 
   @Test

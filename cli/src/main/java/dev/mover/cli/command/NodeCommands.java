@@ -8,6 +8,7 @@ import dev.mover.cli.api.ApiException;
 import dev.mover.cli.cluster.LocalCluster;
 import dev.mover.cli.cluster.LocalNode;
 import dev.mover.cli.node.NodeProcess;
+import dev.mover.directory.AuditQueue;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.service.GroupMethods;
 import dev.mover.runtime.config.NodeConfig;
@@ -171,16 +172,26 @@ final class NodeCommands extends CommandSupport {
         .printResult(Map.of("id", id), "Node " + id + " no longer waits for unreachable members.");
   }
 
-  private static void forceRecoveryDirectly(String id, NodeConfig config) throws IOException {
+  private void forceRecoveryDirectly(String id, NodeConfig config) throws IOException {
     if (!config.id().equals(id)) {
       throw new UsageException("--config describes node " + config.id() + ", not " + id);
     }
     try (RpcClient client = RpcClient.createWithCredentials(config)) {
-      client.call(
-          config.advertisedAddress(),
-          GroupMethods.FORCE_RECOVERY,
-          Empty.getDefaultInstance(),
-          RECOVERY_TIMEOUT);
+      String address = config.advertisedAddress();
+      var _ =
+          new RecoveryEvents(
+                  command ->
+                      client.call(address, AuditQueue.QUEUE_EVENT, command, RECOVERY_TIMEOUT),
+                  getOutput())
+              .runRecorded(
+                  "node.force-recover",
+                  id,
+                  () ->
+                      client.call(
+                          address,
+                          GroupMethods.FORCE_RECOVERY,
+                          Empty.getDefaultInstance(),
+                          RECOVERY_TIMEOUT));
     }
   }
 

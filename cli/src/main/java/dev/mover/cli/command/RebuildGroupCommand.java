@@ -3,6 +3,7 @@ package dev.mover.cli.command;
 import dev.mover.cli.CommandSupport;
 import dev.mover.cli.UsageException;
 import dev.mover.cli.cluster.LocalCluster;
+import dev.mover.directory.AuditQueue;
 import dev.mover.directory.DirectoryNode;
 import dev.mover.replication.RaftOptions;
 import dev.mover.replication.recovery.GroupRebuilder;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.UserPrincipal;
+import java.time.InstantSource;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +71,16 @@ final class RebuildGroupCommand extends CommandSupport implements Callable<Integ
           config.role() == NodeRole.DIRECTORY
               ? DirectoryNode.readDurableIndex(config, client)
               : NamespaceState.readDurableIndex(config.dataDirectory());
-      GroupRebuilder.Result result = GroupRebuilder.rebuildGroup(options, durableIndex, client);
+      Path queueDirectory = config.dataDirectory().resolve(AuditQueue.DIRECTORY_NAME);
+      GroupRebuilder.Result result =
+          new RecoveryEvents(
+                  command ->
+                      AuditQueue.open(queueDirectory, InstantSource.system()).storeEvent(command),
+                  getOutput())
+              .runRecorded(
+                  "node.rebuild-group",
+                  id,
+                  () -> GroupRebuilder.rebuildGroup(options, durableIndex, client));
       getOutput()
           .printResult(
               Map.of(

@@ -2,6 +2,7 @@ package dev.mover.cli.node;
 
 import com.google.common.io.Closer;
 import dev.mover.coordinator.CoordinatorNode;
+import dev.mover.directory.AuditQueue;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.DirectoryNode;
 import dev.mover.directory.Topology;
@@ -21,6 +22,7 @@ import dev.mover.volume.store.VolumeResourceStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
@@ -81,6 +83,7 @@ public final class RunningNode implements Closeable {
       case STORAGE -> startStorage(startTransport());
       case DIRECTORY -> {
         Transport transport = startTransport();
+        startAuditQueue(transport);
         yield DirectoryNode.start(config, transport.server(), transport.client());
       }
       case COORDINATOR -> {
@@ -107,7 +110,17 @@ public final class RunningNode implements Closeable {
     return components.register(new WitnessClient(config, client));
   }
 
+  private void startAuditQueue(Transport transport) throws IOException {
+    components.register(
+        AuditQueue.open(
+                config.dataDirectory().resolve(AuditQueue.DIRECTORY_NAME), InstantSource.system())
+            .startService(
+                transport.server(),
+                new DirectoryClient(transport.client(), config.directoryAddresses())));
+  }
+
   private Closeable startStorage(Transport transport) throws IOException {
+    startAuditQueue(transport);
     DirectoryClient directory =
         new DirectoryClient(transport.client(), config.directoryAddresses());
     Topology topology = components.register(Topology.startLocator(transport.client(), directory));

@@ -10,6 +10,7 @@ import dev.mover.runtime.config.NodeRole;
 import dev.mover.runtime.config.Settings;
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,49 @@ final class AuditOutageTest extends RecoveryTestBase {
     assertThat(holdDuration).isLessThan(UNSHARED_CALL_TIMEOUT);
     waitUntil("the deletion is in the audit log", () -> !listActions(name).isEmpty());
     assertThat(listActions(name)).containsExactly("repository.delete");
+  }
+
+  @Test
+  void eventSurvivesTheLossOfTheGatewayDisk() throws IOException {
+    String name = createResource(Kind.REPOSITORY, source, 100).getName();
+    String gatewayId = cluster.getNodeIds(NodeRole.GATEWAY).getFirst();
+    TestGroup directory = new TestGroup(cluster, FaultCluster.DIRECTORY_GROUP);
+    directory.forEachMember(cluster::killNode);
+    assertThat(gateway.tryPostJson("/repositories/delete", Map.of("name", name)).body())
+        .contains("has taken effect");
+
+    cluster.killNode(gatewayId);
+    cluster.getDisk(gatewayId).wipeData();
+    source.forEachMember(cluster::killNode);
+    cluster.getCluster().start();
+
+    waitUntil("the deletion is in the audit log", () -> !listActions(name).isEmpty());
+    for (String nodeId : source.getMemberIds()) {
+      Path queueDirectory = getDataDirectory(nodeId).resolve("audit");
+      waitUntil(nodeId + " has sent its events", () -> queueDirectory.toFile().list().length == 0);
+    }
+    assertThat(listActions(name)).containsExactly("repository.delete");
+  }
+
+  @Test
+  void recoveriesWithoutAGatewayAreRecorded() throws IOException {
+    TestGroup directory = new TestGroup(cluster, FaultCluster.DIRECTORY_GROUP);
+    String survivorId = directory.awaitLeader();
+    String secondId = directory.getPeerIds(survivorId).getFirst();
+    directory.forEachMember(cluster::killNode);
+    cluster.startNode(survivorId);
+    waitUntil(
+        survivorId + " waits for its peers",
+        () -> cluster.getGroupStatus(survivorId).getAwaitedNodeIdsList().contains(secondId));
+    tryMover("node", "force-recover", survivorId, "--accept-data-loss").assertSuccess();
+    cluster.killNode(survivorId);
+
+    rebuildGroup(directory, survivorId);
+
+    waitUntil(
+        "the rebuild is in the audit log",
+        () -> gateway.sendRequest("GET", "/api/v1/events", "").body().contains("rebuild-group"));
+    assertThat(listActions(survivorId)).containsExactly("node.rebuild-group", "node.force-recover");
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.mover.directory.DirectoryCache;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
 import dev.mover.gateway.api.client.AuditRecorder;
+import dev.mover.gateway.api.client.AuditReplicator;
 import dev.mover.gateway.api.client.Coordinators;
 import dev.mover.gateway.api.cluster.DirectoryRoutes;
 import dev.mover.gateway.api.cluster.NamespaceRoutes;
@@ -48,10 +49,11 @@ public record ApiRoutes(
   public List<ApiRoute> createRoutes(GatewayMetrics metrics) {
     Coordinators coordinators = new Coordinators(client, topology, directory);
     DrainInspector drains = new DrainInspector(directory, topology, coordinators);
+    AuditRecorder recorder = audit.withReplicator(new AuditReplicator(client, topology));
     return Stream.of(
             new CreateRoutes(new ResourceCreator(directory, topology), router).getRoutes(),
             new ListingRoutes(directory, topology).getRoutes(),
-            new ResourceWriteRoutes(directory, audit, authorizer, router, tokens, nbdEndpoint)
+            new ResourceWriteRoutes(directory, recorder, authorizer, router, tokens, nbdEndpoint)
                 .getRoutes(),
             new RepositoryRenamer(directory, topology, router).getRoutes(),
             new FeedRoutes(directory, topology).getRoutes(),
@@ -59,10 +61,10 @@ public record ApiRoutes(
             new DrainRoutes(directory, cache, coordinators, drains).getRoutes(),
             new DivergenceRoutes(directory, topology, router).getRoutes(),
             new RebalanceRoutes(directory, topology, drains).getRoutes(),
-            new SweepRoutes(directory, audit, coordinators).getRoutes(),
+            new SweepRoutes(directory, recorder, coordinators).getRoutes(),
             new MonitoringRoutes(client, directory, topology, metrics).getRoutes(),
             new NamespaceRoutes(directory, topology, coordinators).getRoutes(),
-            new NodeRoutes(client, directory, audit, topology, directoryAddresses).getRoutes(),
+            new NodeRoutes(client, directory, recorder, topology, directoryAddresses).getRoutes(),
             new DirectoryRoutes(directory, cache).getRoutes(),
             new TokenRoutes(directory, cache, tokens, clock).getRoutes())
         .flatMap(List::stream)

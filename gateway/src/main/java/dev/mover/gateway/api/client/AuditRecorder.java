@@ -2,7 +2,7 @@ package dev.mover.gateway.api.client;
 
 import com.google.common.base.Ascii;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.protobuf.InvalidProtocolBufferException;
+import dev.mover.directory.AuditQueue;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.http.HttpError;
@@ -10,16 +10,9 @@ import dev.mover.protocol.AuditEvent;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.RandomIds;
-import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.time.InstantSource;
-import java.util.Map;
-import java.util.concurrent.ConcurrentSkipListMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,20 +20,17 @@ import org.slf4j.LoggerFactory;
  * Adds actions that are not directory commands to the audit log. Thread-safe.
  *
  * <p>An event is durable before its action begins, so a crash at any point leaves no action without
- * one. If the directory does not answer, the event is queued in a file, and the action proceeds.
- * The event's request id lets the directory ignore a repeat. An action that then fails gets a
- * second event, with the suffix {@code .failed}.
+ * one. If the directory does not answer, the event is queued on the gateway and on storage nodes,
+ * and the action proceeds. The event's request id lets the directory ignore a repeat. An action
+ * that then fails gets a second event, with the suffix {@code .failed}.
  */
 public final class AuditRecorder {
   private static final Logger LOGGER = LoggerFactory.getLogger(AuditRecorder.class);
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
-  private static final String FILE_SUFFIX = ".event";
-  private static final int MAX_QUEUED_EVENT_COUNT = 10_000;
 
   /** A field may hold a parameter that storage has yet to validate. */
   private static final int MAX_FIELD_LENGTH = 1024;
 
-  /** What happens if neither the directory nor the gateway's disk can store an event. */
+  /** What happens if the directory does not answer and an event cannot be queued. */
   public enum Durability {
     /** The action is refused. */
     REQUIRED,
@@ -53,30 +43,40 @@ public final class AuditRecorder {
     T runOperation() throws IOException;
   }
 
+  /** Stores a queued event on other nodes. */
+  @FunctionalInterface
+  public interface Replicator {
+    /**
+     * Throws if no node has stored {@code command}.
+     *
+     * @param namespace the namespace that the action needs, or empty
+     */
+    void replicateEvent(DirectoryCommand command, String namespace) throws IOException;
+  }
+
   private final DirectoryClient directory;
-  private final Path queueDirectory;
+  private final AuditQueue queue;
   private final InstantSource clock;
+  private final Replicator replicator;
 
-  /** By file, in the order of the actions. */
-  private final ConcurrentSkipListMap<Path, DirectoryCommand> queue = new ConcurrentSkipListMap<>();
-
-  private AuditRecorder(DirectoryClient directory, Path queueDirectory, InstantSource clock) {
-    this.directory = directory.withTimeout(CALL_TIMEOUT);
-    this.queueDirectory = queueDirectory;
+  private AuditRecorder(
+      DirectoryClient directory, AuditQueue queue, InstantSource clock, Replicator replicator) {
+    this.directory = directory.withTimeout(AuditQueue.CALL_TIMEOUT);
+    this.queue = queue;
     this.clock = clock;
+    this.replicator = replicator;
   }
 
   /** Loads the events that an earlier process has left in {@code queueDirectory}. */
   public static AuditRecorder open(
       DirectoryClient directory, Path queueDirectory, InstantSource clock) throws IOException {
-    AuditRecorder recorder = new AuditRecorder(directory, queueDirectory, clock);
-    if (DurableFiles.exists(queueDirectory)) {
-      try (DirectoryStream<Path> files =
-          Files.newDirectoryStream(queueDirectory, "*" + FILE_SUFFIX)) {
-        files.forEach(recorder::loadEvent);
-      }
-    }
-    return recorder;
+    return new AuditRecorder(
+        directory, AuditQueue.open(queueDirectory, clock), clock, (_, _) -> {});
+  }
+
+  /** Returns a recorder with the same queue, which also passes queued events to other nodes. */
+  public AuditRecorder withReplicator(Replicator newReplicator) {
+    return new AuditRecorder(directory, queue, clock, newReplicator);
   }
 
   public static AuditEvent createEvent(String action, String subject, String detail) {
@@ -92,12 +92,27 @@ public final class AuditRecorder {
   public <T> T runRecorded(
       ApiRequest request, AuditEvent event, Durability durability, Operation<T> operation)
       throws IOException {
+    return runRecorded(request, event, /* namespace= */ "", durability, operation);
+  }
+
+  /** For an {@code operation} that needs {@code namespace}, whose members then queue the event. */
+  @CanIgnoreReturnValue
+  public <T> T runRecorded(
+      ApiRequest request,
+      AuditEvent event,
+      String namespace,
+      Durability durability,
+      Operation<T> operation)
+      throws IOException {
     DirectoryCommand command = createCommand(request, event);
     boolean isQueued = !trySend(command);
     if (isQueued) {
-      enqueueEvent(command, durability);
+      command = enqueueEvent(command, durability);
     }
     try {
+      if (isQueued) {
+        replicateEvent(command, namespace, durability);
+      }
       return operation.runOperation();
     } catch (IOException | RuntimeException e) {
       String reason = HttpError.from(e).getMessage();
@@ -105,7 +120,8 @@ public final class AuditRecorder {
           createCommand(
               request, createEvent(event.getAction() + ".failed", event.getSubject(), reason));
       if (isQueued || !trySend(failure)) {
-        enqueueEvent(failure, Durability.BEST_EFFORT);
+        replicateEvent(
+            enqueueEvent(failure, Durability.BEST_EFFORT), namespace, Durability.BEST_EFFORT);
       }
       throw e;
     }
@@ -113,11 +129,7 @@ public final class AuditRecorder {
 
   /** Sends the queued events. Throws at the first one that the directory does not take. */
   public void forwardEvents() throws IOException {
-    for (Map.Entry<Path, DirectoryCommand> entry : queue.entrySet()) {
-      directory.execute(entry.getValue());
-      queue.remove(entry.getKey());
-      Files.deleteIfExists(entry.getKey());
-    }
+    queue.forwardEvents(directory);
   }
 
   private static DirectoryCommand createCommand(ApiRequest request, AuditEvent event) {
@@ -138,54 +150,43 @@ public final class AuditRecorder {
     }
   }
 
-  /** The directory dates an event by its arrival, so the detail gets the time of the action. */
-  private void enqueueEvent(DirectoryCommand command, Durability durability) throws HttpError {
-    Instant now = clock.instant();
-    DirectoryCommand.Builder dated = command.toBuilder();
-    AuditEvent.Builder event = dated.getRecordEventBuilder();
-    event.setDetail((event.getDetail() + " (occurred at " + now + ")").strip());
-    Path file =
-        queueDirectory.resolve(
-            "%016x%08x-%s%s"
-                .formatted(
-                    now.getEpochSecond(), now.getNano(), command.getRequestId(), FILE_SUFFIX));
-    boolean hasCapacity = queue.size() < MAX_QUEUED_EVENT_COUNT;
+  /** Returns the queued command. */
+  private DirectoryCommand enqueueEvent(DirectoryCommand command, Durability durability)
+      throws HttpError {
+    DirectoryCommand dated = AuditQueue.addActionTime(command, clock.instant());
     try {
-      if (!hasCapacity) {
-        throw new IOException(MAX_QUEUED_EVENT_COUNT + " events are queued");
-      }
-      DurableFiles.createDirectoriesWithoutHalt(queueDirectory);
-      DurableFiles.replaceWithoutHalt(file, dated.build().toByteArray());
+      queue.storeEvent(dated);
     } catch (IOException e) {
-      if (durability == Durability.REQUIRED) {
-        // The file exists if only the fsync of its directory has failed.
-        var _ = file.toFile().delete();
-        throw HttpError.unavailable(
-            "%s was not attempted: the directory does not answer, and the gateway cannot store the audit event: %s"
-                .formatted(event.getAction(), e.getMessage()));
-      }
-      LOGGER.warn(
-          "The audit event {} of {} by token {} is not durable: {}",
-          event.getAction(),
-          event.getSubject(),
-          command.getActor(),
-          e.toString());
+      handleStoreFailure(command, durability, "the gateway", e);
+      queue.addVolatileEvent(dated);
     }
-    if (hasCapacity) {
-      queue.put(file, dated.build());
+    return dated;
+  }
+
+  private void replicateEvent(DirectoryCommand command, String namespace, Durability durability)
+      throws HttpError {
+    try {
+      replicator.replicateEvent(command, namespace);
+    } catch (IOException e) {
+      handleStoreFailure(command, durability, "the storage nodes", e);
     }
   }
 
-  /** An unreadable file is kept, and does not stop the gateway. */
-  private void loadEvent(Path file) {
-    try {
-      DirectoryCommand command = DirectoryCommand.parseFrom(Files.readAllBytes(file));
-      if (!command.hasRecordEvent()) {
-        throw new InvalidProtocolBufferException("the file holds no event");
-      }
-      queue.put(file, command);
-    } catch (IOException e) {
-      LOGGER.error("Cannot read the queued audit event {}: {}", file, e.toString());
+  private static void handleStoreFailure(
+      DirectoryCommand command, Durability durability, String nodeDescription, IOException cause)
+      throws HttpError {
+    AuditEvent event = command.getRecordEvent();
+    if (durability == Durability.REQUIRED) {
+      throw HttpError.unavailable(
+          "%s was not attempted: the directory does not answer, and %s cannot store the audit event: %s"
+              .formatted(event.getAction(), nodeDescription, cause.getMessage()));
     }
+    LOGGER.warn(
+        "The audit event {} of {} by token {} is not durable on {}: {}",
+        event.getAction(),
+        event.getSubject(),
+        command.getActor(),
+        nodeDescription,
+        cause.toString());
   }
 }

@@ -140,6 +140,7 @@ public final class ResourceWriteRoutes {
     audit.runRecorded(
         request,
         AuditRecorder.createEvent("repository.set-head", repository.getName(), branch),
+        repository.getRoute().getNamespace(),
         Durability.REQUIRED,
         () ->
             router.write(
@@ -156,6 +157,7 @@ public final class ResourceWriteRoutes {
         audit.runRecorded(
             request,
             AuditRecorder.createEvent(formatCloseAction(kind, closed), resource.getName(), ""),
+            resource.getRoute().getNamespace(),
             Durability.REQUIRED,
             () -> router.setClosed(resource, closed));
     DirectoryCommand.SetClosed.Builder hint =

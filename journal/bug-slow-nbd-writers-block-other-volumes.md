@@ -11,4 +11,4 @@ If the disk refuses it, it continues in memory. Disconnecting the client was rej
 
 **Test.** `NbdMemoryTest.slowUploadsYieldTheirMemoryAndThenSucceed`. In the original case the other writes now take 0.2 s. The fallback on a disk error has no test.
 
-**Cost.** Up to 32 MiB of disk for each such connection, outside `gateway.maxSpoolSize`.
+**Cost.** Up to 32 MiB of disk for each such connection. That had [no limit](bug-nbd-uploads-fill-spool.md) at first.

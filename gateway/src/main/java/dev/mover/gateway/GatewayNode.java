@@ -40,7 +40,6 @@ import dev.mover.volume.nbd.NbdServer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -125,6 +124,11 @@ public final class GatewayNode implements Closeable {
     SSLContext tlsContext =
         config.tlsDirectory() == null ? null : config.tlsDirectory().loadGatewayContext();
     String nbdAddress = Objects.requireNonNull(config.nbdAddress());
+    SpoolFactory spools =
+        new SpoolFactory(
+            Files.createDirectories(config.dataDirectory().resolve("spool")),
+            MemoryBudget.PROCESS,
+            settings.get(Settings.GATEWAY_MAX_SPOOL_SIZE));
     NbdServer nbdServer =
         components.register(
             NbdServer.start(
@@ -133,7 +137,7 @@ public final class GatewayNode implements Closeable {
                 volumeRouter,
                 authenticator::authenticateExport,
                 MemoryBudget.PROCESS,
-                createSpoolDirectory()));
+                spools));
     metrics.registerNbdServer(nbdServer);
     AuditRecorder audit =
         AuditRecorder.open(directory, config.dataDirectory().resolve("audit"), clock);
@@ -156,7 +160,8 @@ public final class GatewayNode implements Closeable {
         components.register(new TlsWarmup(settings.get(Settings.GATEWAY_WARMUP_TIMEOUT)));
     List<HttpService> services =
         List.of(
-            metrics.instrumentService("git", createGitService(authenticator, authorizer, router)),
+            metrics.instrumentService(
+                "git", createGitService(authenticator, authorizer, router, spools)),
             new ConsoleService(),
             new HealthService(() -> !stopping && cache.isLoaded() && warmup.hasEnded()),
             metrics.instrumentService(
@@ -208,17 +213,8 @@ public final class GatewayNode implements Closeable {
     }
   }
 
-  private Path createSpoolDirectory() throws IOException {
-    return Files.createDirectories(config.dataDirectory().resolve("spool"));
-  }
-
   private GitService createGitService(
-      Authenticator authenticator, Authorizer authorizer, Router router) throws IOException {
-    SpoolFactory spools =
-        new SpoolFactory(
-            createSpoolDirectory(),
-            MemoryBudget.PROCESS,
-            settings.get(Settings.GATEWAY_MAX_SPOOL_SIZE));
+      Authenticator authenticator, Authorizer authorizer, Router router, SpoolFactory spools) {
     PushHandler pushes =
         components.register(
             new PushHandler(

@@ -6,16 +6,18 @@ import dev.mover.protocol.ResourceRoute;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.volume.nbd.UploadSpool;
 import java.io.File;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /** Creates spools, which use memory while their repository's share lasts and then the disk. */
-public final class SpoolFactory {
-  private static final String RESPONSES_OWNER = "responses";
+public final class SpoolFactory implements UploadSpool {
+  private static final String OPTIONAL_OWNER = "optional";
   private static final int RESPONSE_BUFFER_BYTES = 32 << 10;
   private static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(1);
 
@@ -44,29 +46,63 @@ public final class SpoolFactory {
         _ -> true);
   }
 
-  /**
-   * A response that finds no space is streamed, but a push is refused. All responses together
-   * therefore leave a quarter of {@link #maxDiskBytes}, or of a smaller disk, to requests.
-   */
   ResponseSpool createResponseSpool(ResourceRoute repository, Claims claims, OutputStream client) {
     return new ResponseSpool(
         client,
-        () -> {
-          File disk = directory.toFile();
-          long minFreeBytes = Math.min(maxDiskBytes, disk.getTotalSpace()) / 4;
-          return new Spool(
-              directory,
-              getMemoryAccount(repository),
-              diskBytes.createUsage(
-                  Stream.concat(
-                          Stream.of(RESPONSES_OWNER), createOwnerPath(repository, claims).stream())
-                      .toList()),
-              sizeBytes ->
-                  sizeBytes <= maxDiskBytes - maxDiskBytes / 4
-                      && disk.getUsableSpace() > minFreeBytes);
-        },
+        () ->
+            new Spool(
+                directory,
+                getMemoryAccount(repository),
+                createOptionalUsage(createOwnerPath(repository, claims)),
+                createOptionalSizeCheck()),
         RESPONSE_BUFFER_BYTES,
         KEEPALIVE_INTERVAL);
+  }
+
+  @Override
+  public Path getDirectory() {
+    return directory;
+  }
+
+  @Override
+  public Usage createUploadUsage(String resourceId) {
+    SharedLimit.Usage usage = createOptionalUsage(List.of(resourceId));
+    LongPredicate sizeCheck = createOptionalSizeCheck();
+    return new Usage() {
+      private long sizeBytes;
+
+      @Override
+      public boolean tryAddBytes(int byteCount) {
+        if (!sizeCheck.test(sizeBytes + byteCount) || !usage.tryAdd(byteCount)) {
+          return false;
+        }
+        sizeBytes += byteCount;
+        return true;
+      }
+
+      @Override
+      public void close() {
+        usage.close();
+      }
+    };
+  }
+
+  /**
+   * Without space, a response is streamed and an NBD upload stays in memory, but a push is refused.
+   * The first two together therefore leave a quarter of {@link #maxDiskBytes}, or of a smaller
+   * disk, to git requests.
+   */
+  private SharedLimit.Usage createOptionalUsage(List<String> ownerPath) {
+    return diskBytes.createUsage(
+        Stream.concat(Stream.of(OPTIONAL_OWNER), ownerPath.stream()).toList());
+  }
+
+  /** Tests the total size of one {@linkplain #createOptionalUsage optional usage}. */
+  private LongPredicate createOptionalSizeCheck() {
+    File disk = directory.toFile();
+    long minFreeBytes = Math.min(maxDiskBytes, disk.getTotalSpace()) / 4;
+    return sizeBytes ->
+        sizeBytes <= maxDiskBytes - maxDiskBytes / 4 && disk.getUsableSpace() > minFreeBytes;
   }
 
   /**

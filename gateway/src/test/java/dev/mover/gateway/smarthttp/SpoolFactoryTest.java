@@ -8,10 +8,14 @@ import dev.mover.gateway.auth.Scope;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.ResourceRoute;
 import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.volume.nbd.UploadSpool;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,6 +95,36 @@ final class SpoolFactoryTest {
     }
 
     assertThat(tryStoreBody("web", createClaims("web"), DISK_BYTES / 4)).isTrue();
+  }
+
+  @Test
+  void uploadsToOneVolumeLeaveSpaceToOtherVolumes() {
+    List<UploadSpool.Usage> uploads = fillSpoolWithUploads("greedy");
+
+    assertThat(uploads).hasSize(DISK_BYTES / BODY_BYTES * 9 / 16);
+    assertThat(fillSpoolWithUploads("other")).isNotEmpty();
+  }
+
+  @Test
+  void uploadsLeaveAQuarterOfTheSpoolToRequestsAndReleaseTheRest() throws IOException {
+    List<UploadSpool.Usage> uploads =
+        IntStream.range(0, 64)
+            .mapToObj(index -> fillSpoolWithUploads("volume-" + index))
+            .flatMap(List::stream)
+            .toList();
+
+    assertThat(tryStoreBody("web", createClaims("web"), DISK_BYTES / 4)).isTrue();
+    assertThat(tryStoreBody("api", createClaims("api"), DISK_BYTES * 3 / 4)).isFalse();
+    uploads.forEach(UploadSpool.Usage::close);
+    assertThat(tryStoreBody("api", createClaims("api"), DISK_BYTES * 3 / 4)).isTrue();
+  }
+
+  /** Returns the uploads that were accepted. */
+  private List<UploadSpool.Usage> fillSpoolWithUploads(String resourceId) {
+    return Stream.generate(() -> spools.createUploadUsage(resourceId))
+        .limit(DISK_BYTES / BODY_BYTES)
+        .filter(usage -> usage.tryAddBytes(BODY_BYTES))
+        .toList();
   }
 
   private void fillSpool(String resourceId, Claims claims) throws IOException {

@@ -7,7 +7,6 @@ import dev.mover.storage.spi.ResourceAccess;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.ProtocolException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import javax.net.ssl.SSLException;
@@ -35,7 +34,7 @@ final class NbdConnection implements NbdHandshake.ExportOpener {
   private final ConnectionShares shares;
   private final RefusalLog refusals;
   private final StalledPayloads stalledPayloads;
-  private final Path spoolDirectory;
+  private final UploadSpool spool;
   private final WriteBarrier barrier;
   private final ReplyQueue replies;
   private final CountDownLatch finished = new CountDownLatch(1);
@@ -57,8 +56,8 @@ final class NbdConnection implements NbdHandshake.ExportOpener {
       MemoryBudget budget,
       RefusalLog refusals,
       StalledPayloads stalledPayloads,
-      Path spoolDirectory) {
-    this.spoolDirectory = spoolDirectory;
+      UploadSpool spool) {
+    this.spool = spool;
     this.stalledPayloads = stalledPayloads;
     this.transport = transport;
     this.access = access;
@@ -85,8 +84,7 @@ final class NbdConnection implements NbdHandshake.ExportOpener {
               negotiation.export(),
               currentWriter == null ? null : currentWriter.batcher().getSession());
       PayloadMemory memory =
-          new PayloadMemory(
-              budget, access, negotiation.export().resourceId(), transport, spoolDirectory);
+          new PayloadMemory(budget, access, negotiation.export().resourceId(), transport, spool);
       NbdTransmission started =
           new NbdTransmission(
               transport,

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,7 +34,7 @@ public final class NbdServer implements Closeable {
   private final ConnectionShares shares;
   private final RefusalLog refusals = new RefusalLog();
   private final MemoryBudget budget;
-  private final Path spoolDirectory;
+  private final UploadSpool spool;
   private final Set<NbdTransport> transports = ConcurrentHashMap.newKeySet();
 
   /** How long a client may stall inside a long payload while other requests wait for memory. */
@@ -47,8 +46,8 @@ public final class NbdServer implements Closeable {
       ResourceAccess access,
       ExportAuthenticator authenticator,
       MemoryBudget budget,
-      Path spoolDirectory) {
-    this.spoolDirectory = spoolDirectory;
+      UploadSpool spool) {
+    this.spool = spool;
     this.listener = listener;
     this.tlsContext = tlsContext;
     this.access = access;
@@ -63,7 +62,7 @@ public final class NbdServer implements Closeable {
 
   /**
    * Listens on {@code address}; port 0 selects a free port. Clients must use TLS unless {@code
-   * tlsContext} is null. Slow uploads use unlinked files in {@code spoolDirectory}.
+   * tlsContext} is null. Slow uploads use unlinked files in {@code spool}.
    */
   public static NbdServer start(
       InetSocketAddress address,
@@ -71,7 +70,7 @@ public final class NbdServer implements Closeable {
       ResourceAccess access,
       ExportAuthenticator authenticator,
       MemoryBudget budget,
-      Path spoolDirectory)
+      UploadSpool spool)
       throws IOException {
     ServerSocket listener = new NbdSocket.Listener();
     try {
@@ -81,8 +80,7 @@ public final class NbdServer implements Closeable {
       listener.close();
       throw new IOException("cannot listen for NBD on " + address + ": " + e.getMessage(), e);
     }
-    NbdServer server =
-        new NbdServer(listener, tlsContext, access, authenticator, budget, spoolDirectory);
+    NbdServer server = new NbdServer(listener, tlsContext, access, authenticator, budget, spool);
     Thread.ofVirtual()
         .name("nbd-accept")
         .start(ThreadFailures.wrapCriticalTask(server::acceptConnections));
@@ -148,7 +146,7 @@ public final class NbdServer implements Closeable {
                   budget,
                   refusals,
                   stalledPayloads,
-                  spoolDirectory)
+                  spool)
               .serveClient();
         }
       } finally {

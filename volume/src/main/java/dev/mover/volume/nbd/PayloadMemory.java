@@ -17,15 +17,15 @@ final class PayloadMemory {
   private final String resourceId;
   private final NbdTransport transport;
   private final String connectionId;
-  private final Path spoolDirectory;
+  private final UploadSpool spool;
 
   PayloadMemory(
       MemoryBudget budget,
       ResourceAccess access,
       String resourceId,
       NbdTransport transport,
-      Path spoolDirectory) {
-    this.spoolDirectory = spoolDirectory;
+      UploadSpool spool) {
+    this.spool = spool;
     this.budget = budget;
     this.access = access;
     this.resourceId = resourceId;
@@ -44,7 +44,11 @@ final class PayloadMemory {
 
   /** Returns where a slow upload continues while it yields its memory. */
   Path getSpoolDirectory() {
-    return spoolDirectory;
+    return spool.getDirectory();
+  }
+
+  UploadSpool.Usage createSpoolUsage() {
+    return spool.createUploadUsage(resourceId);
   }
 
   /** Returns whether a long request may soon have to wait. */

@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Receives the payload of one write, and holds its memory until {@link #close}. A slow upload
- * continues in a file while other requests wait for memory, or in memory if the disk refuses it.
+ * continues in a file while other requests wait for memory, or in memory if the spool has no space
+ * for it.
  */
 final class PayloadUpload implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(PayloadUpload.class);
@@ -72,7 +73,7 @@ final class PayloadUpload implements AutoCloseable {
     reservation.close();
   }
 
-  /** Returns with the received bytes in memory. They are incomplete if the disk has failed. */
+  /** Returns with the received bytes in memory. They are incomplete if the spool refused a part. */
   private void spoolRemainder(InputStream input) throws IOException {
     Path path = memory.getSpoolDirectory().resolve("nbd-" + RandomIds.generateId());
     FileChannel file;
@@ -90,14 +91,16 @@ final class PayloadUpload implements AutoCloseable {
       logger.warn("cannot spool a slow NBD write: {}", e.toString());
       return;
     }
-    try (file) {
-      if (tryAppend(file, data, position)) {
-        receiveIntoFile(input, file);
+    try (UploadSpool.Usage usage = memory.createSpoolUsage();
+        file) {
+      if (tryAppend(file, usage, data, position)) {
+        receiveIntoFile(input, file, usage);
       }
     }
   }
 
-  private void receiveIntoFile(InputStream input, FileChannel file) throws IOException {
+  private void receiveIntoFile(InputStream input, FileChannel file, UploadSpool.Usage usage)
+      throws IOException {
     data = NO_DATA;
     isSpooling = true;
     reservation.close();
@@ -105,7 +108,7 @@ final class PayloadUpload implements AutoCloseable {
     int bufferedBytes = 0;
     while (position < length && bufferedBytes == 0) {
       bufferedBytes = readPart(input, buffer, 0, Math.min(BUFFER_BYTES, length - position));
-      if (tryAppend(file, buffer, bufferedBytes)) {
+      if (tryAppend(file, usage, buffer, bufferedBytes)) {
         position += bufferedBytes;
         bufferedBytes = 0;
       }
@@ -124,7 +127,11 @@ final class PayloadUpload implements AutoCloseable {
   }
 
   /** Writes in parts, because the JDK copies each through a direct buffer of its size. */
-  private static boolean tryAppend(FileChannel file, byte[] source, int byteCount) {
+  private static boolean tryAppend(
+      FileChannel file, UploadSpool.Usage usage, byte[] source, int byteCount) {
+    if (!usage.tryAddBytes(byteCount)) {
+      return false;
+    }
     try {
       for (int offset = 0; offset < byteCount; ) {
         offset +=

@@ -39,6 +39,7 @@ abstract class AbstractNbdTest {
   final Closer closer = Closer.create();
   final Map<String, NbdExport> exports = new ConcurrentHashMap<>();
   final MemoryBudget budget = new MemoryBudget(512 << 20);
+  final FakeUploadSpool spool = new FakeUploadSpool(() -> directory);
   TestVolume volume;
   FakeResourceAccess access;
   NbdServer server;
@@ -54,10 +55,10 @@ abstract class AbstractNbdTest {
     ExportAuthenticator authenticator = name -> Optional.ofNullable(exports.get(name));
     server =
         closer.register(
-            NbdServer.start(address, getServerContext(), access, authenticator, budget, directory));
+            NbdServer.start(address, getServerContext(), access, authenticator, budget, spool));
     otherServer =
         closer.register(
-            NbdServer.start(address, getServerContext(), access, authenticator, budget, directory));
+            NbdServer.start(address, getServerContext(), access, authenticator, budget, spool));
   }
 
   @AfterEach

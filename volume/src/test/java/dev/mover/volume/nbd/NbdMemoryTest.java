@@ -53,6 +53,7 @@ class NbdMemoryTest extends AbstractNbdTest {
     waitUntil(() -> server.getConnectionCount() == 0);
     assertThat(budget.getUsedBytes(MemoryPool.NBD_PAYLOADS)).isZero();
     assertThat(budget.getUsedBytes(MemoryPool.NBD_CONNECTIONS)).isZero();
+    assertThat(spool.usedBytes).hasValue(0);
   }
 
   @Test
@@ -121,7 +122,7 @@ class NbdMemoryTest extends AbstractNbdTest {
                 access,
                 name -> Optional.ofNullable(exports.get(name)),
                 new MemoryBudget(4 << 20),
-                directory));
+                spool));
     URI readerUri = getUri(smallServer, READ_ONLY_EXPORT_NAME);
     NbdClient first = closer.register(NbdClient.connect(readerUri));
     NbdClient second = closer.register(NbdClient.connect(readerUri));
@@ -204,6 +205,34 @@ class NbdMemoryTest extends AbstractNbdTest {
       assertThat(errors.get(index).get()).isZero();
       assertThat(Arrays.mismatch(neighbour.read((long) index * data.length, data.length), data))
           .isNegative();
+    }
+  }
+
+  /** The spool refuses an upload's first bytes, or those that arrive after the resumption. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, MAX_PAYLOAD_BYTES / 2})
+  void slowUploadsThatExceedTheSpoolContinueInMemory(int maxUploadBytes) throws Exception {
+    spool.maxUploadBytes = maxUploadBytes;
+    byte[] data = new byte[MAX_PAYLOAD_BYTES];
+    new Random(1).nextBytes(data);
+    CountDownLatch resumption = new CountDownLatch(1);
+    List<FutureTask<Integer>> errors = new ArrayList<>();
+    for (long index = 0; index < 3; index++) {
+      Socket client = connectLegacyClient();
+      long offset = index * data.length;
+      errors.add(new FutureTask<>(() -> uploadSlowly(client, offset, data, resumption)));
+    }
+    errors.forEach(Thread::startVirtualThread);
+    waitUntil(() -> spool.refusalCount.get() > 0 || spool.usedBytes.get() > 0);
+
+    resumption.countDown();
+
+    for (FutureTask<Integer> error : errors) {
+      assertThat(error.get()).isZero();
+    }
+    assertThat(spool.refusalCount).hasPositiveValue();
+    for (long index = 0; index < errors.size(); index++) {
+      assertThat(Arrays.mismatch(volume.read(index * data.length, data.length), data)).isNegative();
     }
   }
 

@@ -14,5 +14,19 @@ accepted a trim all the same. An attach or a new session had the same effect, al
 
 **Cost.** Below a quarter of the critical level (64 MiB by default) on the leader, a trim fails with `ENOSPC`.
 
-**What remains; no fix was tried.** If another program fills the disk between a write's commit and its application, that volume's reads wait for space.
-A fix would overlay the pending changes on each read. `FullDiskReadTest.replicaServesTheWriteWhileTheDiskIsFull` is expected to fail.
+**Second case.** If another program filled the disks between a write's commit and its application, that volume's reads waited too.
+A change holds the whole new content of its chunks, so a read now overlays the unapplied changes on the stored data and extents (`ChangeOverlay`).
+It is repeated if the replica passes their last version meanwhile. Each such read parses all unapplied changes; not measured.
+The tests are `DiskSpaceLimitTest.volumeServesACommittedWriteThatNoMemberCanApply`, `FullDiskReadTest` and `ChangeOverlayTest`.
+
+**What remains.** The overlay needs intact files and every later change in memory. Reads still wait for space in three cases:
+
+| Case | Obstacle |
+|---|---|
+| The member crashed while it wrote the volume, and has served no request for it since | Its files can be torn until redo has written them |
+| A write to the files failed with `ENOSPC` | The same |
+| The unapplied changes exceed 64 MiB or their memory pool | The oldest are dropped |
+
+**Failed attempt.** With the overlay also used before redo, the read failed as corruption, because the stored sums were ahead of the flushed digest.
+That would mark an intact replica as damaged. Overlaying the hashes and sums too was not tried.
+`ChangeOverlayTest.replicaIsReadWithoutRedoAfterACrash` is expected to fail.

@@ -297,6 +297,33 @@ final class DiskSpaceLimitTest extends RecoveryTestBase {
   }
 
   @Test
+  void volumeServesACommittedWriteThatNoMemberCanApply() throws IOException {
+    TestVolume volume = (TestVolume) createResource(Kind.VOLUME, destination, MEBIBYTE);
+    mountFileSystems(destination, destination.getMemberIds());
+    String leaderId = destination.awaitLeader();
+    try (NbdClient client = volume.openConnection()) {
+      client.write(2 * MEBIBYTE, new byte[] {1});
+      destination.setFailpoint("storage.beforePropose.WRITE", Action.BLOCK);
+      FutureTask<Boolean> write =
+          new FutureTask<>(
+              () -> {
+                client.write(2 * MEBIBYTE + 1, new byte[] {2});
+                return true;
+              });
+      Thread.startVirtualThread(write);
+      awaitFailpoint(leaderId, "storage.beforePropose.WRITE");
+      destination.forEachMember(id -> getFileSystem(id).reduceSpace(MEBIBYTE));
+      destination.forEachMember(id -> awaitLogMessage(id, "bytes of disk space are free"));
+      destination.clearFailpoint("storage.beforePropose.WRITE");
+      assertThat(Futures.getUnchecked(write)).isTrue();
+
+      assertThat(client.read(2 * MEBIBYTE, 3)).containsExactly(1, 2, 0);
+    }
+    volume.attachAgain(gateway);
+    volume.assertContent();
+  }
+
+  @Test
   void unflushedRepositoriesAreReadAndMovedAfterARestartOnFullDisks() throws IOException {
     mountFileSystems(destination, destination.getMemberIds());
     TestResource flushed = createResource(Kind.VOLUME, destination, 4 * MEBIBYTE);

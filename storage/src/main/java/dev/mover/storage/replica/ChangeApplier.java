@@ -114,6 +114,21 @@ final class ChangeApplier {
     pendingChanges.clear();
   }
 
+  /**
+   * Returns the changes that lead from the version of {@code store} to that of the latest record,
+   * or none if one of them is not in memory.
+   */
+  List<Change> listUnappliedChanges(CopyStore store) {
+    long targetVersion = getRecord().getVersion();
+    long version = store.getVersionedDigest().version();
+    List<Change> changes =
+        pendingChanges.getEntriesAfter(version).stream()
+            .takeWhile(entry -> entry.getVersion() <= targetVersion)
+            .map(ChangeBuffer.Entry::change)
+            .toList();
+    return version + changes.size() == targetVersion ? changes : List.of();
+  }
+
   /** Validates {@code writes} against {@code version}. Returns empty if the store has another. */
   Optional<List<WriteDecision>> decideWrites(long version, List<PreparedWrite> writes)
       throws IOException {

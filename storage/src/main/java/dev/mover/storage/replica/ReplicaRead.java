@@ -1,10 +1,12 @@
 package dev.mover.storage.replica;
 
+import dev.mover.protocol.Change;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.ReadFallback;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +21,30 @@ final class ReplicaRead implements AutoCloseable {
   private final CopyStore store;
   private @Nullable ReplicaHandle handle;
 
-  ReplicaRead(Replica replica, ReplicaFiles files, ReplicaLock storeLock)
+  /** The committed changes that the store could not apply for lack of disk space. */
+  private List<Change> unappliedChanges = List.of();
+
+  ReplicaRead(Replica replica, ReplicaFiles files, ChangeApplier applier, ReplicaLock storeLock)
       throws ReplicaUnavailableException {
     this.replica = replica;
     this.files = files;
     this.storeLock = storeLock;
-    handle = replica.acquireHandle();
+    try {
+      handle = replica.acquireHandle();
+    } catch (ReplicaUnavailableException e) {
+      if (!storeLock.tryAcquireShared()) {
+        throw e;
+      }
+      CopyStore openStore = files.findOpenStore();
+      if (openStore != null && replica.getState().isUsable() && openStore.canReadWithChanges()) {
+        unappliedChanges = applier.listUnappliedChanges(openStore);
+      }
+      if (openStore == null || unappliedChanges.isEmpty()) {
+        storeLock.releaseShared();
+        throw e;
+      }
+      handle = new ReplicaHandle(openStore, storeLock::releaseShared);
+    }
     store = handle.getStore();
   }
 
@@ -34,10 +54,15 @@ final class ReplicaRead implements AutoCloseable {
     if (!needsHandle) {
       close();
     }
+    OutputStream body = needsHandle ? new UnlockedOutput(response) : response;
     try {
+      if (!unappliedChanges.isEmpty()) {
+        store.readWithChanges(unappliedChanges, request, body);
+        return;
+      }
       store.read(
           request,
-          needsHandle ? new UnlockedOutput(response) : response,
+          body,
           (damage, peerRequest, output) -> {
             reportDamage(damage);
             fallback.readFromPeer(damage, peerRequest, output);

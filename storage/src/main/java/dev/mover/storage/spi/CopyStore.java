@@ -75,6 +75,22 @@ public interface CopyStore extends Closeable {
     read(request, response);
   }
 
+  /** Returns whether {@link #readWithChanges} is supported in the current state of the files. */
+  default boolean canReadWithChanges() {
+    return false;
+  }
+
+  /**
+   * Like {@link #read}, but serves the state after the last of {@code changes}, and writes nothing.
+   * They are committed and consecutive, and the version before the first has been applied.
+   *
+   * @throws RetryableException if a later change was applied meanwhile; only before any output
+   */
+  default void readWithChanges(List<Change> changes, InputStream request, OutputStream response)
+      throws IOException {
+    throw new UnsupportedOperationException("canReadWithChanges() is false");
+  }
+
   /**
    * Returns whether a {@link #read} may be in progress at {@link #close}, and then finishes on the
    * state that it started with, whatever happens to the directory.

@@ -14,6 +14,7 @@ import dev.mover.storage.spi.ResourceStore;
 import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.storage.spi.WriteDecision;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -120,6 +121,20 @@ public final class FakeResourceStore implements ResourceStore {
     @Override
     public void read(InputStream request, OutputStream response) {
       throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean canReadWithChanges() {
+      return true;
+    }
+
+    /** Responds with the version of each change, in one byte. */
+    @Override
+    public void readWithChanges(List<Change> changes, InputStream request, OutputStream response)
+        throws IOException {
+      for (Change change : changes) {
+        response.write((int) change.getReceipt().getVersion());
+      }
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.mover.storage.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Change;
@@ -11,14 +12,15 @@ import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.runtime.file.FileSystemUsage;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Another program fills the disk between the commit of a write and its application. */
 final class FullDiskReadTest {
@@ -63,11 +65,28 @@ final class FullDiskReadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      withExceptions = ReplicaUnavailableException.class,
-      value = "trim-blocks-reads-of-full-volume")
   void replicaServesTheWriteWhileTheDiskIsFull() throws IOException {
-    assertThat(readVersion()).isOne();
+    assertThat(readUnappliedVersions()).containsExactly(1);
+  }
+
+  @Test
+  void replicaThatLacksACommittedChangeServesNoRead() {
+    replica.advance(replica.getRecord().toBuilder().setVersion(2).build(), List.of());
+
+    assertThatThrownBy(this::readUnappliedVersions).isInstanceOf(ReplicaUnavailableException.class);
+  }
+
+  private byte[] readUnappliedVersions() throws IOException {
+    ByteArrayOutputStream response = new ByteArrayOutputStream();
+    replica
+        .getReader()
+        .serveRead(
+            InputStream.nullInputStream(),
+            response,
+            (damage, _, _) -> {
+              throw damage;
+            });
+    return response.toByteArray();
   }
 
   private long readVersion() throws IOException {

@@ -11,6 +11,7 @@ import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.ReadOrigin;
+import dev.mover.storage.spi.RetryableException;
 import dev.mover.volume.BlockRead;
 import dev.mover.volume.ByteStrings;
 import dev.mover.volume.Extent;
@@ -33,8 +34,10 @@ final class ReplicaReader {
 
   private final VolumeReplica replica;
   private final VolumeFiles files;
+  private final ChangeOverlay overlay;
 
-  ReplicaReader(VolumeReplica replica) {
+  ReplicaReader(VolumeReplica replica, ChangeOverlay overlay) {
+    this.overlay = overlay;
     this.replica = replica;
     files = replica.getFiles();
   }
@@ -76,8 +79,14 @@ final class ReplicaReader {
       results.add(
           switch (read.type()) {
             case DATA -> readData(read.offset(), endOffset);
-            case EXTENTS -> encodeExtents(findExtents(read.offset(), endOffset));
+            case EXTENTS ->
+                encodeExtents(
+                    overlay.overlayExtents(read.offset(), findExtents(read.offset(), endOffset)));
           });
+    }
+    if (replica.getState().version() > overlay.version()) {
+      throw new RetryableException(
+          "the replica passed version " + overlay.version() + " during the read");
     }
     for (ByteString result : results) {
       ByteStrings.writeWithoutCopy(result, response);
@@ -87,8 +96,10 @@ final class ReplicaReader {
   private ByteString readData(long startOffset, long endOffset) throws IOException {
     ChunkRange range = ChunkRange.ofBytes(startOffset, endOffset);
     List<ByteString> parts = new ArrayList<>();
+    int group = range.getFirstGroup();
     for (ChunkContent content : replica.readGroups(files, range, Caching::forClientAccess)) {
-      parts.add(content.getVerifiedData(files.getHasher(), files.getDirectory()));
+      ByteString storedData = content.getVerifiedData(files.getHasher(), files.getDirectory());
+      parts.add(overlay.overlayData(range.intersectGroup(group++), storedData));
     }
     return ByteString.copyFrom(parts)
         .substring(

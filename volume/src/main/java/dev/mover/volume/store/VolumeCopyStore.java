@@ -152,8 +152,35 @@ final class VolumeCopyStore implements CopyStore {
 
   @Override
   public void read(InputStream request, OutputStream response) throws IOException {
+    serveReads(ChangeOverlay.EMPTY, request, response);
+  }
+
+  /**
+   * Until redo has overwritten them, the chunks and sums that a crash tore fail their checks. The
+   * sums are verified by a client's first request, which follows redo.
+   */
+  @Override
+  public boolean canReadWithChanges() {
+    return sumsVerified || !needsRedo();
+  }
+
+  @Override
+  public void readWithChanges(List<Change> changes, InputStream request, OutputStream response)
+      throws IOException {
+    List<ChunkRun> runs = new ArrayList<>();
+    for (Change change : changes) {
+      if (!change.getBody().isEmpty()) {
+        runs.addAll(parseChange(change.getBody()).getRunsList());
+      }
+    }
+    serveReads(
+        new ChangeOverlay(runs, changes.getLast().getReceipt().getVersion()), request, response);
+  }
+
+  private void serveReads(ChangeOverlay overlay, InputStream request, OutputStream response)
+      throws IOException {
     verifySumsOnce();
-    new ReplicaReader(replica)
+    new ReplicaReader(replica, overlay)
         .serveReads(BlockRead.readBatch(request, files.getGeometry()), response);
   }
 

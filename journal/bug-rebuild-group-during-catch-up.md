@@ -15,6 +15,9 @@ A repository had no valid version while its refs were replaced, so a crash of th
 
 **Not fixed.** The undo log is discarded once it exceeds the free space: without room for both versions, keeping the older one would stop the member from ever catching up.
 
+**Failed attempt.** The restore failed instead of discarding the log. In `UndoLogTest.restoreCompletesWithAndWithoutSpaceForTheLog` it then did not complete.
+The member would stay behind for as long as its disk is full, so the loss of one other member would leave a single current replica. A restore through intermediate versions would need the log entries whose truncation caused the state transfer.
+
 **Test.** `InterruptedTransferRebuildTest.volumeThatWasBeingCopiedKeepsItsPreviousVersion`, `repositoryWhoseRefsWereBeingReplacedKeepsItsPreviousVersion`, `UndoLogTest`, `ReversibleRestoreTest` and `MembershipTest.dataThatEveryVoterLacksDoesNotBlockAPromotion`. In the original case the volume is now readable.
 `UndoLogTest.restoreOnAFullDiskIsRolledBack` is expected to fail.
 

@@ -25,7 +25,7 @@ not taken still answers 503 with "has taken effect; repeat the request", because
 
 **Tests.** `AuditOutageTest` kills the gateway before the directory returns. `AuditRecorderTest` covers a crash during the action, a lost
 answer and a failed disk. The original case passes.
-`AuditOutageTest` also erases the gateway's disk during the outage, and runs both commands on a directory without a majority.
+`AuditOutageTest` also erases the gateway's disk during the outage, and runs both commands on a directory without a majority; both cases fail without the second fix.
 
 **Cost.** No command needs the directory that did not before. Without it, each of these actions begins 2 s later. A gateway now has
 durable files, and a refused action has two events where it had none. Without the directory, a delete whose namespace is unreachable is refused at once instead of held,

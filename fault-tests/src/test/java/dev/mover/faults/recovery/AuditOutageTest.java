@@ -65,7 +65,13 @@ final class AuditOutageTest extends RecoveryTestBase {
     waitUntil("the deletion is in the audit log", () -> !listActions(name).isEmpty());
     for (String nodeId : source.getMemberIds()) {
       Path queueDirectory = getDataDirectory(nodeId).resolve("audit");
-      waitUntil(nodeId + " has sent its events", () -> queueDirectory.toFile().list().length == 0);
+      // A member that was slow may have no queue, or a temporary file in it.
+      waitUntil(
+          nodeId + " has sent its events",
+          () -> {
+            String[] names = queueDirectory.toFile().list((_, file) -> file.endsWith(".event"));
+            return names == null || names.length == 0;
+          });
     }
     assertThat(listActions(name)).containsExactly("repository.delete");
   }

@@ -276,6 +276,38 @@ class VolumeRestoreTest extends TemporaryDirectoryTest {
     assertThat(directory.resolve("saved/data")).hasBinaryContent(createBytes(CHUNK_BYTES, 99));
   }
 
+  @Example
+  void copyOfModifiedDataHasEveryUnconfirmedChunkIfTheSourceFails() throws IOException {
+    VolumeResourceStore store = new VolumeResourceStore();
+    try (TestVolume local = createFilledVolume(store, "local")) {
+      local.getStore().flush();
+    }
+    overwriteBytes(directory.resolve("local/data"), 0, createBytes(CHUNK_BYTES, 99));
+    // The data of the second chunk is intact, which only the source's hash could show.
+    overwriteBytes(
+        directory.resolve("local/hashes"),
+        ChunkHashes.HASH_BYTES,
+        new byte[ChunkHashes.HASH_BYTES]);
+
+    try (TestVolume source = createFilledSource(store)) {
+      store.saveModifiedData(
+          directory.resolve("local"),
+          TestVolume.createSpec(SIZE_BYTES),
+          true,
+          new LocalSource(source) {
+            @Override
+            public InputStream fetch(ByteString request) throws IOException {
+              throw new IOException("the source is unavailable");
+            }
+          },
+          getSavedDataTarget());
+    }
+
+    assertThat(directory.resolve("saved/data"))
+        .hasBinaryContent(
+            Arrays.copyOf(Files.readAllBytes(directory.resolve("local/data")), 2 * CHUNK_BYTES));
+  }
+
   @Property
   void repairSavesNothingUnlessAllUnsavedChunksFit(@ForAll boolean isPatch) throws IOException {
     VolumeResourceStore store = new VolumeResourceStore();

@@ -8,9 +8,13 @@
 
 **Fix.** The member [isolates itself](bug-hung-leader-disk-not-replaced.md) once a sync has hung for four times `log.leaderTimeout`, so its calls fail as those of a dead member do.
 
-**What remains; no fix was tried.** A device on which only reads hang, while syncs return, is not detected. A read in the probe would find only a hang of the whole device;
-an inspection or a sender would have to report its progress instead of keepalives. `HungReadTest` is expected to fail. It covers a sweep, not a move.
+A device on which only reads hang was still not detected. The probe now also reads its block with direct I/O, which finds a hang of the whole device, and waits for the
+`PendingReads` of packs and volumes, which finds a hang of single blocks. A member with such a read can still vote, so the isolation ends if the others stop being a healthy majority.
 
-**Test.** `MemberRecoveryTest.leaderWhoseDiskHangsRefusesCallsUntilTheDiskResponds` covers the mechanism. This case was checked with its original script, on a suspended block device.
+**What remains.** The fix does not cover a hang that is confined to a directory, an inode, or a small file such as a state file or refs. Those are read through dozens of library calls.
+A timeout on the whole inspection cannot replace that, because an inspection rightly takes hours, or waits for the scheduler. `HungReadTest` blocks an inspection outside a tracked read, and is still expected to fail.
 
-**Cost.** That of the probe.
+**Test.** `MemberRecoveryTest.leaderWhoseDiskHangsRefusesCallsUntilTheDiskResponds` covers a hung sync, which was also checked with the original script on a suspended block device.
+`HungDataReadTest` covers a sweep, a move and the end of the isolation.
+
+**Cost.** One read of 4 KiB in each probe, and one entry in a concurrent set during each read; not measured. One read that takes 8 s ends the calls that its member is serving.

@@ -7,6 +7,7 @@ import dev.mover.replication.context.Lifecycle;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.server.RpcServer;
 import dev.mover.runtime.concurrent.WorkerThreads;
+import dev.mover.runtime.file.PendingReads;
 import dev.mover.storage.peer.NamespaceGroup;
 import java.io.IOException;
 import java.time.Duration;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * Makes a member whose disk hangs look like one that is down. Its process still sends heartbeats
  * and keepalives, so callers would otherwise wait for it instead of using another member.
  *
- * <p>It isolates the member only if the others have a majority with working disks, so a stall of
+ * <p>It isolates the member only while the others have a majority with working disks, so a stall of
  * storage that they share interrupts no call. Thread-safe.
  */
 final class DiskWatchdog {
@@ -35,7 +36,7 @@ final class DiskWatchdog {
   private volatile boolean isIsolated;
   private volatile boolean isStopped;
 
-  /** {@code probe} writes and syncs a file. */
+  /** {@code probe} writes, syncs and reads a file. */
   DiskWatchdog(NamespaceGroup group, Lifecycle.IoAction probe, Duration probeTimeout) {
     this.group = group;
     this.probe = probe;
@@ -64,13 +65,15 @@ final class DiskWatchdog {
   }
 
   /**
-   * Runs one probe. It counts timeouts, not elapsed time, so a pause of the process is no stall.
+   * Runs one probe, and waits for the {@link PendingReads}. It counts timeouts, not elapsed time,
+   * so a pause of the process is no stall.
    */
   void checkDisk(RpcServer server) {
     CountDownLatch finished = new CountDownLatch(1);
     WorkerThreads.startTask(
         () -> {
           try {
+            PendingReads.awaitReads();
             probe.run();
           } catch (IOException e) {
             LOG.debug("The disk answered the probe with an error", e);
@@ -82,8 +85,8 @@ final class DiskWatchdog {
         !Uninterruptibles.awaitUninterruptibly(finished, probeTimeout) && !isStopped;
         timeoutCount++) {
       isStalled = true;
-      if (timeoutCount >= ISOLATION_TIMEOUT_COUNT && !isIsolated) {
-        isolateIfReplaceable(server);
+      if (timeoutCount >= ISOLATION_TIMEOUT_COUNT) {
+        updateIsolation(server);
       }
     }
     if (isIsolated && !isStopped) {
@@ -93,13 +96,20 @@ final class DiskWatchdog {
     isIsolated = false;
   }
 
-  private void isolateIfReplaceable(RpcServer server) {
+  /** A member whose syncs return can still vote, so it rejoins a group that needs it. */
+  private void updateIsolation(RpcServer server) {
     List<String> healthyIds = listHealthyVoterIds();
-    if (healthyIds.size() <= group.getStatus().voterCount() / 2) {
+    boolean isReplaceable = healthyIds.size() > group.getStatus().voterCount() / 2;
+    if (isReplaceable == isIsolated) {
+      return;
+    }
+    if (!isReplaceable) {
+      LOG.warn("The other voters are no healthy majority. This node accepts calls again");
+      isIsolated = false;
       return;
     }
     LOG.error(
-        "A sync has not returned for {} ms. This node refuses every call until it does",
+        "A sync or read has not returned for {} ms. This node refuses every call until it does",
         probeTimeout.multipliedBy(ISOLATION_TIMEOUT_COUNT).toMillis());
     if (group.getStatus().leader()) {
       try {

@@ -5,6 +5,7 @@ import dev.mover.git.store.ChunkedFile.Chunk;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.file.DirectIo;
 import dev.mover.runtime.file.PageCache;
+import dev.mover.runtime.file.PendingReads;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.Closeable;
 import java.io.EOFException;
@@ -148,7 +149,7 @@ final class PackFile implements Closeable {
       runOperation(
           alignLength(blockBytes),
           buffer -> {
-            if (channel.read(buffer, blockOffset) < blockBytes) {
+            if (PendingReads.runRead(() -> channel.read(buffer, blockOffset)) < blockBytes) {
               throw new CorruptCopyException(path.getFileName() + " is truncated");
             }
             consumer.processBlock(buffer.position(0).limit(blockBytes));

@@ -9,6 +9,7 @@ import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.background.BaseDelay;
 import dev.mover.runtime.background.PacedQueue;
 import dev.mover.runtime.concurrent.PeriodicTask;
+import dev.mover.runtime.file.DirectIo;
 import dev.mover.storage.peer.PeerMethods;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -46,6 +47,7 @@ public final class DelayProbes {
   private final BackgroundScheduler scheduler = BackgroundScheduler.PROCESS;
   private final RpcClient client;
   private final Path probeFile;
+  private final ByteBuffer readBuffer = DirectIo.allocateBuffer(DirectIo.ALIGNMENT_BYTES);
   private final SequencedMap<String, Target> targets = new LinkedHashMap<>();
 
   public DelayProbes(RpcClient client, Path dataDirectory) {
@@ -113,12 +115,22 @@ public final class DelayProbes {
 
   private void probeDisk() throws IOException {
     if (scheduler.needsSyncSample(DISK_INTERVAL)) {
-      scheduler.recordSync(syncProbeFile());
+      scheduler.recordSync(measureSync());
     }
   }
 
-  /** Writes and syncs one block, and returns the duration in nanoseconds. */
+  /** Like {@link #measureSync}, and reads the block back from the device. One caller at a time. */
   public long syncProbeFile() throws IOException {
+    long durationNanos = measureSync();
+    try (FileChannel channel =
+        FileChannel.open(probeFile, StandardOpenOption.READ, DirectIo.OPEN_OPTION)) {
+      channel.read(readBuffer.clear(), 0);
+    }
+    return durationNanos;
+  }
+
+  /** Writes and syncs one block, and returns the duration in nanoseconds. */
+  private long measureSync() throws IOException {
     try (FileChannel channel =
         FileChannel.open(probeFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       long startNanos = System.nanoTime();

@@ -2,6 +2,7 @@ package dev.mover.volume.file;
 
 import com.google.protobuf.ByteString;
 import dev.mover.runtime.file.PageCache;
+import dev.mover.runtime.file.PendingReads;
 import dev.mover.runtime.file.SystemCalls;
 import java.io.Closeable;
 import java.io.EOFException;
@@ -87,7 +88,8 @@ public final class SparseFile implements Closeable {
         int count =
             (int)
                 checkResult(
-                    callWithDescriptor(file -> SystemCalls.pread(file, slice, position)),
+                    PendingReads.runRead(
+                        () -> callWithDescriptor(file -> SystemCalls.pread(file, slice, position))),
                     "pread",
                     path);
         if (count == 0) {

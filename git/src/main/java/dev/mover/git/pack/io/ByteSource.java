@@ -4,6 +4,7 @@ import static dev.mover.git.pack.io.BlockCache.BLOCK_BYTES;
 
 import com.google.common.base.Preconditions;
 import com.google.common.primitives.ImmutableIntArray;
+import dev.mover.runtime.file.PendingReads;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
 import java.io.IOException;
@@ -177,10 +178,10 @@ public final class ByteSource {
     System.arraycopy(blocks, (int) (position - start), target, 0, length);
   }
 
-  private static int readFile(FileChannel file, ByteBuffer buffer, long position)
+  private static long readFile(FileChannel file, ByteBuffer buffer, long position)
       throws IOException {
     try {
-      return file.read(buffer, position);
+      return PendingReads.runRead(() -> file.read(buffer, position));
     } catch (IOException e) {
       // A subclass stands for an interrupt or a closed channel.
       throw e.getClass() == IOException.class ? new DeviceReadException(e) : e;

@@ -25,7 +25,7 @@ Each failure of a CI run, or race found by reading, with its cause and its fix.
 
 | Test | Cause | Fix |
 |---|---|---|
-| `DamagedLeaderTest.volumeIsServedAfterTheLeadersRestoreWasInterrupted` | A restore did not begin while its source's hashes were unavailable | It then saves every modified chunk, if they fit |
-| `DamagedLeaderTest.readIsServedByAnotherMemberBeforeTheRepair` | Probably the rebuild of a pack from all members, which repaired the replica despite the test's failpoint | That change is withdrawn, and the test passes again |
+| `DamagedLeaderTest.volumeIsServedAfterTheLeadersRestoreWasInterrupted` | [A restore did not begin](bug-restore-waits-for-source-hashes.md) while its source's hashes were unavailable | It then saves every modified chunk, if they fit |
+| `DamagedLeaderTest.readIsServedByAnotherMemberBeforeTheRepair` | The failure above left a damaged volume, whose repair this test then found in the log | The fix above. [The rebuild of a pack](bug-merged-pack-unrepairable.md) was suspected, withdrawn and restored |
 | `RenameAcceptanceTest` | An export took a directory rebuild for a recovery | In the gateway |
 | `RepairSpaceTest.repairWaitsUntilTheDataThatItSavesFits`, with a deleted state file | [The member freed spare log segments](bug-repair-space-test-race.md) after the test had filled its disk, so the data did fit | The test gives the member a new log first |

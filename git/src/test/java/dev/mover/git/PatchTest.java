@@ -3,16 +3,23 @@ package dev.mover.git;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Bytes;
 import dev.mover.protocol.Change;
+import dev.mover.runtime.file.DurableFiles;
 import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.RebuildableCopyStore;
+import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SnapshotSource;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -148,16 +155,61 @@ class PatchTest extends RepositoryFixture {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class, value = "only the index names an entry")
-  void patchesAnEntryOfAPackWithoutAnIndex() throws IOException {
-    client.commitRandomFile("file", 8 << 10);
+  void rebuildsAPackWithoutAnIndex() throws IOException {
+    for (int index = 0; index < 4; index++) {
+      client.runScript("seq %d >file; git add file; git commit -qm change".formatted(200 + index));
+    }
     createUnequalReplicas();
     Path pack = findLargestPack(repository);
-    byte[] expected = Files.readAllBytes(pack);
-    flipBit(pack, 4000);
+    assertThat(client.runScript("git verify-pack -v " + pack)).contains("chain length");
+    flipBit(pack, Files.size(pack) / 2);
     Files.delete(findIndex(pack));
-    patchFromPeers();
-    assertThat(pack).hasBinaryContent(expected);
+    byte[] damaged = Files.readAllBytes(pack);
+
+    assertRebuildSucceeds();
+
+    assertThat(getSavedDirectory().resolve(pack.getFileName())).hasBinaryContent(damaged);
+  }
+
+  @Test
+  void rebuildsAPackIfEveryReplicaHasADamagedEntryAndRow() throws IOException {
+    createReplicasWithThreeBlobs();
+    damageEntryAndRow(repository, "file0");
+    damageEntryAndRow(peers.getFirst(), "file1");
+    damageEntryAndRow(peers.getLast(), "file2");
+    // Only this replica has file1 intact, and only the first peer file0.
+    damageEntryAndRow(peers.getLast(), "file0");
+    damageEntryAndRow(peers.getLast(), "file1");
+    assertRebuildSucceeds();
+  }
+
+  @Test
+  void rebuildReplacesNothingIfNoReplicaHasAnObject() throws IOException {
+    createReplicasWithThreeBlobs();
+    for (TestRepository replica : List.of(repository, peers.getFirst(), peers.getLast())) {
+      damageEntryAndRow(replica, "file1");
+    }
+    Path directory = DurableFiles.getParent(findLargestPack(repository));
+    List<Path> expected = MoreFiles.listFiles(directory);
+
+    assertThatThrownBy(this::rebuildFromPeers).isInstanceOf(CorruptCopyException.class);
+
+    assertThat(MoreFiles.listFiles(directory)).hasSameElementsAs(expected);
+    assertThat(getSavedDirectory()).doesNotExist();
+  }
+
+  @Test
+  @ExpectedToFail(
+      withExceptions = CorruptCopyException.class,
+      value = "merged-pack-unrepairable: an entry is found only through an index")
+  void rebuildsAPackIfNoReplicaHasAnIndex() throws IOException {
+    createReplicasWithThreeBlobs();
+    List<TestRepository> replicas = List.of(repository, peers.getFirst(), peers.getLast());
+    for (int index = 0; index < replicas.size(); index++) {
+      damageEntryAndRow(replicas.get(index), "file" + index);
+      Files.delete(findIndex(findLargestPack(replicas.get(index))));
+    }
+    assertRebuildSucceeds();
   }
 
   @Test
@@ -198,6 +250,7 @@ class PatchTest extends RepositoryFixture {
         for (var payload : change.getPayloadsList()) {
           Files.copy(repository.getPath(payload), peer.getPath(payload));
         }
+        peer.changes.add(change);
         peer.store.apply(change, peer);
       }
       peer.store.flush();
@@ -212,12 +265,60 @@ class PatchTest extends RepositoryFixture {
     cloneRepository(repository.url, "").runScript("git fsck --full");
   }
 
+  private void createReplicasWithThreeBlobs() throws IOException {
+    for (int index = 0; index < 3; index++) {
+      client.commitRandomFile("file" + index, 8 << 10);
+    }
+    createUnequalReplicas();
+  }
+
+  /** Damages the data of a blob, and its id in the index. */
+  private void damageEntryAndRow(TestRepository replica, String fileName) throws IOException {
+    Path pack = findLargestPack(replica);
+    byte[] id = HexFormat.of().parseHex(client.runScript("git rev-parse HEAD:" + fileName).strip());
+    byte[] index = Files.readAllBytes(findIndex(pack));
+    int idOffset = Bytes.indexOf(index, id);
+    // The ids follow 1032 bytes. Then come the CRC-32s, the offsets, and two checksums.
+    int objectCount = (index.length - 1032 - 40) / 28;
+    int entryOffset =
+        ByteBuffer.wrap(index).getInt(1032 + 24 * objectCount + (idOffset - 1032) / 20 * 4);
+    flipBit(pack, entryOffset + 4000);
+    flipBit(findIndex(pack), idOffset + 19);
+  }
+
+  private void assertRebuildSucceeds() throws IOException {
+    patchFromPeers();
+    assertThatThrownBy(() -> repository.store.verify(true))
+        .isInstanceOf(CorruptCopyException.class);
+    rebuildFromPeers();
+    repository.store.verifyInFull();
+    repository.verifyFiles();
+    cloneRepository(repository.url, "").runScript("git fsck --full");
+  }
+
+  private void rebuildFromPeers() throws IOException {
+    // An open store has the intact index in its cache.
+    for (TestRepository replica : List.of(repository, peers.getFirst(), peers.getLast())) {
+      replica.restartStore();
+    }
+    ((RebuildableCopyStore) repository.store)
+        .rebuildDamagedFiles(openSources(), new SavedDataTarget(getSavedDirectory(), _ -> {}));
+  }
+
+  private Path getSavedDirectory() {
+    return temporaryDirectory.resolve("saved");
+  }
+
   private void patchFromPeers() throws IOException {
+    repository.store.patchDamage(openSources());
+  }
+
+  private List<SnapshotSource> openSources() throws IOException {
     List<SnapshotSource> sources = new ArrayList<>();
     for (TestRepository peer : peers) {
       sources.add(new TestSource(peer.store));
     }
-    repository.store.patchDamage(sources);
+    return sources;
   }
 
   private static Path findLargestPack(TestRepository replica) throws IOException {

@@ -2,20 +2,24 @@ package dev.mover.git.store;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.git.pack.Pack;
 import dev.mover.git.pack.verify.ConnectivityCheck;
 import dev.mover.git.pack.write.PackMerger;
+import dev.mover.git.proto.PackRecord;
 import dev.mover.git.refs.PackedRefsPager;
 import dev.mover.git.refs.Ref;
 import dev.mover.git.refs.RefPager;
 import dev.mover.git.refs.RefTable;
 import dev.mover.git.refs.RefUpdate;
+import dev.mover.runtime.RandomIds;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.runtime.time.Deadline;
+import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SnapshotSource;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -131,6 +135,42 @@ final class Flusher {
     }
   }
 
+  /** Replaces the damaged packs with one from {@link PackRebuilder}, if no object is missing. */
+  void rebuildPacks(List<SnapshotSource> peers, SavedDataTarget target) throws IOException {
+    mergeLock.lock();
+    try {
+      replaceDamagedPacks(peers, target);
+    } finally {
+      mergeLock.unlock();
+    }
+  }
+
+  private void replaceDamagedPacks(List<SnapshotSource> peers, SavedDataTarget target)
+      throws IOException {
+    // A view that is opened later retains all of these.
+    List<StoredPack> localPacks = flushed.packs();
+    try (AppliedState.View _ = applied.openView()) {
+      PackRebuilder rebuilder = new PackRebuilder(packs, localPacks, peers);
+      List<StoredPack> damaged = rebuilder.getDamagedPacks();
+      if (damaged.isEmpty()) {
+        return;
+      }
+      target.spaceCheck().checkSpace(damaged.stream().mapToLong(StoredPack::getSizeBytes).sum());
+      String packId = RandomIds.generateId();
+      PackMerge merge;
+      try {
+        merge = new PackMerge(List.of(rebuilder.writePack(packId, account)), damaged, 0);
+        checkConnectivity(merge);
+        rebuilder.saveDamagedPacks(target.directory());
+      } catch (IOException | RuntimeException e) {
+        packs.deletePack(packs.openPack(PackRecord.newBuilder().setId(packId).build()));
+        throw e;
+      }
+      commitMerge(merge);
+      LOG.warn("Rebuilt {} packs, and saved their files in {}", damaged.size(), target.directory());
+    }
+  }
+
   /** {@code refsKnown} is false if the refs in memory were loaded from modified files. */
   void verifyFiles(boolean checkContent, boolean refsKnown) throws IOException {
     synchronized (fileLock) {
@@ -164,11 +204,21 @@ final class Flusher {
 
   /** Walks the current state, and records the proof if it had none. */
   void verifyConnectivity() throws IOException {
-    long walkedVersion;
+    long walkedVersion = checkConnectivity(PackMerge.NONE);
+    synchronized (fileLock) {
+      if (!applied.getState().isProven()) {
+        applied.recordProof(walkedVersion);
+        commitBatch(applied.beginFlush(), false);
+      }
+    }
+  }
+
+  /** Walks the current state as {@code merge} would leave it, and returns its version. */
+  @CanIgnoreReturnValue
+  private long checkConnectivity(PackMerge merge) throws IOException {
     try (MemoryReservation share = reserveForWalk();
         AppliedState.View view = applied.openView()) {
-      RepositoryState state = view.state();
-      walkedVersion = state.versionedDigest().version();
+      RepositoryState state = view.state().withMerge(merge);
       List<Pack> allPacks = new ArrayList<>(Lists.transform(state.packs(), StoredPack::pack));
       allPacks.addAll(state.listMemoryPacks());
       new ConnectivityCheck(
@@ -177,14 +227,9 @@ final class Flusher {
               account.budget(),
               sizeBytes -> releaseIfBlocking(share, sizeBytes))
           .checkRoots(Iterables.transform(state.refState().refs(), Ref::getId));
+      return state.versionedDigest().version();
     } catch (UncheckedIOException e) {
       throw e.getCause();
-    }
-    synchronized (fileLock) {
-      if (!applied.getState().isProven()) {
-        applied.recordProof(walkedVersion);
-        commitBatch(applied.beginFlush(), false);
-      }
     }
   }
 
@@ -250,15 +295,18 @@ final class Flusher {
   private void mergePacks(List<StoredPack> inputs) throws IOException {
     packs.verifyChecksums(inputs, 1);
     StoredPack merged = packs.writeMergedPack(StoredPack.openVerifiedPacks(inputs));
-    PackMerge merge = new PackMerge(List.of(merged), inputs, 0);
+    commitMerge(new PackMerge(List.of(merged), inputs, 0));
+  }
+
+  private void commitMerge(PackMerge merge) throws IOException {
     // The commit repeats this fsync, but then holds fileLock only briefly.
-    DurableFiles.sync(Lists.transform(merged.getFiles(), packs::getPath));
+    DurableFiles.sync(Lists.transform(PackDirectory.listFiles(merge.merged()), packs::getPath));
     Failpoints.reach("git.merge.packSynced");
     synchronized (fileLock) {
       commitState(flushed.withMerge(merge), List.of());
       applied.finishMerge(merge);
     }
-    deletePacks(inputs);
+    deletePacks(merge.replaced());
   }
 
   private void commitState(RepositoryState state, List<RefUpdate> updates) throws IOException {

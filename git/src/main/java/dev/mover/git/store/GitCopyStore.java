@@ -27,6 +27,7 @@ import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.ProgressListener;
 import dev.mover.storage.spi.ReadFallback;
+import dev.mover.storage.spi.RebuildableCopyStore;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.storage.spi.VersionedDigest;
@@ -45,7 +46,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One open replica of a repository. */
-final class GitCopyStore implements BufferingCopyStore {
+final class GitCopyStore implements BufferingCopyStore, RebuildableCopyStore {
   private static final Logger LOG = LoggerFactory.getLogger(GitCopyStore.class);
   private static final int TRANSFER_BYTES_PER_REF = 72;
   private static final int OVERHEAD_BYTES = 4 << 10;
@@ -189,6 +190,17 @@ final class GitCopyStore implements BufferingCopyStore {
   @Override
   public void patchDamage(List<SnapshotSource> peers) throws IOException {
     flusher.patchPacks(peers);
+  }
+
+  @Override
+  public void rebuildDamagedFiles(List<SnapshotSource> peers, SavedDataTarget target)
+      throws IOException {
+    checkIntact();
+    try {
+      flusher.rebuildPacks(peers, target);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
   }
 
   @Override

@@ -145,7 +145,10 @@ final class RepositorySnapshot implements CopySnapshot {
 
   private void serveOverview(SnapshotRequest.Overview request, OutputStream response)
       throws IOException {
-    List<StoredPack> inlinePacks = selectInlinePacks(Set.copyOf(request.getHeldPackIdsList()));
+    List<StoredPack> inlinePacks =
+        request.getOmitsInlinePacks()
+            ? List.of()
+            : selectInlinePacks(Set.copyOf(request.getHeldPackIdsList()));
     RefTable refs = state.refState().refs();
     ByteArrayOutputStream buffer = new ByteArrayOutputStream();
     SnapshotHeader.newBuilder()

@@ -16,6 +16,7 @@ import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaRewriter;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.RebuildableCopyStore;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SnapshotSource;
 import java.io.IOException;
@@ -104,6 +105,12 @@ final class RemoteSnapshot {
     }
   }
 
+  /** {@link CopyStore#patchDamage} or {@link RebuildableCopyStore#rebuildDamagedFiles}. */
+  @FunctionalInterface
+  interface StorePatch {
+    void applyPatch(List<SnapshotSource> peers, SavedDataTarget target) throws IOException;
+  }
+
   /**
    * Rewrites the damaged parts of {@code store} in place from {@code members}, which may be damaged
    * in other parts. The caller holds the store open and verifies it afterwards.
@@ -111,7 +118,7 @@ final class RemoteSnapshot {
   static void patchStore(
       RelayService relays,
       Replica replica,
-      CopyStore store,
+      StorePatch patch,
       CopyId copy,
       List<NodeAddress> members,
       TransferObserver observer)
@@ -139,7 +146,7 @@ final class RemoteSnapshot {
                 peer.getPlan(), peer.getSnapshot(), relays.createRelay(peer.getPlan()), observer));
       }
       if (!sources.isEmpty() && !replica.getState().isDiverged(record)) {
-        store.patchDamage(sources, replica.getRewriter().getSavedDataTarget());
+        patch.applyPatch(sources, replica.getRewriter().getSavedDataTarget());
       }
     } finally {
       peers.forEach(SnapshotSessions::close);

@@ -7,6 +7,7 @@ import dev.mover.protocol.CopyState;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.ReplicaReport;
+import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.replica.ReplicaState;
 import dev.mover.protocol.replica.ReplicaState.RepairSource;
@@ -20,7 +21,9 @@ import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.ReplicaUnavailableException;
+import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.InsufficientSpaceException;
+import dev.mover.storage.spi.RebuildableCopyStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,6 +39,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -212,6 +216,13 @@ public final class ReplicaRepairer {
         costNanos += isCostly ? System.nanoTime() - startNanos : 0;
       }
       if (isRetryDue) {
+        long startNanos = System.nanoTime();
+        if (tryRebuild(replica, peerFailures)) {
+          retryNanos.remove(replica);
+          reportedShortages.remove(replica);
+          return;
+        }
+        costNanos += System.nanoTime() - startNanos;
         replica.recordFailedRepair();
         reportSpaceShortage(replica, peerFailures);
         retryNanos.put(
@@ -308,6 +319,37 @@ public final class ReplicaRepairer {
 
   private void patchReplica(Replica replica, List<NodeAddress> members, CopyId sourceCopy)
       throws IOException {
+    patchReplica(replica, members, sourceCopy, store -> store::patchDamage);
+  }
+
+  /** Runs only after every other source has failed, and no peer's failure may be transient. */
+  private boolean tryRebuild(Replica replica, List<IOException> peerFailures) {
+    ReplicaState state = replica.getState();
+    return state.record().getSpec().getKind() == ResourceKind.REPOSITORY
+        && Copies.isCurrent(state.record())
+        && state.isUsable()
+        && state.isCorrupt()
+        && peerFailures.stream().allMatch(ReplicaRepairer::isSourceUnusable)
+        && runRepair(
+            replica,
+            "the intact objects of all members",
+            () ->
+                patchReplica(
+                    replica,
+                    group.getPeers(),
+                    replica.getId(),
+                    store ->
+                        store instanceof RebuildableCopyStore rebuildable
+                            ? rebuildable::rebuildDamagedFiles
+                            : store::patchDamage));
+  }
+
+  private void patchReplica(
+      Replica replica,
+      List<NodeAddress> members,
+      CopyId sourceCopy,
+      Function<CopyStore, RemoteSnapshot.StorePatch> patchFactory)
+      throws IOException {
     replica
         .getRewriter()
         .patchStore(
@@ -315,7 +357,7 @@ public final class ReplicaRepairer {
                 RemoteSnapshot.patchStore(
                     relays,
                     replica,
-                    store,
+                    patchFactory.apply(store),
                     sourceCopy,
                     members,
                     diskSpace::checkSpaceForReplication));

@@ -123,8 +123,10 @@ public final class ByteSource {
 
   /** Unlinks the file. Current users can still read it; there must be no new ones. */
   public void deleteFile() throws IOException {
-    openIfRetained();
-    Files.deleteIfExists(Objects.requireNonNull(path));
+    if (!Files.notExists(Objects.requireNonNull(path))) {
+      openIfRetained();
+    }
+    Files.deleteIfExists(path);
   }
 
   /** Reads exactly {@code length} bytes, bypassing the block cache. */

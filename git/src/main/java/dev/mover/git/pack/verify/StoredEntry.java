@@ -3,6 +3,7 @@ package dev.mover.git.pack.verify;
 import dev.mover.git.pack.EntryHeader;
 import dev.mover.git.pack.Pack;
 import dev.mover.git.pack.io.ByteCursor;
+import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -10,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What is equal in every pack that has copied an entry. Nothing is verified, since {@link
@@ -20,9 +23,11 @@ import org.jspecify.annotations.Nullable;
  * @param dataBytes the size of the compressed data
  */
 public record StoredEntry(int type, long sizeBytes, @Nullable ObjectId baseId, long dataBytes) {
+  private static final Logger LOG = LoggerFactory.getLogger(StoredEntry.class);
+
   private record Location(Pack pack, EntryHeader header, long endOffset) {}
 
-  /** Returns the entries for {@code id}, one for each of the retained {@code packs} that has it. */
+  /** Returns the entries for {@code id}, one for each retained pack in which it can be located. */
   public static List<StoredEntry> listEntries(List<Pack> packs, ObjectId id) throws IOException {
     List<StoredEntry> entries = new ArrayList<>();
     for (Location location : listLocations(packs, id)) {
@@ -63,14 +68,18 @@ public record StoredEntry(int type, long sizeBytes, @Nullable ObjectId baseId, l
     List<Location> locations = new ArrayList<>();
     ByteCursor cursor = new ByteCursor();
     for (Pack pack : packs) {
-      long offset = pack.findOffset(id, cursor);
-      if (offset >= 0) {
-        Pack.ReverseIndex order = pack.getReverseIndex();
-        locations.add(
-            new Location(
-                pack,
-                EntryHeader.read(cursor, pack.getData(), offset),
-                order.getOffset(order.findRank(offset) + 1)));
+      try {
+        long offset = pack.findOffset(id, cursor);
+        if (offset >= 0) {
+          Pack.ReverseIndex order = pack.getReverseIndex();
+          locations.add(
+              new Location(
+                  pack,
+                  EntryHeader.read(cursor, pack.getData(), offset),
+                  order.getOffset(order.findRank(offset) + 1)));
+        }
+      } catch (CorruptCopyException e) {
+        LOG.debug("A damaged pack is not searched for {}", id.name(), e);
       }
     }
     return locations;

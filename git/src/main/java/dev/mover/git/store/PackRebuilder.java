@@ -1,0 +1,220 @@
+package dev.mover.git.store;
+
+import com.google.common.collect.Lists;
+import com.google.common.io.ByteStreams;
+import com.google.protobuf.ByteString;
+import dev.mover.git.pack.Pack;
+import dev.mover.git.pack.io.ByteCursor;
+import dev.mover.git.pack.receive.IndexRebuilder;
+import dev.mover.git.pack.verify.EntryCollector;
+import dev.mover.git.pack.verify.EntryPatcher;
+import dev.mover.git.pack.verify.StoredEntry;
+import dev.mover.git.proto.PackRecord;
+import dev.mover.git.proto.SnapshotHeader;
+import dev.mover.git.proto.SnapshotRequest;
+import dev.mover.git.store.ChunkedFile.Chunk;
+import dev.mover.runtime.file.DurableFiles;
+import dev.mover.runtime.memory.MemoryAccount;
+import dev.mover.runtime.memory.MemoryReservation;
+import dev.mover.runtime.time.Deadline;
+import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.SnapshotSource;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.ObjectId;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds one pack to replace those that {@link PackPatcher} cannot repair. It holds every object
+ * that some member lists and has intact, unless an intact local pack has it. Only a connectivity
+ * check shows whether that is complete.
+ */
+final class PackRebuilder {
+  private static final Logger LOG = LoggerFactory.getLogger(PackRebuilder.class);
+
+  /** The header and the fan-out table of git's idx format, version 2. */
+  private static final int ID_TABLE_OFFSET = 8 + 256 * Integer.BYTES;
+
+  /** An id, and its entries in three sets. */
+  private static final int BYTES_PER_OBJECT = 200;
+
+  private final PackDirectory packs;
+  private final List<StoredPack> localPacks;
+  private final List<StoredPack> damagedPacks = new ArrayList<>();
+  private final List<SnapshotSource> peers;
+  private final Set<ObjectId> ids = new LinkedHashSet<>();
+  private final List<Pack> intactPacks = new ArrayList<>();
+  private final ByteCursor cursor = new ByteCursor();
+
+  /** The caller retains {@code localPacks} until {@link #writePack} returns. */
+  PackRebuilder(PackDirectory packs, List<StoredPack> localPacks, List<SnapshotSource> peers)
+      throws IOException {
+    this.packs = packs;
+    this.localPacks = localPacks;
+    this.peers = peers;
+    for (StoredPack pack : localPacks) {
+      try {
+        packs.verifySizes(List.of(pack));
+        packs.verifyChecksums(List.of(pack), 1);
+        intactPacks.add(pack.pack());
+      } catch (CorruptCopyException _) {
+        damagedPacks.add(pack);
+      }
+    }
+  }
+
+  List<StoredPack> getDamagedPacks() {
+    return damagedPacks;
+  }
+
+  /** Writes the pack {@code packId}. The caller deletes it after a failure. */
+  StoredPack writePack(String packId, MemoryAccount account) throws IOException {
+    List<EntryPatcher.Peer> sources = new ArrayList<>(Lists.transform(peers, EntryExchange::new));
+    sources.addFirst(new LocalSource(Lists.transform(localPacks, StoredPack::pack)));
+    Path dataFile = packs.getDirectory().resolve(StoredPack.getDataFileName(packId));
+    Path indexFile = packs.getDirectory().resolve(StoredPack.getIndexFileName(packId));
+    int objectCount;
+    long idBytes =
+        BYTES_PER_OBJECT
+            * damagedPacks.stream().mapToLong(pack -> pack.record().getObjectCount()).sum();
+    try (MemoryReservation _ =
+            account.reserve(Math.min(idBytes, account.getMaxReservationBytes()), Deadline.NONE);
+        RandomAccessFile file = new RandomAccessFile(dataFile.toFile(), "rw")) {
+      collectIds();
+      objectCount = new EntryCollector(file, sources).writePack(ids);
+      ids.clear();
+    }
+    if (objectCount == 0) {
+      throw new CorruptCopyException("no member has an object of the damaged packs");
+    }
+    ByteArrayOutputStream index = new ByteArrayOutputStream();
+    IndexRebuilder.writeIndex(dataFile, Files.size(dataFile), objectCount, index);
+    Files.write(indexFile, index.toByteArray());
+    StoredPack pack =
+        packs.openPack(
+            StoredPack.createRecord(
+                packId,
+                objectCount,
+                ChunkChecksums.computeForFile(dataFile),
+                ChunkChecksums.computeForFile(indexFile)));
+    packs.markKept(List.of(pack));
+    return pack;
+  }
+
+  /** Links the damaged files into {@code directory}: they may hold an object that nothing lists. */
+  void saveDamagedPacks(Path directory) throws IOException {
+    DurableFiles.createDirectories(directory);
+    for (ChunkedFile file : PackDirectory.listFiles(damagedPacks)) {
+      Path savedFile = directory.resolve(file.name());
+      if (DurableFiles.exists(packs.getPath(file)) && !DurableFiles.exists(savedFile)) {
+        Files.createLink(savedFile, packs.getPath(file));
+      }
+    }
+    DurableFiles.syncDirectory(directory);
+  }
+
+  /** A damaged row adds an id that no member can supply. */
+  private void collectIds() {
+    for (StoredPack pack : damagedPacks) {
+      try {
+        for (int position = 0; position < pack.record().getObjectCount(); position++) {
+          addId(pack.pack().getId(position, cursor));
+        }
+      } catch (IOException e) {
+        LOG.debug("Cannot list the objects of pack {}", pack.record().getId(), e);
+      }
+    }
+    for (SnapshotSource peer : peers) {
+      for (PackRecord record : listPacks(peer)) {
+        try {
+          fetchIds(peer, packs.openPack(record));
+        } catch (IOException e) {
+          LOG.debug("A peer cannot list the objects of pack {}", record.getId(), e);
+        }
+      }
+    }
+  }
+
+  private static List<PackRecord> listPacks(SnapshotSource peer) {
+    ByteString request =
+        SnapshotRequest.newBuilder()
+            .setOverview(SnapshotRequest.Overview.newBuilder().setOmitsInlinePacks(true))
+            .build()
+            .toByteString();
+    try (InputStream response = new BufferedInputStream(peer.fetch(request))) {
+      SnapshotHeader header = SnapshotHeader.parseDelimitedFrom(response);
+      if (header == null) {
+        throw new EOFException("snapshot response is empty");
+      }
+      return header.getManifest().getPacksList();
+    } catch (IOException e) {
+      LOG.debug("A peer cannot list its packs", e);
+      return List.of();
+    }
+  }
+
+  private void fetchIds(SnapshotSource peer, StoredPack pack) throws IOException {
+    ChunkedFile index = pack.getFiles().getLast();
+    long tableEnd =
+        ID_TABLE_OFFSET + (long) pack.record().getObjectCount() * Constants.OBJECT_ID_LENGTH;
+    // An id can span two chunks.
+    ByteBuffer rawId = ByteBuffer.allocate(Constants.OBJECT_ID_LENGTH);
+    for (Chunk chunk : index.getChunks()) {
+      int start = Math.clamp(ID_TABLE_OFFSET - chunk.getOffset(), 0, chunk.getSizeBytes());
+      int end = Math.clamp(tableEnd - chunk.getOffset(), 0, chunk.getSizeBytes());
+      if (start >= end) {
+        continue;
+      }
+      byte[] content = new byte[end - start];
+      try (InputStream response =
+          peer.fetch(
+              RepositorySnapshot.encodeRangeRequest(
+                  pack.computeContentId(index), chunk, start, content.length))) {
+        ByteStreams.readFully(response, content);
+        ByteStreams.exhaust(response);
+      }
+      for (byte value : content) {
+        if (!rawId.put(value).hasRemaining()) {
+          addId(ObjectId.fromRaw(rawId.clear().array()));
+        }
+      }
+    }
+  }
+
+  private void addId(ObjectId id) throws IOException {
+    for (Pack pack : intactPacks) {
+      if (pack.findPosition(id, cursor) >= 0) {
+        return;
+      }
+    }
+    ids.add(id);
+  }
+
+  private record LocalSource(List<Pack> packs) implements EntryPatcher.Peer {
+    @Override
+    public List<StoredEntry> listEntries(ObjectId id) throws IOException {
+      return StoredEntry.listEntries(packs, id);
+    }
+
+    @Override
+    public byte[] readData(ObjectId id, int entryIndex, long offset, int length)
+        throws IOException {
+      ByteArrayOutputStream data = new ByteArrayOutputStream();
+      StoredEntry.copyData(packs, id, entryIndex, offset, length, data);
+      return data.toByteArray();
+    }
+  }
+}

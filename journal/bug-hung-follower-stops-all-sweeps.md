@@ -15,6 +15,6 @@ A device on which only reads hang was still not detected. The probe now also rea
 A timeout on the whole inspection cannot replace that, because an inspection rightly takes hours, or waits for the scheduler. `HungReadTest` blocks an inspection outside a tracked read, and is still expected to fail.
 
 **Test.** `MemberRecoveryTest.leaderWhoseDiskHangsRefusesCallsUntilTheDiskResponds` covers a hung sync, which was also checked with the original script on a suspended block device.
-`HungDataReadTest` covers a sweep, a move and the end of the isolation.
+`HungDataReadTest` covers a sweep, a move and the end of the isolation. The probe's own read was checked by delaying it with `strace`.
 
 **Cost.** One read of 4 KiB in each probe, and one entry in a concurrent set during each read; not measured. One read that takes 8 s ends the calls that its member is serving.

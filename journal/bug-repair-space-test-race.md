@@ -10,6 +10,7 @@ and their number depends on when earlier writes were truncated. The repair right
 **Fix.** The test erases the member and lets it catch up before the mount, so its log has a few KiB. Sizes, timeouts and assertions are unchanged.
 
 **Test.** With 64 MiB written beforehand, mostly while checkpoints were blocked, the old set-up failed 2 of 2 runs, once in each way, and the new one passed 2 of 2.
+The class then passed 5 of 5 runs, at load averages above 100 on 32 cores.
 A failed `cp` and a failed restart in an earlier loop were not reproduced. Each case leaves up to 32 MiB on the member, so repeats on one cluster would overflow the tmpfs of 256 MiB.
 
 **Cost.** One more restart and state transfer in each case.

@@ -73,6 +73,39 @@ class MembershipTest {
   }
 
   @Test
+  void learnerIsRemovedIfTheDiskThatItWasToReplaceReturns() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      List<String> expected = group.proposeNames("a", 5);
+      TestNode leader = group.waitForLeader();
+      TestNode node = group.getOtherMembers(leader).getFirst();
+      node.crash();
+      Path backup = node.backUpDisk();
+      String diskId =
+          group.getStatus(leader).getMembersList().stream()
+              .filter(member -> member.getNode().getNodeId().equals(node.id))
+              .findAny()
+              .orElseThrow()
+              .getDiskId();
+      node.wipeDisk();
+      node.start(state -> state.missingData = () -> List.of("item"));
+      group.waitUntil(
+          "the empty disk is a learner",
+          () -> !leader.getLog().getStatus().voterIds().contains(node.id));
+      node.crash();
+      node.restoreDisk(backup);
+
+      node.start();
+
+      group.waitUntil(
+          "the node counts as a voter",
+          () -> leader.getLog().getStatus().voterIds().contains(node.id));
+      assertThat(group.getStatus(node).getDiskId()).isEqualTo(diskId);
+      assertThat(group.getStatus(leader).getMembersCount()).isEqualTo(3);
+      group.waitForNames(expected);
+    }
+  }
+
+  @Test
   void twoEmptyDisksFormNoSecondGroup() throws IOException {
     try (TestGroup group = TestGroup.start(directory)) {
       TestNode survivor = group.members.getLast();

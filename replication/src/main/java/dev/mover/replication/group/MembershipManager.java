@@ -161,6 +161,10 @@ final class MembershipManager {
       Membership membership = getLeaderMembership();
       Optional<Member> replaced = Memberships.findMember(membership, candidate.getReplacedDiskId());
       boolean learner = membership.getLearnersList().contains(candidate);
+      if (learner && hasReplacedDiskReturned(candidate, replaced)) {
+        removeMember(candidate, List.of());
+        continue;
+      }
       if ((!learner && replaced.isEmpty()) || !isCaughtUp(candidate)) {
         continue;
       }
@@ -199,6 +203,15 @@ final class MembershipManager {
             return candidate;
           });
     }
+  }
+
+  /** The node has started once with an empty data directory, and now runs on its former disk. */
+  private boolean hasReplacedDiskReturned(Member learner, Optional<Member> replaced) {
+    return replaced
+        .filter(voter -> voter.getNodeId().equals(learner.getNodeId()))
+        .flatMap(voter -> fetchStatus(learner.toBuilder().setDiskId(voter.getDiskId()).build()))
+        .filter(reply -> reply.getPhase() == GroupStatus.Phase.READY)
+        .isPresent();
   }
 
   void transferLeadership(String nodeId) throws IOException {

@@ -225,7 +225,7 @@ public final class DirectoryCache implements Closeable {
             directory.getClusterView().getNamespacesList().stream()
                 .mapToLong(status -> status.getRecord().getResourceCount())
                 .sum()));
-    if (!start.getDirectoryId().equals(position.getDirectoryId())
+    if (!RouteIndex.isSameHistory(start, position)
         || start.getRevision() < position.getRevision()) {
       if (loaded) {
         LOG.warn(
@@ -236,7 +236,7 @@ public final class DirectoryCache implements Closeable {
             position.getRevision(),
             routes.getSize());
       }
-      routes.beginGeneration(start.getDirectoryId());
+      routes.beginGeneration(start);
     }
     loadCursor = "";
     loaded = true;
@@ -268,7 +268,7 @@ public final class DirectoryCache implements Closeable {
 
   private void loadPage(String cursor) throws IOException {
     RouteChanges page = directory.listRoutes(cursor);
-    if (page.getPosition().getDirectoryId().equals(position.getDirectoryId())) {
+    if (RouteIndex.isSameHistory(page.getPosition(), position)) {
       page.getRoutesList().forEach(routes::applyChange);
       loadCursor = page.getNextCursor().isEmpty() ? null : page.getNextCursor();
       if (loadCursor == null) {

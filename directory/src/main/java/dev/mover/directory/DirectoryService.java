@@ -11,6 +11,7 @@ import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResults;
 import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.GroupPosition;
 import dev.mover.protocol.ListChangedRoutesRequest;
 import dev.mover.protocol.ListChangedRoutesResponse;
 import dev.mover.protocol.NamespaceRecord;
@@ -21,6 +22,7 @@ import dev.mover.protocol.directory.DirectoryCommands;
 import dev.mover.protocol.directory.DirectoryStateMachine;
 import dev.mover.protocol.directory.Placement;
 import dev.mover.protocol.directory.Resources;
+import dev.mover.replication.HistoryPosition;
 import dev.mover.replication.ReplicatedLog;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcException.Status;
@@ -241,7 +243,10 @@ final class DirectoryService implements Closeable {
 
   private DirectoryPage readPage(DirectoryQuery query) throws IOException {
     try {
-      return store.read(state -> state.query(query));
+      long historyId = getHistoryId();
+      DirectoryPage.Builder page = store.read(state -> state.query(query)).toBuilder();
+      page.getPositionBuilder().setHistoryId(historyId);
+      return page.build();
     } catch (IllegalArgumentException e) {
       throw new RpcException(Status.INVALID, String.valueOf(e.getMessage()), e);
     }
@@ -250,10 +255,25 @@ final class DirectoryService implements Closeable {
   private RouteChanges watchRoutes(ChangePosition position)
       throws IOException, InterruptedException {
     awaitServingState();
-    if (store.read(DirectoryStateMachine::getPosition).equals(position)) {
+    long historyId = getHistoryId();
+    ChangePosition current =
+        store.read(DirectoryStateMachine::getPosition).toBuilder().setHistoryId(historyId).build();
+    if (!RouteIndex.isSameHistory(current, position)) {
+      return RouteChanges.newBuilder().setPosition(current).setResyncRequired(true).build();
+    }
+    if (current.getRevision() == position.getRevision()) {
       store.getRevision().awaitChange(position.getRevision(), WATCH_TIMEOUT);
     }
-    return store.read(state -> state.listChanges(position, PAGE_SIZE));
+    RouteChanges.Builder changes =
+        store.read(state -> state.listChanges(position, PAGE_SIZE)).toBuilder();
+    changes.getPositionBuilder().setHistoryId(historyId);
+    return changes.build();
+  }
+
+  /** The caller has awaited a read index, so the leader's term has a committed entry. */
+  private long getHistoryId() {
+    GroupPosition position = log.getCommittedPosition();
+    return HistoryPosition.computeHistoryId(position.getGroupId(), position.getTerm());
   }
 
   private ListChangedRoutesResponse listChangedRoutes(ListChangedRoutesRequest request)

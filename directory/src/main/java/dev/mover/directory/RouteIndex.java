@@ -24,7 +24,7 @@ final class RouteIndex {
   /** Revisions are comparable only within one generation. */
   private int generation;
 
-  private String directoryId = "";
+  private ChangePosition generationStart = ChangePosition.getDefaultInstance();
   private long lastRemovalRevision;
 
   Optional<ResourceRoute> findByName(String name) {
@@ -48,9 +48,9 @@ final class RouteIndex {
   }
 
   /** Declares that later revisions belong to a new history of the directory. Keeps every route. */
-  synchronized void beginGeneration(String newDirectoryId) {
+  synchronized void beginGeneration(ChangePosition start) {
     generation++;
-    directoryId = newDirectoryId;
+    generationStart = start;
     lastRemovalRevision = 0;
   }
 
@@ -72,10 +72,17 @@ final class RouteIndex {
    * Merges a LIVE route that was read at {@code position}, unless it may have been removed since.
    */
   synchronized void applyLookup(ResourceRoute route, ChangePosition position) {
-    if (position.getDirectoryId().equals(directoryId)
-        && position.getRevision() >= lastRemovalRevision) {
+    if (isSameHistory(position, generationStart) && position.getRevision() >= lastRemovalRevision) {
       mergeRoute(route);
     }
+  }
+
+  /** A leader before 0.3.0 reports no history id. */
+  static boolean isSameHistory(ChangePosition first, ChangePosition second) {
+    return first.getDirectoryId().equals(second.getDirectoryId())
+        && (first.getHistoryId() == second.getHistoryId()
+            || first.getHistoryId() == 0
+            || second.getHistoryId() == 0);
   }
 
   synchronized void advanceRoute(String id, Route successor) {

@@ -37,7 +37,7 @@ class RouteIndexTest {
     table.advanceRoute(FIRST, createRoute(FIRST, 3, 0).getRoute());
     table.advanceRoute(FIRST, createRoute(FIRST, 2, 0).getRoute());
     table.applyChange(createRoute(FIRST, 2, 2));
-    table.beginGeneration("restored");
+    table.beginGeneration(ChangePosition.newBuilder().setDirectoryId("restored").build());
     table.applyChange(createRoute(FIRST, 1, 1));
     assertThat(table.findByName("acme/web").orElseThrow().getRoute().getEpoch()).isEqualTo(3);
   }

@@ -21,6 +21,10 @@ record NameReconciler(ClusterAccess cluster, SweepReport report, boolean dryRun)
   /** {@code listed} is a record of {@code namespace} that was read before {@code resource}. */
   void reconcileName(String namespace, CopyRecord listed, ResourceRecord resource)
       throws IOException {
+    if (lacksFirstRename(namespace, listed, resource)) {
+      repeatRename(namespace, resource);
+      return;
+    }
     if (!hasOtherName(namespace, listed, resource)) {
       return;
     }
@@ -42,11 +46,25 @@ record NameReconciler(ClusterAccess cluster, SweepReport report, boolean dryRun)
     }
   }
 
+  /** The copy serves under any name, but a rebuild of the directory would use the recorded one. */
+  private void repeatRename(String namespace, ResourceRecord resource) throws IOException {
+    // The listed record may precede a rename that has finished.
+    if (!lacksFirstRename(namespace, readCurrentCopy(resource), resource)) {
+      return;
+    }
+    String obstacle = dryRun ? "the next sweep corrects it" : rotateNames(List.of(resource));
+    if (!obstacle.isEmpty()) {
+      report.addError(
+          namespace,
+          "the copy of %s records its former name; %s".formatted(resource.getName(), obstacle));
+    }
+  }
+
   /** Returns the directory's rejection, which is empty if the repair has begun. */
   private String repairName(ResourceRecord resource, String recordedName) throws IOException {
     List<ResourceRecord> cycle = findNameCycle(resource, recordedName);
-    DirectoryCommand.Builder command = DirectoryCommand.newBuilder().setActor("sweep");
     if (cycle.isEmpty()) {
+      DirectoryCommand.Builder command = DirectoryCommand.newBuilder().setActor("sweep");
       command
           .getBeginRenameBuilder()
           .setResourceId(resource.getId())
@@ -54,6 +72,11 @@ record NameReconciler(ClusterAccess cluster, SweepReport report, boolean dryRun)
           .setNewName(recordedName);
       return cluster.directory().execute(command.build()).getRejection();
     }
+    return rotateNames(cycle);
+  }
+
+  private String rotateNames(List<ResourceRecord> cycle) throws IOException {
+    DirectoryCommand.Builder command = DirectoryCommand.newBuilder();
     for (ResourceRecord member : cycle) {
       command
           .getRotateNamesBuilder()
@@ -109,8 +132,19 @@ record NameReconciler(ClusterAccess cluster, SweepReport report, boolean dryRun)
 
   /** A copy that has never been renamed serves any name. */
   private static boolean hasOtherName(String namespace, CopyRecord copy, ResourceRecord resource) {
-    return copy.getAttributes().getNameVersion() > 0
-        && Copies.isCurrent(copy)
+    return copy.getAttributes().getNameVersion() > 0 && isNameDifferent(namespace, copy, resource);
+  }
+
+  private static boolean lacksFirstRename(
+      String namespace, CopyRecord copy, ResourceRecord resource) {
+    return copy.getAttributes().getNameVersion() == 0
+        && resource.getNameVersion() > 0
+        && isNameDifferent(namespace, copy, resource);
+  }
+
+  private static boolean isNameDifferent(
+      String namespace, CopyRecord copy, ResourceRecord resource) {
+    return Copies.isCurrent(copy)
         && Resources.isLive(resource)
         && resource.getRoute().getNamespace().equals(namespace)
         && resource.getRoute().getEpoch() == copy.getId().getEpoch()

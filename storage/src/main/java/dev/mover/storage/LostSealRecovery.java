@@ -204,15 +204,22 @@ final class LostSealRecovery {
         // The feature level may have risen since a local hold began.
         setHold(listed.getId(), route.getEpoch());
       }
-      if (isActivated(listed, route, silentNamespaces)) {
-        successor = destination;
-      } else if (silentNamespaces.contains(route.getNamespace())) {
+      CopyRecord staged = readDestination(listed, route, silentNamespaces).orElse(null);
+      if (staged == null) {
         return true;
+      }
+      if (Copies.wasActivated(staged) && Copies.getPredecessorId(staged).equals(listed.getId())) {
+        successor = destination;
+      } else if (!abortIfAhead(listed.getId(), staged)) {
+        return false;
       }
     }
     if (successor.isEmpty()) {
       setHold(listed.getId(), 0);
-      return true;
+      return !hasPinOfEndedMove(listed, resource, destination)
+          || proposeAbort(
+              listed.getId(),
+              NamespaceCommand.Abort.newBuilder().setMoveEpoch(listed.getPinEpoch()));
     }
     // In an ordinary move, the Seal has been applied by now.
     group.getLog().awaitReadIndex();
@@ -237,6 +244,44 @@ final class LostSealRecovery {
     return true;
   }
 
+  /**
+   * A destination that is ahead has copied lost entries. The source reuses their versions, and the
+   * Seal compares no attributes, so the cutover could undo a later attach or reopen. Returns false
+   * if the Abort is rejected.
+   */
+  private boolean abortIfAhead(CopyId sourceId, CopyRecord destination) throws IOException {
+    group.getLog().awaitReadIndex();
+    CopyRecord source = state.getRecords().getRecord(sourceId);
+    if (!Copies.isCurrent(source) || destination.getVersion() <= source.getVersion()) {
+      return true;
+    }
+    LOG.warn(
+        "The move of copy {} is aborted, because its destination has copied entries that the source has lost",
+        Copies.formatId(sourceId));
+    return proposeAbort(
+        sourceId,
+        NamespaceCommand.Abort.newBuilder()
+            .setMoveEpoch(destination.getId().getEpoch())
+            .setLacksDestination(true));
+  }
+
+  /** {@code resource} was read after {@code source}, and has no committed successor of it. */
+  private static boolean hasPinOfEndedMove(
+      CopyRecord source, ResourceRecord resource, Optional<Route> openDestination) {
+    long pinEpoch = source.getPinEpoch();
+    return Copies.isCurrent(source)
+        && pinEpoch != 0
+        && pinEpoch <= resource.getLastEpoch()
+        && openDestination.stream().noneMatch(route -> route.getEpoch() == pinEpoch);
+  }
+
+  private boolean proposeAbort(CopyId id, NamespaceCommand.Abort.Builder abort) throws IOException {
+    return group
+        .propose(NamespaceCommand.newBuilder().setCopy(id).setAbort(abort))
+        .getRejection()
+        .isEmpty();
+  }
+
   /** Returns the destination of the open move, unless it can never be, or stay, activated. */
   private Optional<Route> findOpenDestination(CopyRecord source, ResourceRecord resource)
       throws IOException {
@@ -253,27 +298,29 @@ final class LostSealRecovery {
         .findAny();
   }
 
-  /** The coordinator may have stopped between Activate and CommitMove. */
-  private boolean isActivated(CopyRecord source, Route route, Set<String> silentNamespaces) {
+  /**
+   * The coordinator may have stopped between Activate and CommitMove. Returns nothing if the
+   * namespace is silent.
+   */
+  private Optional<CopyRecord> readDestination(
+      CopyRecord source, Route route, Set<String> silentNamespaces) {
     if (silentNamespaces.contains(route.getNamespace())) {
-      return false;
+      return Optional.empty();
     }
     CopyIds ids =
         CopyIds.newBuilder()
             .addIds(Copies.createId(source.getId().getResourceId(), route.getEpoch()))
             .build();
     try {
-      CopyRecord destination =
+      return Optional.of(
           namespaces
               .getClient(route.getNamespace())
               .call(StorageMethods.GET_COPIES, ids, NamespaceGroup.CALL_TIMEOUT)
-              .getRecords(0);
-      return Copies.wasActivated(destination)
-          && Copies.getPredecessorId(destination).equals(source.getId());
+              .getRecords(0));
     } catch (RpcException e) {
       LOG.debug("Namespace {} did not answer", route.getNamespace(), e);
       silentNamespaces.add(route.getNamespace());
-      return false;
+      return Optional.empty();
     }
   }
 

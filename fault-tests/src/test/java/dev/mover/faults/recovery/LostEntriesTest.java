@@ -1,0 +1,138 @@
+package dev.mover.faults.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.mover.faults.fixture.GatewayClient;
+import dev.mover.faults.injection.FaultCluster;
+import dev.mover.faults.recovery.TestResource.Kind;
+import dev.mover.protocol.CopyIds;
+import dev.mover.protocol.namespace.Copies;
+import dev.mover.rpc.service.StorageMethods;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Entries that a rebuild from a survivor has lost do not affect later operations. */
+final class LostEntriesTest extends RecoveryTestBase {
+  @Override
+  int getGatewayCount() {
+    return 2;
+  }
+
+  @Test
+  void moveAbortsIfItsDestinationHasALostEntry() throws IOException {
+    TestVolume volume = (TestVolume) createResource(Kind.VOLUME, source, 4096);
+    String movePath = holdMove(volume);
+    String survivorId = stopCurrentFollower(source);
+    volume.openConnection().close();
+    waitUntil(
+        "the destination has the source's version",
+        () ->
+            gateway
+                    .getJson("/volumes/show?name=" + volume.getName())
+                    .get("copies")
+                    .valueStream()
+                    .map(copy -> copy.get("version"))
+                    .distinct()
+                    .count()
+                == 1);
+    cluster.killNode(COORDINATOR_ID);
+    rebuildGroup(source, survivorId);
+
+    volume.attachAgain(gateway);
+    gateway.postJson(movePath + "/release", Map.of());
+    cluster.startNode(COORDINATOR_ID);
+
+    waitUntil(
+        "the move has ended",
+        () ->
+            List.of("SWITCHED", "ABORTED")
+                .contains(gateway.getJson(movePath).get("state").asText()));
+    volume.assertContent();
+    assertMoveState(movePath, "ABORTED");
+    var _ = moveResource(volume);
+    volume.writeData(4096);
+    volume.assertContent();
+  }
+
+  @Test
+  void pinOfAMoveWhoseAbortWasLostIsReleased() throws IOException {
+    TestResource resource = createResource(Kind.REPOSITORY, source, 4096);
+    String movePath = holdMove(resource);
+    String survivorId = stopCurrentFollower(source);
+    gateway.postJson(movePath + "/cancel", Map.of());
+    waitUntil(
+        "the move is aborted",
+        () -> gateway.getJson(movePath).get("state").asText().equals("ABORTED"));
+
+    rebuildGroup(source, survivorId);
+
+    var _ = moveResource(resource);
+    resource.assertContent();
+  }
+
+  @Test
+  void sweepRepeatsAFirstRenameThatTheNamespaceLost() throws IOException {
+    JsonNode renamed =
+        gateway.postJson(
+            "/repositories", Map.of("name", "lost/before", "namespace", source.name()));
+    String survivorId = stopCurrentFollower(source);
+    runMover("repo rename lost/before lost/after");
+    rebuildGroup(source, survivorId);
+
+    waitUntil(
+        "the copy records the new name",
+        () -> {
+          gateway.postJson("/sweeps", Map.of());
+          return readRecordedName(renamed.get("id").asText()).equals("lost/after");
+        });
+    assertThat(runMover("repo show lost/after").get("id")).isEqualTo(renamed.get("id"));
+  }
+
+  @Test
+  void pausedGatewayNoticesThatTheDirectoryHasReusedItsRevisions(@TempDir Path workDirectory)
+      throws IOException {
+    TestGroup directory = new TestGroup(cluster, FaultCluster.DIRECTORY_GROUP);
+    GatewayClient paused =
+        new GatewayClient(
+            cluster.getCluster().getGatewayUrls().getLast().toString(),
+            cluster.getCluster().getAdminToken());
+    String survivorId = stopCurrentFollower(directory);
+    gateway.postJson("/repositories", Map.of("name", "reused/name"));
+    gateway.postJson("/repositories", Map.of("name", "reused/other"));
+    String refsPath = "/reused/name.git/info/refs?service=git-upload-pack";
+    assertThat(paused.sendRequest("GET", refsPath, "").statusCode()).isEqualTo(200);
+    cluster.suspendNode("gateway-2");
+    try {
+      rebuildGroup(directory, survivorId);
+      new TestRepository(gateway, workDirectory, "reused/name", source.name()).writeData(100);
+      for (int index = 0; index < 10; index++) {
+        gateway.postJson("/repositories", Map.of("name", "reused/later-" + index));
+      }
+    } finally {
+      cluster.resumeNode("gateway-2");
+    }
+
+    waitUntil(
+        "the paused gateway serves the name's new owner",
+        () -> paused.sendRequest("GET", refsPath, "").body().contains(" refs/heads/"));
+  }
+
+  private String readRecordedName(String resourceId) throws IOException {
+    return cluster
+        .getRpcClient()
+        .call(
+            cluster.getGroupStatus(source.awaitLeader()).getNode().getAddress(),
+            StorageMethods.GET_COPIES,
+            CopyIds.newBuilder().addIds(Copies.createId(resourceId, 1)).build(),
+            Duration.ofSeconds(10))
+        .getRecords(0)
+        .getAttributes()
+        .getName();
+  }
+}

@@ -31,8 +31,6 @@ import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
-import java.util.function.ToLongFunction;
 
 /** Proposes the commands of coordinators and gateways, adding what only the leader can know. */
 final class CommandService {
@@ -41,15 +39,15 @@ final class CommandService {
   private final ReplicaSet replicas;
   private final ReportCollector inspections;
   private final NamespaceLocator namespaces;
-  private final ClockSteps clockSteps =
-      new ClockSteps(
-          System::currentTimeMillis, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+  private final RetentionTimers retentionTimers;
 
   CommandService(
       NamespaceGroup group,
       NamespaceState state,
       ReportCollector inspections,
-      NamespaceLocator namespaces) {
+      NamespaceLocator namespaces,
+      RetentionTimers retentionTimers) {
+    this.retentionTimers = retentionTimers;
     this.namespaces = namespaces;
     this.group = group;
     this.state = state;
@@ -101,14 +99,9 @@ final class CommandService {
         }
       }
       case PIN, PAUSE, RESUME, RETIRE, DISCARD -> {}
-      case QUARANTINE ->
-          checkRetention(
-              id, CopyRecord::getRetiredAtMillis, request.getQuarantine().getNotBeforeMillis());
-      case PURGE ->
-          checkRetention(
-              id,
-              copy -> copy.getAttributes().getClosedAtMillis(),
-              request.getPurge().getNotBeforeMillis());
+      case QUARANTINE, PURGE -> {
+        return endRetention(command);
+      }
       case WRITE,
           RESTAGE,
           VERIFY,
@@ -122,19 +115,36 @@ final class CommandService {
     return group.propose(command);
   }
 
-  /** Called periodically, so that the time of a step is known. */
-  void sampleClocks() {
-    clockSteps.sampleClocks();
+  /** The guard compares wall clocks. This member's running time must also cover the retention. */
+  private CommandResult endRetention(NamespaceCommand.Builder command) throws IOException {
+    if (command.getQuarantine().getNotBeforeMillis() == 0
+        && command.getPurge().getNotBeforeMillis() == 0) {
+      return group.propose(command);
+    }
+    // A new leader may not have applied the close or the Retire that the command follows.
+    group.getLog().awaitReadIndex();
+    CopyRecord copy = state.getRecords().getRecord(command.getCopy());
+    long remainingMillis = retentionTimers.getRemainingMillis(copy, getRetentionMillis(command, copy));
+    if (remainingMillis == 0) {
+      return group.propose(command);
+    }
+    return CommandResult.newBuilder()
+        .setRecord(copy)
+        .setRejection(
+            "its retention counts only the running time of node %s, and ends in %d min"
+                .formatted(group.getNodeId(), Math.ceilDiv(remainingMillis, 60_000)))
+        .build();
   }
 
-  private void checkRetention(CopyId id, ToLongFunction<CopyRecord> startMillis, long endMillis)
-      throws RpcException {
-    Optional<CopyRecord> copy = replicas.findReplica(id).map(Replica::getRecord);
-    checkValid(
-        copy.isEmpty() || !clockSteps.isShortened(startMillis.applyAsLong(copy.get()), endMillis),
-        "the retention has passed only because the clock of node "
-            + group.getNodeId()
-            + " was set forward");
+  private static long getRetentionMillis(NamespaceCommand.Builder command, CopyRecord copy) {
+    if (command.hasQuarantine()) {
+      return command.getQuarantine().getNotBeforeMillis() - copy.getRetiredAtMillis();
+    }
+    NamespaceCommand.Purge purge = command.getPurge();
+    // A coordinator of version 0.2.0 sends only not_before_millis.
+    return purge.getRetentionMillis() > 0
+        ? purge.getRetentionMillis()
+        : purge.getNotBeforeMillis() - copy.getAttributes().getClosedAtMillis();
   }
 
   /** Lets the writes that wait for the copy share the commit of Activate, or use the next one. */

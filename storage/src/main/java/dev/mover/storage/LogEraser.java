@@ -24,7 +24,7 @@ final class LogEraser {
   /** Includes the temporary files of these names. */
   private static final Pattern ERASED_NAME =
       Pattern.compile(
-          "\\.?(log|payloads|checkpoint|tombstones|trash|rebase|incomplete|upgraded|sync-probe|witness)([.0-9].*)?");
+          "\\.?(log|payloads|checkpoint|tombstones|trash|rebase|incomplete|upgraded|retention|sync-probe|witness)([.0-9].*)?");
 
   private final Path dataDirectory;
 

@@ -110,6 +110,7 @@ public final class StorageNode implements Closeable {
   private final PayloadCollector payloadCollector;
   private final DiskWatchdog diskWatchdog;
   private final StatusReporter reporter;
+  private final RetentionTimers retentionTimers;
   private final ReadService reads;
   private final ReadBatcher readBatcher;
   private final List<PeriodicTask> tasks = new ArrayList<>();
@@ -146,6 +147,7 @@ public final class StorageNode implements Closeable {
     inspector = new InspectionService(config.id(), replicas);
     reclaimer = new ReplicaReclaimer(replicas, layout, inspector, state);
     payloadCollector = new PayloadCollector(group, payloads, diskSpace, state::getDurableIndex);
+    retentionTimers = new RetentionTimers(dataDirectory, Ticker.systemTicker());
     reads = new ReadService(group, state, replicas);
     readBatcher = new ReadBatcher(reads, replicas);
     incarnationCheck =
@@ -280,9 +282,8 @@ public final class StorageNode implements Closeable {
                 request,
                 writes.createQueuedHandler()));
     server.registerMultiplexed(StorageMethods.READ, readBatcher::enqueueRead);
-    CommandService commands = new CommandService(group, state, reports, namespaces);
+    CommandService commands = new CommandService(group, state, reports, namespaces, retentionTimers);
     server.register(StorageMethods.EXECUTE, commands::handleCommand);
-    tasks.add(PeriodicTask.start("clock-steps", HOUSEKEEPING_INTERVAL, commands::sampleClocks));
     server.register(StorageMethods.GET_COPIES, queries::getCopies);
     server.register(StorageMethods.LIST_COPIES, queries::listCopies);
     server.register(StorageMethods.LIST_CHANGED_COPIES, queries::listChangedCopies);
@@ -363,6 +364,10 @@ public final class StorageNode implements Closeable {
               }
               scrubber.scrubReplicas();
             }));
+    startTask(
+        "retention",
+        RetentionTimers.UPDATE_INTERVAL,
+        () -> retentionTimers.updateTimers(state.getRecords().getRecords()));
     startTask(
         "receipt-eviction",
         HOUSEKEEPING_INTERVAL,

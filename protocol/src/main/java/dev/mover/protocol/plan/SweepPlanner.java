@@ -139,7 +139,8 @@ record SweepPlanner(
         Math.max(copy.getAttributes().getClosedAtMillis(), resource.getClosedAtMillis());
     Purge.Builder purge = Purge.newBuilder().setVersion(copy.getVersion());
     if (!policy.deletedRetention().isZero()) {
-      purge.setNotBeforeMillis(closedAtMillis + policy.deletedRetention().toMillis());
+      long retentionMillis = policy.deletedRetention().toMillis();
+      purge.setNotBeforeMillis(closedAtMillis + retentionMillis).setRetentionMillis(retentionMillis);
     }
     return waitUntilExpired("restorable", closedAtMillis, policy.deletedRetention())
         .orElseGet(() -> address.planCommand(command -> command.setPurge(purge)));

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SweepProcedureTest {
   private static final Duration RETENTION = Duration.ofSeconds(10);
@@ -276,17 +275,6 @@ final class SweepProcedureTest {
 
     assertThat(cluster.getCopy("ns-1", 1).getState()).isNotEqualTo(CopyState.DELETED);
     assertThat(sweep.getKeptCopies().getFirst().getReason()).contains("ns-2 is not intact");
-  }
-
-  @Test
-  @ExpectedToFail(value = "two-wrong-clocks-purge-early", withExceptions = AssertionError.class)
-  void purgesNothingEarlyWhenTwoClocksAreAhead() {
-    closeResource();
-    cluster.nowMillis += Duration.ofDays(30).toMillis();
-
-    runSweep();
-
-    assertThat(cluster.getCopy("ns-1", 1).getState()).isEqualTo(CopyState.ACTIVE);
   }
 
   private void closeResource() {

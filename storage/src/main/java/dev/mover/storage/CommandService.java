@@ -22,6 +22,9 @@ import dev.mover.rpc.RpcException;
 import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.service.StorageMethods;
 import dev.mover.storage.peer.NamespaceGroup;
+import dev.mover.storage.peer.PeerMethods;
+import dev.mover.protocol.RestoreProgress;
+import dev.mover.storage.peer.RestoreRequest;
 import dev.mover.storage.reclaim.ReportCollector;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaHandle;
@@ -182,11 +185,53 @@ final class CommandService {
     }
     Optional<NamespaceCommand.FastForward> fastForward =
         RecoveryRules.planFastForward(record, inspection.getReportsList(), command.getRecover());
+    Optional<RecoveryRules.CatchUp> catchUp =
+        RecoveryRules.planCatchUp(record, inspection.getReportsList());
+    String rejection = obstacle.get();
     if (fastForward.isPresent()) {
       checkFeatureLevel(command, FeatureLevel.RELEASE_0_3);
       record = group.propose(command.setFastForward(fastForward.get())).getRecord();
+    } else if (catchUp.isPresent()) {
+      checkFeatureLevel(command, FeatureLevel.RELEASE_0_3);
+      rejection = pollCatchUp(record.getId(), catchUp.get());
     }
-    return CommandResult.newBuilder().setRecord(record).setRejection(obstacle.get()).build();
+    return CommandResult.newBuilder().setRecord(record).setRejection(rejection).build();
+  }
+
+  /** Starts {@code catchUp} unless it is running, and describes its state. */
+  private String pollCatchUp(CopyId id, RecoveryRules.CatchUp catchUp) throws RpcException {
+    RestoreRequest request =
+        RestoreRequest.newBuilder()
+            .setCopy(id)
+            .setPeer(getMember(catchUp.senderId()))
+            .setMinimumVersion(catchUp.version())
+            .build();
+    RestoreProgress progress =
+        group
+            .getClient()
+            .call(
+                getMember(catchUp.receiverId()).getAddress(),
+                PeerMethods.RESTORE_REPLICA,
+                request,
+                NamespaceGroup.CALL_TIMEOUT);
+    return "the recovery waits for node %s to copy version %d from node %s%s"
+        .formatted(
+            catchUp.receiverId(),
+            catchUp.version(),
+            catchUp.senderId(),
+            progress.getFinished() && !progress.getFailure().isEmpty()
+                ? ": " + progress.getFailure()
+                : "");
+  }
+
+  private NodeAddress getMember(String nodeId) throws RpcException {
+    return group.getStatus().members().stream()
+        .filter(member -> member.getNodeId().equals(nodeId))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new RpcException(
+                    RpcException.Status.UNAVAILABLE, "node " + nodeId + " is no longer a member"));
   }
 
   private CommandResult reclaimCopy(NamespaceCommand.Builder command) throws IOException {

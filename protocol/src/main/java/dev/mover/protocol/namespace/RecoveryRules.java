@@ -4,6 +4,7 @@ import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.NamespaceCommand.FastForward;
 import dev.mover.protocol.NamespaceCommand.Recover;
 import dev.mover.protocol.ReplicaReport;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +18,12 @@ import java.util.Optional;
  * member does.
  */
 public final class RecoveryRules {
+  private static final Comparator<ReplicaReport> VERSION_ORDER =
+      Comparator.comparingLong(ReplicaReport::getVersion);
+
+  /** One member copies the replica of another, which has {@code version}. */
+  public record CatchUp(String senderId, String receiverId, long version) {}
+
   private RecoveryRules() {}
 
   /** Returns why {@code copy} must not be recovered yet, given a report from each member. */
@@ -38,19 +45,44 @@ public final class RecoveryRules {
                             : report.getCondition() + ": " + report.getDetail()));
   }
 
-  /** Returns the entry that takes the record to the newest replica, if one is ahead of it. */
+  /**
+   * Returns the next restore from the newest replica. It destroys the receiver's replica until it
+   * ends, so it starts only while all are intact.
+   */
+  public static Optional<CatchUp> planCatchUp(CopyRecord copy, List<ReplicaReport> reports) {
+    if (!Copies.isVerified(copy) || !areAllIntact(reports)) {
+      return Optional.empty();
+    }
+    ReplicaReport oldest = Collections.min(reports, VERSION_ORDER);
+    ReplicaReport newest = Collections.max(reports, VERSION_ORDER);
+    return oldest.getVersion() < newest.getVersion()
+        ? Optional.of(new CatchUp(newest.getNodeId(), oldest.getNodeId(), newest.getVersion()))
+        : Optional.empty();
+  }
+
+  /**
+   * Returns the entry that takes the record to a later version that every replica has. Nothing takes
+   * the record back, so it must not depend on one member.
+   */
   public static Optional<FastForward> planFastForward(
       CopyRecord copy, List<ReplicaReport> reports, Recover recover) {
-    return reports.stream()
-        .filter(report -> isIntact(report) && report.getVersion() > copy.getVersion())
-        .max(Comparator.comparingLong(ReplicaReport::getVersion))
-        .map(
-            report ->
-                FastForward.newBuilder()
-                    .setVersion(report.getVersion())
-                    .setDigest(report.getDigest())
-                    .setClosed(recover.getClosed())
-                    .build());
+    if (!areAllIntact(reports)) {
+      return Optional.empty();
+    }
+    ReplicaReport first = reports.getFirst();
+    return first.getVersion() > copy.getVersion()
+            && reports.stream().allMatch(report -> report.getVersion() == first.getVersion())
+        ? Optional.of(
+            FastForward.newBuilder()
+                .setVersion(first.getVersion())
+                .setDigest(first.getDigest())
+                .setClosed(recover.getClosed())
+                .build())
+        : Optional.empty();
+  }
+
+  private static boolean areAllIntact(List<ReplicaReport> reports) {
+    return !reports.isEmpty() && reports.stream().allMatch(RecoveryRules::isIntact);
   }
 
   private static boolean isIntact(ReplicaReport report) {

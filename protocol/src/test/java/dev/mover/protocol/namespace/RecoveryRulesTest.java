@@ -16,7 +16,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecoveryRulesTest {
   private static final CopyRecord COPY =
@@ -40,7 +39,7 @@ class RecoveryRulesTest {
 
   @Test
   void recordAdvancesToTheNewestReplicaAndForgetsItsLastImport() {
-    List<ReplicaReport> reports = List.of(createReport(5), createReport(9), createReport(7));
+    List<ReplicaReport> reports = List.of(createReport(9), createReport(9), createReport(9));
     NamespaceCommand.Builder command =
         NamespaceCommand.newBuilder()
             .setFastForward(
@@ -54,25 +53,27 @@ class RecoveryRulesTest {
     assertThat(next.getVersion()).isEqualTo(9);
     assertThat(next.getDigest().toStringUtf8()).isEqualTo("9");
     assertThat(next.getAttributes().getLastImport().getWriteId()).startsWith("unknown");
-    assertThat(RecoveryRules.findObstacle(next, reports)).isPresent();
+    assertThat(RecoveryRules.findObstacle(next, reports)).isEmpty();
     assertThat(Copies.predictResult(next, command.build()).getRejection()).isNotEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      withExceptions = AssertionError.class,
-      value = "recovered-member-skips-writes: no replica has the record's version")
-  void recoveryContinuesAfterItsOnlyNewestReplicaIsLost() {
-    CopyRecord advanced =
-        COPY.toBuilder().setVersion(9).setDigest(createReport(9).getDigest()).build();
+  void membersCopyTheNewestReplicaOneAtATimeBeforeTheRecordAdvances() {
     ReplicaReport erased = ReplicaReport.newBuilder().setCondition(Condition.MISSING).build();
-    List<ReplicaReport> reports = List.of(createReport(5), erased, createReport(7));
+    List<ReplicaReport> unequal = List.of(createReport(7), createReport(9), createReport(5));
+    List<ReplicaReport> incomplete = List.of(createReport(7), createReport(9), erased);
+    List<ReplicaReport> newestOnly = List.of(createReport(9), createReport(9), erased);
 
-    assertThat(
-            RecoveryRules.planFastForward(
-                    advanced, reports, NamespaceCommand.Recover.getDefaultInstance())
-                .map(NamespaceCommand.FastForward::getVersion))
-        .contains(7L);
+    assertThat(RecoveryRules.planCatchUp(COPY, unequal))
+        .contains(new RecoveryRules.CatchUp("node-9", "node-5", 9));
+    assertThat(RecoveryRules.planCatchUp(COPY, incomplete)).isEmpty();
+    for (List<ReplicaReport> reports : List.of(unequal, incomplete, newestOnly)) {
+      assertThat(RecoveryRules.findObstacle(COPY, reports)).isPresent();
+      assertThat(
+              RecoveryRules.planFastForward(
+                  COPY, reports, NamespaceCommand.Recover.getDefaultInstance()))
+          .isEmpty();
+    }
   }
 
   @Test
@@ -117,6 +118,7 @@ class RecoveryRulesTest {
 
   private static ReplicaReport createReport(long version) {
     return ReplicaReport.newBuilder()
+        .setNodeId("node-" + version)
         .setCondition(Condition.INTACT)
         .setVersion(version)
         .setDigest(ByteString.copyFromUtf8(Long.toString(version)))

@@ -141,7 +141,16 @@ public final class RestoreService {
 
     private void restoreFromSource(CopyRecord record) {
       try {
-        if (request.hasPlan()) {
+        if (request.hasPeer()) {
+          RemoteSnapshot.restoreReplica(
+              relays,
+              replica,
+              List.of(request.getPeer()),
+              record.getId(),
+              record.getVersion(),
+              this::isRetained,
+              this);
+        } else if (request.hasPlan()) {
           relays.runRestore(
               request.getPlan(),
               relay ->
@@ -173,7 +182,9 @@ public final class RestoreService {
           progress.setSourceIsCorrupt(RemoteSnapshot.isCorruption(e));
         }
         recordFailure(
-            "cannot copy from namespace %s: %s"
+            request.hasPeer()
+                ? String.valueOf(e.getMessage())
+                : "cannot copy from namespace %s: %s"
                 .formatted(record.getPredecessor().getNamespace(), e.getMessage()),
             diskSpace.getFreeBytes() == 0 || !diskSpace.hasSpaceFor(0));
       }
@@ -200,7 +211,11 @@ public final class RestoreService {
     }
 
     private boolean isRetained(long replicaVersion) {
-      return Copies.retainsReplica(replica.getRecord(), replicaVersion);
+      // A delayed request for a peer's replica must not rewrite a copy that has been recovered.
+      CopyRecord record = replica.getRecord();
+      return request.hasPeer()
+          ? replicaVersion >= request.getMinimumVersion() || !Copies.isVerified(record)
+          : Copies.retainsReplica(record, replicaVersion);
     }
 
     private synchronized void recordFailure(String failure, boolean isPermanent) {

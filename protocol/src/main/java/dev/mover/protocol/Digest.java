@@ -17,6 +17,9 @@ import java.util.HexFormat;
 public record Digest(long word0, long word1, long word2, long word3) {
   public static final Digest EMPTY = new Digest(0, 0, 0, 0);
 
+  /** The digest of a Seal that is repeated because the log has lost it. No replica matches it. */
+  public static final Digest UNKNOWN = new Digest(-1, -1, -1, -1);
+
   /** The length of the secret that keys the element hashes of a volume. */
   public static final int HASH_KEY_BYTES = 32;
 

@@ -3,6 +3,7 @@ package dev.mover.protocol.namespace;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.Digest;
 import dev.mover.protocol.NamespaceCommand.Reclaim;
 import dev.mover.protocol.ReplicaReport;
 import java.util.Collections;
@@ -117,10 +118,15 @@ public final class ReclaimRules {
         || reports.stream().noneMatch(report -> maySupplyCopy(copy, report));
   }
 
+  /** Returns whether only the replicas know the digest of {@code oldCopy}. */
+  public static boolean hasUnknownDigest(CopyRecord oldCopy) {
+    return oldCopy.getDigest().equals(Digest.UNKNOWN.toBytes());
+  }
+
   private static boolean maySupplyCopy(CopyRecord copy, ReplicaReport report) {
     return switch (report.getCondition()) {
       case MISSING, MODIFIED -> false;
-      case INTACT -> report.getVersion() == copy.getVersion() && !isMismatch(copy, report);
+      case INTACT -> report.getVersion() == copy.getVersion() && (hasUnknownDigest(copy) || !isMismatch(copy, report));
       case UNREACHABLE, CONDITION_UNSPECIFIED, UNRECOGNIZED -> true;
     };
   }

@@ -21,8 +21,6 @@ import java.util.stream.Stream;
  * has a digest that no replica matches, and the sweep keeps the old copy as DIVERGED.
  */
 public final class LostSealPlanner {
-  private static final Digest UNKNOWN_DIGEST = new Digest(-1, -1, -1, -1);
-
   private LostSealPlanner() {}
 
   /** Returns whether {@code copy} may lack a Seal or a Retire. */
@@ -63,8 +61,8 @@ public final class LostSealPlanner {
           .getSealBuilder()
           .setDestination(successor)
           .setVersion(copy.getVersion())
-          .setDigest(UNKNOWN_DIGEST.toBytes())
-          .setSourceDigest(UNKNOWN_DIGEST.toBytes());
+          .setDigest(Digest.UNKNOWN.toBytes())
+          .setSourceDigest(Digest.UNKNOWN.toBytes());
     }
     // A coordinator finishes a move that the directory has not committed.
     if (resource.getRoute().getEpoch() >= epoch) {

@@ -1,5 +1,6 @@
 package dev.mover.storage.transfer;
 
+import com.google.protobuf.ByteString;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.ChangeRange;
 import dev.mover.protocol.CopyRecord;
@@ -7,6 +8,7 @@ import dev.mover.protocol.CopyState;
 import dev.mover.protocol.GetChangesResponse;
 import dev.mover.protocol.ReceiptHistory;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.namespace.ReclaimRules;
 import dev.mover.protocol.transfer.ChangeRanges;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.server.RpcServer;
@@ -66,7 +68,7 @@ public final class ChangeFeed {
     Replica replica = replicas.findReplica(request.getCopy()).orElse(null);
     CopyRecord record = replica == null ? CopyRecord.getDefaultInstance() : replica.getRecord();
     if (replica != null && Copies.canRecoverFrom(record, request.getMoveEpoch())) {
-      return describeOldCopy(record, replica.getSizeBytes());
+      return describeOldCopy(record, replica);
     }
     if (replica == null || record.getPinEpoch() != request.getMoveEpoch()) {
       group.getLog().awaitReadIndex();
@@ -127,14 +129,23 @@ public final class ChangeFeed {
   }
 
   /** An old copy has no further change and no receipt, and must arrive with its sealed digest. */
-  private static GetChangesResponse describeOldCopy(CopyRecord record, long sizeBytes) {
+  private static GetChangesResponse describeOldCopy(CopyRecord record, Replica replica) throws IOException {
+    ByteString digest = record.getDigest();
+    if (ReclaimRules.hasUnknownDigest(record)) {
+      try (ReplicaHandle handle = replica.acquireHandle()) {
+        VersionedDigest stored = handle.getStore().getVersionedDigest();
+        if (stored.version() == record.getVersion()) {
+          digest = stored.digest().toBytes();
+        }
+      }
+    }
     return GetChangesResponse.newBuilder()
         .setVersion(record.getVersion())
-        .setSizeBytes(sizeBytes)
+        .setSizeBytes(replica.getSizeBytes())
         .setRange(
             ChangeRange.newBuilder()
                 .setBaseVersion(record.getVersion())
-                .setDigest(record.getDigest())
+                .setDigest(digest)
                 .setAttributes(record.getAttributes()))
         .setReceipts(ReceiptHistory.newBuilder().setEvictedVersion(record.getVersion()))
         .build();

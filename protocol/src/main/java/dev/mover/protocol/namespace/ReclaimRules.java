@@ -112,6 +112,16 @@ public final class ReclaimRules {
         : copy;
   }
 
+  /**
+   * For a copy that the directory lists as DIVERGED, returns whether the cause was a kept replica
+   * that no member has any longer, although no operator has resolved it.
+   */
+  public static boolean isKeptReplicaAbsent(CopyRecord copy, List<ReplicaReport> reports) {
+    return copy.getState() == CopyState.DELETED
+        && copy.getResolvedReportsCount() == 0
+        && isUnlinked(reports);
+  }
+
   /** Returns whether an inspection of its content proves that no member can supply {@code copy}. */
   public static boolean isUnreadable(CopyRecord copy, List<ReplicaReport> reports) {
     return copy.getState() == CopyState.DELETED

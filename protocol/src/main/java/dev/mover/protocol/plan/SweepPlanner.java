@@ -78,11 +78,19 @@ record SweepPlanner(
       case ABORTED -> planAbortedCopy(address, copy);
       case DIVERGED ->
           switch (copy.getState()) {
-            case DELETED -> planRecordDeleted(address, copy, "divergence resolved");
+            case DELETED -> planResolvedCopy(address, copy, moveId);
             default -> new Plan.Wait(describeDivergence(copy) + "; see `move diff " + moveId + "`");
           };
       case ROLE_UNSPECIFIED, UNRECOGNIZED -> keepUnexplained("in an unknown role", copy);
     };
+  }
+
+  private Plan planResolvedCopy(CopyAddress address, CopyRecord copy, String moveId) {
+    InspectResponse inspection = inspections.get(address.getRoute());
+    return inspection != null && ReclaimRules.isKeptReplicaAbsent(copy, inspection.getReportsList())
+        ? new Plan.Wait(
+            "its modified replica is no longer in the namespace; see `move diff " + moveId + "`")
+        : planRecordDeleted(address, copy, "divergence resolved");
   }
 
   private Plan planReservation(CopyAddress address, CopyRecord copy) {

@@ -2,6 +2,7 @@ package dev.mover.gateway.api.divergence;
 
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.ReplicaReport;
+import dev.mover.protocol.namespace.Copies;
 import java.util.ArrayList;
 import java.util.List;
 import org.eclipse.jgit.lib.ObjectId;
@@ -69,6 +70,16 @@ record DiffView(
                   mismatch.getDetail().isEmpty() ? "its digest differed" : mismatch.getDetail());
       problems.add(new ProblemView(mismatch.getNodeId(), detail));
       addUnsavable(mismatch.getNodeId(), detail);
+    }
+
+    /** Only the move's failure reason names the node of a replica that was kept after Reclaim. */
+    void addAbsentKeptReplica(DivergedCopy copy) {
+      String namespace = copy.move().getSource().getNamespace();
+      String detail =
+          "the modified replica copies/%s is no longer in the namespace (%s)"
+              .formatted(Copies.formatId(copy.getId()), copy.move().getFailureReason());
+      problems.add(new ProblemView(namespace, detail));
+      addUnsavable(namespace, detail);
     }
 
     /** Returns the first few differences that {@link ReplicaRecovery#saveReplica} omits. */

@@ -59,6 +59,9 @@ public final class DivergenceRoutes {
       throws IOException {
     DiffView.Builder diff = new DiffView.Builder();
     copy.listAbsentMismatches().forEach(diff::addAbsentReplica);
+    if (isKeptReplicaAbsent(copy)) {
+      diff.addAbsentKeptReplica(copy);
+    }
     for (ReplicaReport replica : copy.getReports()) {
       try {
         if (DivergedCopy.hasFiles(replica)) {
@@ -148,7 +151,7 @@ public final class DivergenceRoutes {
       throw HttpError.refused("move %s is %s, not DIVERGED".formatted(id, move.getState()));
     }
     DivergedCopy copy = DivergedCopy.inspectSource(move, namespaces);
-    if (copy.inspection().getRecord().getState() == CopyState.DELETED) {
+    if (copy.inspection().getRecord().getState() == CopyState.DELETED && !isKeptReplicaAbsent(copy)) {
       throw HttpError.refused(
           ReclaimRules.isUnlinked(copy.getReports())
               ? "move " + id + " is already resolved; the next sweep marks it COMPLETED"
@@ -156,6 +159,10 @@ public final class DivergenceRoutes {
                   .formatted(id));
     }
     return copy;
+  }
+
+  private static boolean isKeptReplicaAbsent(DivergedCopy copy) {
+    return ReclaimRules.isKeptReplicaAbsent(copy.inspection().getRecord(), copy.getReports());
   }
 
   private void recordDeletion(DivergedCopy copy, ApiRequest request) throws IOException {

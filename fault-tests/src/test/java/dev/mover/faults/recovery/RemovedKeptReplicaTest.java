@@ -1,0 +1,77 @@
+package dev.mover.faults.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.mover.faults.injection.NodeFailpoints.Action;
+import dev.mover.faults.recovery.TestResource.Kind;
+import dev.mover.runtime.file.DurableFiles;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A member is replaced after it has kept a replica that was modified after its report. */
+final class RemovedKeptReplicaTest extends RecoveryTestBase {
+  private static final String RECLAIM_FAILPOINT = "storage.beforePropose.RECLAIM";
+
+  @Test
+  void moveStaysDivergedUntilItIsDiscarded() throws IOException {
+    String nodeId = source.awaitFollower();
+    String movePath = keepModifiedReplica(nodeId);
+    sweepOldCopy(movePath, "DIVERGED");
+
+    tryMover("node", "replace", nodeId).assertSuccess();
+    source.startMembers();
+    gateway.postJson("/sweeps", Map.of());
+
+    assertMoveState(movePath, "DIVERGED");
+    JsonNode diff = gateway.getJson(movePath + "/diff");
+    assertThat(diff.get("problems").toString()).contains(nodeId);
+    String fingerprint = diff.get("fingerprint").asText();
+    HttpResponse<String> refusal =
+        gateway.tryPostJson(
+            movePath + "/resolve", Map.of("action", "save", "fingerprint", fingerprint));
+    assertThat(refusal.statusCode()).as(refusal.body()).isEqualTo(409);
+    assertThat(refusal.body()).contains(nodeId);
+    gateway.postJson(
+        movePath + "/resolve", Map.of("action", "discard", "fingerprint", fingerprint));
+    assertMoveState(movePath, "COMPLETED");
+  }
+
+  @Test
+  @ExpectedToFail(value = "removed-member-hides-kept-replica", withExceptions = AssertionError.class)
+  void moveDivergesIfTheMemberIsReplacedBeforeTheNextSweep() throws IOException {
+    String nodeId = source.awaitFollower();
+    String movePath = keepModifiedReplica(nodeId);
+
+    if (tryMover("node", "replace", nodeId).exitStatus() != 0) {
+      throw new IOException("cannot replace node " + nodeId);
+    }
+
+    sweepOldCopy(movePath, "DIVERGED");
+  }
+
+  /** Returns the API path of a move whose old copy {@code nodeId} has kept since the last sweep. */
+  private String keepModifiedReplica(String nodeId) throws IOException {
+    TestResource resource = createResource(Kind.REPOSITORY, source, 4096);
+    Path replica = locateReplica(resource, nodeId);
+    String movePath = moveResource(resource);
+    String leaderId = source.awaitLeader();
+    source.setFailpoint(RECLAIM_FAILPOINT, Action.BLOCK);
+    CompletableFuture<JsonNode> sweep =
+        CompletableFuture.supplyAsync(() -> gateway.postJson("/sweeps", Map.of()));
+    awaitFailpoint(leaderId, RECLAIM_FAILPOINT);
+    cluster.killNode(nodeId);
+    resource.addForeignWrite(
+        DurableFiles.getParent(replica).resolveSibling("quarantine").resolve(replica.getFileName()));
+    source.clearFailpoint(RECLAIM_FAILPOINT);
+    var _ = sweep.join();
+    source.startMembers();
+    awaitLogMessage(nodeId, "Keeping " + replica);
+    return movePath;
+  }
+}

@@ -135,6 +135,25 @@ class DivergenceTest extends RepositoryFixture {
     replica.runScript("git -C ../replica.saved-* cat-file -e direct");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void interruptedFirstFlushIsSavedOnlyWithForeignObjects(int unpackLimit) throws IOException {
+    replica.runScript("truncate -s 0 mover-state");
+    assertThat(TestRepository.RESOURCE_STORE.openUnflushed(repository.directory, TestRepository.SPEC))
+        .isEmpty();
+    assertThat(repository.directory).exists();
+    client.runScript("git commit -q --allow-empty -m direct");
+    client.runScript(
+        "git push -q --receive-pack='git -c receive.unpackLimit=%d receive-pack' %s main:direct"
+            .formatted(unpackLimit, repository.directory));
+
+    assertThat(TestRepository.RESOURCE_STORE.openUnflushed(repository.directory, TestRepository.SPEC))
+        .isEmpty();
+
+    assertThat(repository.directory).doesNotExist();
+    client.runScript("git -C " + repository.directory + ".saved-* cat-file -e direct");
+  }
+
   @Test
   void rewriteOfPackedRefsKeepsExternalValue() throws IOException {
     String externalValue =

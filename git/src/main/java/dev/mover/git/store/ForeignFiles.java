@@ -48,6 +48,7 @@ record ForeignFiles(Path directory, List<String> names) {
   private static final Pattern LOOSE_OBJECT =
       Pattern.compile("objects/([0-9a-f]{2})/([0-9a-f]{38})");
   private static final Pattern PACK = Pattern.compile("objects/pack/[^/]*\\.pack");
+  private static final Pattern GIT_PACK = Pattern.compile("objects/pack/pack-[0-9a-f]{40}\\.pack");
 
   /** ORIG_HEAD, FETCH_HEAD and the like, and the refs of linked work trees. */
   private static final Pattern REF_FILE =
@@ -95,6 +96,12 @@ record ForeignFiles(Path directory, List<String> names) {
           }
         });
     return new ForeignFiles(directory, names);
+  }
+
+  /** Unlike the other files, these cannot remain from an interrupted flush or restore. */
+  boolean hasObjectsOfGit() {
+    return names.stream()
+        .anyMatch(name -> LOOSE_OBJECT.matcher(name).matches() || GIT_PACK.matcher(name).matches());
   }
 
   /** Throws unless every file only repeats objects that {@code storedObjects} has. */

@@ -13,6 +13,7 @@ import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.DivergedReplica;
 import dev.mover.storage.spi.ResourceStore;
 import dev.mover.storage.spi.SavedDataTarget;
+import dev.mover.storage.spi.SavedReplicas;
 import dev.mover.storage.spi.SnapshotSource;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -47,6 +48,15 @@ public final class GitResourceStore implements ResourceStore {
   public CopyStore create(Path directory, ResourceSpec spec) throws IOException {
     DurableFiles.deleteRecursively(directory);
     return new GitCopyStore(new RepositoryFiles(directory), RepositoryState.EMPTY, null, budget);
+  }
+
+  /** Redo creates the replica again, so one that holds another program's objects is saved. */
+  @Override
+  public Optional<CopyStore> openUnflushed(Path directory, ResourceSpec spec) throws IOException {
+    if (DurableFiles.isDirectory(directory) && ForeignFiles.list(directory).hasObjectsOfGit()) {
+      SavedReplicas.saveByRename(directory, "it has another program's objects, but no state");
+    }
+    return Optional.empty();
   }
 
   @Override

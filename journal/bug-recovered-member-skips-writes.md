@@ -20,17 +20,16 @@ as zeros once another member led.
 | Receipts cover every replay | `FastForward` marks those up to its version as evicted |
 | The source accepts no write | The gateways' confirmations of `declare-lost` |
 
-**Fix.** If a member is ahead, `FastForward` takes the record to its version and digest, and the others repair their
-replicas from it. That also saves the acknowledged writes that only it had.
+**Fix.** If a member is ahead, the others copy its replica, one at a time, and `FastForward` then takes the record to its version
+and digest. That also saves the acknowledged writes that only it had.
+
+The first fix advanced the record first. If the only newest replica was then lost, no replica had the record's version, and the recovery never finished.
 
 **Rejected.** Discarding the replicas that are ahead leaves one replica, and less data. Jumping to a version that no replica
 can have needs no report, but every store assumes consecutive versions.
 
-**Test.** `LostSourceTest` fails without the fix; `RecoveryRulesTest` has the decisions. In the original case all members now
+**Test.** `LostSourceTest` fails without the fix, and `LostNewestReplicaTest` with the first one; `RecoveryRulesTest` has the decisions. In the original case all members now
 have the record's version, and no write is missing.
 
-**Cost.** A new entry at feature level 3. Recovering an open move's destination needs all of its members, and is PENDING
+**Cost.** A new entry, and a field of the restore request, at feature level 3. Recovering an open move's destination needs all of its members, and is PENDING
 with the member's name until then.
-
-**What remains; no fix was tried.** If the only newest replica is lost before the others have copied it, no replica has the record's version, and the recovery cannot finish.
-A fix would take the record back to the newest remaining replica, but `FastForward` only advances it. `RecoveryRulesTest.recoveryContinuesAfterItsOnlyNewestReplicaIsLost` is expected to fail.

@@ -12,4 +12,4 @@ The operator imports the replica from that path, and then discards.
 
 **Test.** `RemovedDivergenceTest`.
 
-**Cost.** If the disk is gone, the move needs `--discard`. A replica that its member kept only after the deletion was decided is in no record, so its removal is not reported; `node replace` keeps its files too.
+**Cost.** If the disk is gone, the move needs `--discard`. A replica that its member kept only after the deletion was decided is [in no record](bug-removed-member-hides-kept-replica.md).

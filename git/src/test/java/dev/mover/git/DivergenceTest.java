@@ -139,7 +139,8 @@ class DivergenceTest extends RepositoryFixture {
   @ValueSource(ints = {1, 100})
   void interruptedFirstFlushIsSavedOnlyWithForeignObjects(int unpackLimit) throws IOException {
     replica.runScript("truncate -s 0 mover-state");
-    assertThat(TestRepository.RESOURCE_STORE.openUnflushed(repository.directory, TestRepository.SPEC))
+    assertThat(
+            TestRepository.RESOURCE_STORE.openUnflushed(repository.directory, TestRepository.SPEC))
         .isEmpty();
     assertThat(repository.directory).exists();
     client.runScript("git commit -q --allow-empty -m direct");
@@ -147,7 +148,8 @@ class DivergenceTest extends RepositoryFixture {
         "git push -q --receive-pack='git -c receive.unpackLimit=%d receive-pack' %s main:direct"
             .formatted(unpackLimit, repository.directory));
 
-    assertThat(TestRepository.RESOURCE_STORE.openUnflushed(repository.directory, TestRepository.SPEC))
+    assertThat(
+            TestRepository.RESOURCE_STORE.openUnflushed(repository.directory, TestRepository.SPEC))
         .isEmpty();
 
     assertThat(repository.directory).doesNotExist();

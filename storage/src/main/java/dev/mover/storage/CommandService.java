@@ -13,6 +13,7 @@ import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
+import dev.mover.protocol.RestoreProgress;
 import dev.mover.protocol.Route;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.namespace.ReclaimRules;
@@ -23,7 +24,6 @@ import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.service.StorageMethods;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
-import dev.mover.protocol.RestoreProgress;
 import dev.mover.storage.peer.RestoreRequest;
 import dev.mover.storage.reclaim.ReportCollector;
 import dev.mover.storage.replica.Replica;
@@ -127,7 +127,8 @@ final class CommandService {
     // A new leader may not have applied the close or the Retire that the command follows.
     group.getLog().awaitReadIndex();
     CopyRecord copy = state.getRecords().getRecord(command.getCopy());
-    long remainingMillis = retentionTimers.getRemainingMillis(copy, getRetentionMillis(command, copy));
+    long remainingMillis =
+        retentionTimers.getRemainingMillis(copy, getRetentionMillis(command, copy));
     if (remainingMillis == 0) {
       return group.propose(command);
     }

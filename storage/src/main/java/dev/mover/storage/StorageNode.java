@@ -282,7 +282,8 @@ public final class StorageNode implements Closeable {
                 request,
                 writes.createQueuedHandler()));
     server.registerMultiplexed(StorageMethods.READ, readBatcher::enqueueRead);
-    CommandService commands = new CommandService(group, state, reports, namespaces, retentionTimers);
+    CommandService commands =
+        new CommandService(group, state, reports, namespaces, retentionTimers);
     server.register(StorageMethods.EXECUTE, commands::handleCommand);
     server.register(StorageMethods.GET_COPIES, queries::getCopies);
     server.register(StorageMethods.LIST_COPIES, queries::listCopies);

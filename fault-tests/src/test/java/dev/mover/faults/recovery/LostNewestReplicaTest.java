@@ -10,7 +10,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** The source of a move is lost, and then the only replica that is ahead of the destination's log. */
+/**
+ * The source of a move is lost, and then the only replica that is ahead of the destination's log.
+ */
 final class LostNewestReplicaTest extends RecoveryTestBase {
   private static final String BEFORE_RESTORE = "storage.beforeRestore";
   private static final int WRITE_BYTES = 128 << 10;

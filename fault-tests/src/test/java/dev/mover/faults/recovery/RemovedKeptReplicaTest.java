@@ -43,7 +43,9 @@ final class RemovedKeptReplicaTest extends RecoveryTestBase {
   }
 
   @Test
-  @ExpectedToFail(value = "removed-member-hides-kept-replica", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "removed-member-hides-kept-replica",
+      withExceptions = AssertionError.class)
   void moveDivergesIfTheMemberIsReplacedBeforeTheNextSweep() throws IOException {
     String nodeId = source.awaitFollower();
     String movePath = keepModifiedReplica(nodeId);
@@ -67,7 +69,9 @@ final class RemovedKeptReplicaTest extends RecoveryTestBase {
     awaitFailpoint(leaderId, RECLAIM_FAILPOINT);
     cluster.killNode(nodeId);
     resource.addForeignWrite(
-        DurableFiles.getParent(replica).resolveSibling("quarantine").resolve(replica.getFileName()));
+        DurableFiles.getParent(replica)
+            .resolveSibling("quarantine")
+            .resolve(replica.getFileName()));
     source.clearFailpoint(RECLAIM_FAILPOINT);
     var _ = sweep.join();
     source.startMembers();

@@ -136,7 +136,9 @@ public final class ReclaimRules {
   private static boolean maySupplyCopy(CopyRecord copy, ReplicaReport report) {
     return switch (report.getCondition()) {
       case MISSING, MODIFIED -> false;
-      case INTACT -> report.getVersion() == copy.getVersion() && (hasUnknownDigest(copy) || !isMismatch(copy, report));
+      case INTACT ->
+          report.getVersion() == copy.getVersion()
+              && (hasUnknownDigest(copy) || !isMismatch(copy, report));
       case UNREACHABLE, CONDITION_UNSPECIFIED, UNRECOGNIZED -> true;
     };
   }

@@ -61,8 +61,8 @@ public final class RecoveryRules {
   }
 
   /**
-   * Returns the entry that takes the record to a later version that every replica has. Nothing takes
-   * the record back, so it must not depend on one member.
+   * Returns the entry that takes the record to a later version that every replica has. Nothing
+   * takes the record back, so it must not depend on one member.
    */
   public static Optional<FastForward> planFastForward(
       CopyRecord copy, List<ReplicaReport> reports, Recover recover) {

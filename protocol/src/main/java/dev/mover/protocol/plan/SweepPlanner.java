@@ -148,7 +148,9 @@ record SweepPlanner(
     Purge.Builder purge = Purge.newBuilder().setVersion(copy.getVersion());
     if (!policy.deletedRetention().isZero()) {
       long retentionMillis = policy.deletedRetention().toMillis();
-      purge.setNotBeforeMillis(closedAtMillis + retentionMillis).setRetentionMillis(retentionMillis);
+      purge
+          .setNotBeforeMillis(closedAtMillis + retentionMillis)
+          .setRetentionMillis(retentionMillis);
     }
     return waitUntilExpired("restorable", closedAtMillis, policy.deletedRetention())
         .orElseGet(() -> address.planCommand(command -> command.setPurge(purge)));

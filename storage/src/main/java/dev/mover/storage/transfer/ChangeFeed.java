@@ -129,7 +129,8 @@ public final class ChangeFeed {
   }
 
   /** An old copy has no further change and no receipt, and must arrive with its sealed digest. */
-  private static GetChangesResponse describeOldCopy(CopyRecord record, Replica replica) throws IOException {
+  private static GetChangesResponse describeOldCopy(CopyRecord record, Replica replica)
+      throws IOException {
     ByteString digest = record.getDigest();
     if (ReclaimRules.hasUnknownDigest(record)) {
       try (ReplicaHandle handle = replica.acquireHandle()) {

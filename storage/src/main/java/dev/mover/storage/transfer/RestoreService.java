@@ -185,7 +185,7 @@ public final class RestoreService {
             request.hasPeer()
                 ? String.valueOf(e.getMessage())
                 : "cannot copy from namespace %s: %s"
-                .formatted(record.getPredecessor().getNamespace(), e.getMessage()),
+                    .formatted(record.getPredecessor().getNamespace(), e.getMessage()),
             diskSpace.getFreeBytes() == 0 || !diskSpace.hasSpaceFor(0));
       }
     }

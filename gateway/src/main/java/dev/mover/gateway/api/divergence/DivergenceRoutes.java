@@ -151,7 +151,8 @@ public final class DivergenceRoutes {
       throw HttpError.refused("move %s is %s, not DIVERGED".formatted(id, move.getState()));
     }
     DivergedCopy copy = DivergedCopy.inspectSource(move, namespaces);
-    if (copy.inspection().getRecord().getState() == CopyState.DELETED && !isKeptReplicaAbsent(copy)) {
+    if (copy.inspection().getRecord().getState() == CopyState.DELETED
+        && !isKeptReplicaAbsent(copy)) {
       throw HttpError.refused(
           ReclaimRules.isUnlinked(copy.getReports())
               ? "move " + id + " is already resolved; the next sweep marks it COMPLETED"

@@ -9,6 +9,7 @@ import com.google.protobuf.Empty;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.RemoveMemberRequest;
+import dev.mover.protocol.ReplaceMemberRequest;
 import dev.mover.replication.context.Memberships;
 import dev.mover.replication.proto.JoinRequest;
 import dev.mover.rpc.RpcMethod;
@@ -101,6 +102,39 @@ class MembershipTest {
           () -> leader.getLog().getStatus().voterIds().contains(node.id));
       assertThat(group.getStatus(node).getDiskId()).isEqualTo(diskId);
       assertThat(group.getStatus(leader).getMembersCount()).isEqualTo(3);
+      group.waitForNames(expected);
+    }
+  }
+
+  @Test
+  void replacedNodeIsRefusedAsANewMemberUntilItHasANewDiskId() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      List<String> expected = group.proposeNames("a", 5);
+      TestNode leader = group.waitForLeader();
+      TestNode replaced = group.getOtherMembers(leader).getFirst();
+      TestNode other = group.getOtherMembers(leader).getLast();
+      group.spare.start();
+      group.addSpare(replaced.id);
+      group.waitForVoters(List.of(leader, other, group.spare));
+      ReplaceMemberRequest request =
+          ReplaceMemberRequest.newBuilder()
+              .setOldNodeId(other.id)
+              .setNewNode(group.getAddress(replaced))
+              .build();
+
+      assertThatThrownBy(
+              () ->
+                  group
+                      .createGroupClient()
+                      .call(GroupMethods.REPLACE_MEMBER, request, TestGroup.TIMEOUT))
+          .hasMessageContaining("empty data directory");
+
+      replaced.crash();
+      replaced.wipeDisk();
+      replaced.start();
+      group.createGroupClient().call(GroupMethods.REPLACE_MEMBER, request, TestGroup.TIMEOUT);
+      group.waitForVoters(List.of(leader, replaced, group.spare));
+      other.crash();
       group.waitForNames(expected);
     }
   }

@@ -9,15 +9,21 @@ import dev.mover.faults.recovery.TestResource.Kind;
 import dev.mover.protocol.CopyIds;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.service.StorageMethods;
+import dev.mover.volume.nbd.NbdClient;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Entries that a rebuild from a survivor has lost do not affect later operations. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class LostEntriesTest extends RecoveryTestBase {
   @Override
   int getGatewayCount() {
@@ -89,7 +95,7 @@ final class LostEntriesTest extends RecoveryTestBase {
         "the copy records the new name",
         () -> {
           gateway.postJson("/sweeps", Map.of());
-          return readRecordedName(renamed.get("id").asText()).equals("lost/after");
+          return readRecordedName(source, renamed.get("id").asText()).equals("lost/after");
         });
     assertThat(runMover("repo show lost/after").get("id")).isEqualTo(renamed.get("id"));
   }
@@ -123,11 +129,40 @@ final class LostEntriesTest extends RecoveryTestBase {
         () -> paused.sendRequest("GET", refsPath, "").body().contains(" refs/heads/"));
   }
 
-  private String readRecordedName(String resourceId) throws IOException {
+  /** Runs first, because the other tests leave copies that a rebuild would rename too. */
+  @Test
+  @Order(1)
+  void volumeWithASubstituteNameCanBeAttached() throws IOException {
+    TestGroup directory = new TestGroup(cluster, FaultCluster.DIRECTORY_GROUP);
+    Map<String, ?> fields = Map.of("name", "twice/volume", "sizeBytes", MEBIBYTE);
+    String survivorId = stopCurrentFollower(directory);
+    gateway.postJson("/volumes", fields);
+    rebuildGroup(directory, survivorId);
+    gateway.postJson("/volumes", fields);
+    waitUntil(
+        "the directory is rebuildable",
+        () -> gateway.getJson("/directory").get("rebuildable").asBoolean());
+    directory.eraseMembers();
+    runMover("directory rebuild");
+    JsonNode volume = gateway.getJson("/volumes?prefix=recovered/").get("items").get(0);
+    String name = volume.get("name").asText();
+    TestGroup namespace = new TestGroup(cluster, volume.get("namespace").asText());
+
+    waitUntil(
+        "the copy records the substitute",
+        () -> readRecordedName(namespace, volume.get("id").asText()).equals(name));
+
+    try (NbdClient client = NbdClient.connect(URI.create(gateway.attachVolume(name).nbdUri()))) {
+      client.write(0, new byte[] {1});
+      assertThat(client.read(0, 1)).containsExactly(1);
+    }
+  }
+
+  private String readRecordedName(TestGroup namespace, String resourceId) throws IOException {
     return cluster
         .getRpcClient()
         .call(
-            cluster.getGroupStatus(source.awaitLeader()).getNode().getAddress(),
+            cluster.getGroupStatus(namespace.awaitLeader()).getNode().getAddress(),
             StorageMethods.GET_COPIES,
             CopyIds.newBuilder().addIds(Copies.createId(resourceId, 1)).build(),
             Duration.ofSeconds(10))

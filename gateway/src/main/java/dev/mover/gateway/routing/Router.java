@@ -183,7 +183,7 @@ public final class Router implements ResourceAccess {
   public Attributes updateAttributes(
       String resourceId, WriteRequest.Operation operation, WriterFence fence) throws IOException {
     WriteRequest.Builder request =
-        WriteRequest.newBuilder().setOperation(operation).setFence(fence);
+        WriteRequest.newBuilder().setOperation(operation).setExpectedName(ANY_NAME).setFence(fence);
     return Attributes.parseFrom(commitWrite(resourceId, request, output -> {}).getOutcome());
   }
 
@@ -230,6 +230,7 @@ public final class Router implements ResourceAccess {
     WriteRequest.Builder request =
         WriteRequest.newBuilder()
             .setOperation(WriteRequest.Operation.ATTACH)
+            .setExpectedName(ANY_NAME)
             .setIsImport(true)
             .setIsForced(isForced);
     return Attributes.parseFrom(commitWrite(resourceId, request, output -> {}).getOutcome());

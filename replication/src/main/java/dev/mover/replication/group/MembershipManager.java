@@ -127,6 +127,12 @@ final class MembershipManager {
         oldNodeId.equals(joiner.getNodeId())
             || Memberships.findByNodeId(membership, joiner.getNodeId()).isEmpty(),
         "another member has the node id " + joiner.getNodeId());
+    // Its successor would replace it again.
+    checkRequest(
+        Memberships.streamMembers(membership)
+            .noneMatch(successor -> successor.getReplacedDiskId().equals(joiner.getDiskId())),
+        "node %s has been replaced; restart it with an empty data directory first"
+            .formatted(joiner.getNodeId()));
     addLearner(joiner, oldNodeId);
   }
 

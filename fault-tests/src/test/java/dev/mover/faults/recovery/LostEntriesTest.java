@@ -95,7 +95,7 @@ final class LostEntriesTest extends RecoveryTestBase {
         "the copy records the new name",
         () -> {
           gateway.postJson("/sweeps", Map.of());
-          return readRecordedName(source, renamed.get("id").asText()).equals("lost/after");
+          return readRecordedName(renamed).equals("lost/after");
         });
     assertThat(runMover("repo show lost/after").get("id")).isEqualTo(renamed.get("id"));
   }
@@ -146,11 +146,8 @@ final class LostEntriesTest extends RecoveryTestBase {
     runMover("directory rebuild");
     JsonNode volume = gateway.getJson("/volumes?prefix=recovered/").get("items").get(0);
     String name = volume.get("name").asText();
-    TestGroup namespace = new TestGroup(cluster, volume.get("namespace").asText());
 
-    waitUntil(
-        "the copy records the substitute",
-        () -> readRecordedName(namespace, volume.get("id").asText()).equals(name));
+    waitUntil("the copy records the substitute", () -> readRecordedName(volume).equals(name));
 
     try (NbdClient client = NbdClient.connect(URI.create(gateway.attachVolume(name).nbdUri()))) {
       client.write(0, new byte[] {1});
@@ -158,13 +155,17 @@ final class LostEntriesTest extends RecoveryTestBase {
     }
   }
 
-  private String readRecordedName(TestGroup namespace, String resourceId) throws IOException {
+  private String readRecordedName(JsonNode resource) throws IOException {
+    TestGroup namespace = new TestGroup(cluster, resource.get("namespace").asText());
     return cluster
         .getRpcClient()
         .call(
             cluster.getGroupStatus(namespace.awaitLeader()).getNode().getAddress(),
             StorageMethods.GET_COPIES,
-            CopyIds.newBuilder().addIds(Copies.createId(resourceId, 1)).build(),
+            CopyIds.newBuilder()
+                .addIds(
+                    Copies.createId(resource.get("id").asText(), resource.get("epoch").asLong()))
+                .build(),
             Duration.ofSeconds(10))
         .getRecords(0)
         .getAttributes()

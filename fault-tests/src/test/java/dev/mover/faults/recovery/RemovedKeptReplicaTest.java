@@ -45,16 +45,24 @@ final class RemovedKeptReplicaTest extends RecoveryTestBase {
   @Test
   @ExpectedToFail(
       value = "removed-member-hides-kept-replica",
-      withExceptions = AssertionError.class)
+      withExceptions = UnreportedEditException.class)
   void moveDivergesIfTheMemberIsReplacedBeforeTheNextSweep() throws IOException {
     String nodeId = source.awaitFollower();
     String movePath = keepModifiedReplica(nodeId);
 
-    if (tryMover("node", "replace", nodeId).exitStatus() != 0) {
-      throw new IOException("cannot replace node " + nodeId);
-    }
+    tryMover("node", "replace", nodeId).assertSuccess();
 
-    sweepOldCopy(movePath, "DIVERGED");
+    try {
+      sweepOldCopy(movePath, "DIVERGED");
+    } catch (AssertionError e) {
+      assertMoveState(movePath, "COMPLETED");
+      throw new UnreportedEditException();
+    }
+  }
+
+  /** Unlike an AssertionError, no set-up step throws it. */
+  static final class UnreportedEditException extends RuntimeException {
+    private static final long serialVersionUID = 1;
   }
 
   /** Returns the API path of a move whose old copy {@code nodeId} has kept since the last sweep. */

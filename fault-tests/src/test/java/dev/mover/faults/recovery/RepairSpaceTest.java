@@ -73,6 +73,7 @@ final class RepairSpaceTest extends RecoveryTestBase {
 
     awaitLogMessage(nodeId, "Cannot repair " + replica + ": saving its unexpected data needs");
     assertThat(getSavedDirectory(nodeId, replica)).doesNotExist();
+    assertThat(Files.getFileStore(replica).getUsableSpace()).isGreaterThan(16 * MEBIBYTE);
     Objects.requireNonNull(fileSystem).releaseSpace();
     awaitLogMessage(nodeId, "Repaired " + replica);
     awaitCompleteReplicas(volume, destination);

@@ -54,6 +54,8 @@ class RecoveryRulesTest {
     assertThat(next.getDigest().toStringUtf8()).isEqualTo("9");
     assertThat(next.getAttributes().getLastImport().getWriteId()).startsWith("unknown");
     assertThat(RecoveryRules.findObstacle(next, reports)).isEmpty();
+    assertThat(RecoveryRules.findObstacle(next, List.of(createReport(5), createReport(9))))
+        .isPresent();
     assertThat(Copies.predictResult(next, command.build()).getRejection()).isNotEmpty();
   }
 

@@ -30,6 +30,26 @@ class TornChunkEditTest {
     assertEditIsFound(directory, BlockWrite.ofZeros(0, CHUNK_BYTES));
   }
 
+  @Test
+  @ExpectedToFail(value = "torn-chunk-diverges-move", withExceptions = CorruptCopyException.class)
+  void chunkThatAPowerLossToreIsNoModification(@TempDir Path directory) throws IOException {
+    Path replica = directory.resolve("replica");
+    Change unflushed;
+    try (TestVolume volume = TestVolume.create(replica, CHUNK_BYTES)) {
+      volume.write(createWrite(0, CHUNK_BYTES, 1));
+      volume.getStore().flush();
+      unflushed = volume.write(createWrite(0, CHUNK_BYTES, 2));
+    }
+    Files.setLastModifiedTime(replica.resolve(DirtyMarker.FILE_NAME), FileTime.fromMillis(0));
+    Files.write(replica.resolve("data"), createBytes(512, 1), StandardOpenOption.WRITE);
+
+    try (TestVolume volume = TestVolume.open(replica, CHUNK_BYTES)) {
+      volume.applyChange(unflushed);
+
+      volume.getStore().verifyOverwrittenData();
+    }
+  }
+
   private static void assertEditIsFound(Path directory, BlockWrite write) throws IOException {
     Path replica = directory.resolve("replica");
     Change unflushed;

@@ -127,7 +127,9 @@ public final class DirectoryClient {
       DirectoryBatch.Builder batch = DirectoryBatch.newBuilder();
       partition.forEach(command -> batch.addCommands(addRequestId(command)));
       results.addAll(
-          group.call(DirectoryMethods.EXECUTE, batch.build(), getCallTimeout()).getResultsList());
+          group
+              .callMutation(DirectoryMethods.EXECUTE, batch.build(), getCallTimeout())
+              .getResultsList());
     }
     return results;
   }

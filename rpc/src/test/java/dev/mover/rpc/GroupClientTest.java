@@ -73,6 +73,19 @@ class GroupClientTest extends RpcFixture {
     assertThat(callCount).hasValueGreaterThan(1);
   }
 
+  @Test
+  void lostStateRefusesAMutationOnlyIfNoAttemptHadAnUnknownOutcome() {
+    server.register(
+        CUSTOM,
+        _ -> {
+          throw new RpcException(
+              callCount.getAndIncrement() == 0 ? Status.INTERNAL : Status.LOST, "injected failure");
+        });
+    assertStatus(Status.INTERNAL, () -> createGroup().callMutation(CUSTOM, REQUEST, TIMEOUT));
+    assertThat(callCount).hasValue(2);
+    assertStatus(Status.LOST, () -> createGroup().callMutation(CUSTOM, REQUEST, TIMEOUT));
+  }
+
   private GroupClient createGroup() {
     return new GroupClient(client, () -> List.of(server.getAddress()));
   }

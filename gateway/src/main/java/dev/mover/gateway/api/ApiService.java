@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
+import dev.mover.gateway.api.client.DirectoryCalls;
 import dev.mover.gateway.api.cluster.DirectoryRoutes;
 import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.api.request.ApiRoute;
@@ -119,7 +120,10 @@ public final class ApiService implements HttpService {
         LOGGER.info("{} token_id={} started", exchange.describeForLog(), claims.tokenId());
       }
       sendResponse(
-          exchange, route, request, encodeResult(exchange, route.handler().handleRequest(request)));
+          exchange,
+          route,
+          request,
+          encodeResult(exchange, DirectoryCalls.runHandler(route.handler(), request)));
     }
   }
 

@@ -61,6 +61,20 @@ public final class GroupClient {
   @CanIgnoreReturnValue
   public <Q extends MessageLite, R extends MessageLite> R call(
       RpcMethod<Q, R> method, Q request, Duration timeout) throws RpcException {
+    return callWithRetries(method, request, timeout, /* isMutation= */ false);
+  }
+
+  /**
+   * Like {@link #call}, but INVALID, CORRUPT and LOST also have an unknown outcome if an earlier
+   * attempt had one, because that attempt may have taken effect.
+   */
+  public <Q extends MessageLite, R extends MessageLite> R callMutation(
+      RpcMethod<Q, R> method, Q request, Duration timeout) throws RpcException {
+    return callWithRetries(method, request, timeout, /* isMutation= */ true);
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> R callWithRetries(
+      RpcMethod<Q, R> method, Q request, Duration timeout, boolean isMutation) throws RpcException {
     long deadlineNanos = System.nanoTime() + Connection.toBoundedNanos(timeout);
     RpcException failure = null;
     Backoff backoff = new Backoff();
@@ -71,6 +85,14 @@ public final class GroupClient {
         if (e.getStatus() == Status.INVALID
             || e.getStatus() == Status.CORRUPT
             || e.getStatus() == Status.LOST) {
+          if (isMutation && failure != null && failure.isOutcomeUnknown()) {
+            throw RpcException.createClientError(
+                failure.getStatus(),
+                "an unanswered attempt may have taken effect, and its retry failed: "
+                    + e.getMessage(),
+                e,
+                null);
+          }
           throw e;
         }
         if (failure == null || !failure.isOutcomeUnknown()) {

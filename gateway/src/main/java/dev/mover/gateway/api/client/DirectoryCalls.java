@@ -4,17 +4,41 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
 import dev.mover.gateway.api.request.ApiRequest;
+import dev.mover.gateway.api.request.ApiRoute;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.AuditEvent;
 import dev.mover.protocol.ClusterView;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.ResourceRecord;
+import dev.mover.rpc.RpcException;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Turns the directory's rejections into HTTP errors. */
 public final class DirectoryCalls {
+  /** Whether the directory has accepted a command on the thread of the current request. */
+  private static final ScopedValue<AtomicBoolean> HAS_ACCEPTED_COMMAND = ScopedValue.newInstance();
+
   private DirectoryCalls() {}
+
+  /**
+   * Runs {@code handler}. Once the directory has accepted one of its commands, LOST is no longer a
+   * refusal: the namespaces may have the effect, which a rebuild of the directory keeps.
+   */
+  public static Object runHandler(ApiRoute.Handler handler, ApiRequest request) throws IOException {
+    AtomicBoolean hasAcceptedCommand = new AtomicBoolean();
+    try {
+      return ScopedValue.where(HAS_ACCEPTED_COMMAND, hasAcceptedCommand)
+          .call(() -> handler.handleRequest(request));
+    } catch (RpcException e) {
+      if (e.getStatus() == RpcException.Status.LOST && hasAcceptedCommand.get()) {
+        throw HttpError.unavailable(
+            "the operation has begun and may have taken effect, but " + e.getMessage());
+      }
+      throw e;
+    }
+  }
 
   @CanIgnoreReturnValue
   public static DirectoryResult executeOrThrow(
@@ -25,9 +49,9 @@ public final class DirectoryCalls {
   }
 
   /** A lost directory still serves its view of the nodes, whose namespaces are incomplete. */
-  public static ClusterView checkNotLost(ClusterView cluster) throws HttpError {
+  public static ClusterView checkNotLost(ClusterView cluster) throws RpcException {
     if (!cluster.getDirectoryLoss().isEmpty()) {
-      throw HttpError.refused(cluster.getDirectoryLoss());
+      throw new RpcException(RpcException.Status.LOST, cluster.getDirectoryLoss());
     }
     return cluster;
   }
@@ -53,6 +77,9 @@ public final class DirectoryCalls {
       throw result.getNotFound()
           ? HttpError.notFound(result.getRejection())
           : HttpError.refused(result.getRejection());
+    }
+    if (HAS_ACCEPTED_COMMAND.isBound()) {
+      HAS_ACCEPTED_COMMAND.get().set(true);
     }
   }
 

@@ -1,9 +1,11 @@
 package dev.mover.gateway.smarthttp;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Bytes;
 import dev.mover.gateway.auth.SharedLimit;
 import dev.mover.gateway.http.HttpError;
+import dev.mover.runtime.file.SpoolFile;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.runtime.text.Sizes;
@@ -15,13 +17,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
-import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * that is unlinked when it is opened, so a crash leaves nothing behind. One thread uses a spool,
  * and one of its streams at a time.
  */
-final class Spool implements ResourceAccess.RequestBody, Closeable {
+class Spool implements ResourceAccess.RequestBody, Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Spool.class);
   private static final int MAX_HEAD_BYTES = 1 << 20;
   private static final int FIRST_READ_BYTES = 16 << 10;
@@ -46,7 +42,7 @@ final class Spool implements ResourceAccess.RequestBody, Closeable {
   private final LongPredicate canAppend;
   private @Nullable MemoryReservation memory;
   private byte[] head = new byte[0];
-  private @Nullable FileChannel tail;
+  private @Nullable SpoolFile tail;
   private long sizeBytes;
 
   /** The position of the oldest byte in {@link #tail}, which {@link #rotateContent} advances. */
@@ -86,7 +82,7 @@ final class Spool implements ResourceAccess.RequestBody, Closeable {
     try (MemoryReservation bufferMemory = account.tryReserve(BUFFER_BYTES)) {
       byte[] buffer = new byte[bufferMemory == null ? UNRESERVED_BUFFER_BYTES : BUFFER_BYTES];
       for (int length; (length = input.readNBytes(buffer, 0, buffer.length)) > 0; ) {
-        appendToTail(ByteBuffer.wrap(buffer, 0, length));
+        appendToTail(buffer, 0, length);
         sizeBytes += length;
         checkSize(sizeBytes, maxBytes);
       }
@@ -102,7 +98,7 @@ final class Spool implements ResourceAccess.RequestBody, Closeable {
       return false;
     }
     try {
-      appendToTail(ByteBuffer.wrap(source, offset, length));
+      appendToTail(source, offset, length);
     } catch (HttpError e) {
       return false;
     }
@@ -112,18 +108,34 @@ final class Spool implements ResourceAccess.RequestBody, Closeable {
 
   /**
    * Appends {@code length} bytes without growing, by moving as many of the oldest to {@code
-   * output}. The content is from {@link #tryAppend}.
+   * output}. The content is from {@link #tryAppend}. After a write error, all content moves to
+   * {@code output}, and so do later bytes.
    */
   void rotateContent(byte[] source, int offset, int length, OutputStream output)
       throws IOException {
-    if (tail == null || sizeBytes == 0) {
+    if (tail == null || sizeBytes < length) {
+      // Rotating through a file of a few bytes would take a call for each few bytes.
+      writeTo(output);
+      sizeBytes = 0;
+      startOffset = 0;
       output.write(source, offset, length);
       return;
     }
     for (int index = offset, end = offset + length; index < end; ) {
       int byteCount = (int) Math.min(Math.min(end - index, BUFFER_BYTES), sizeBytes - startOffset);
       writeRange(tail, startOffset, byteCount, output);
-      Channels.newOutputStream(tail.position(startOffset)).write(source, index, byteCount);
+      try {
+        tail.writeBytes(startOffset, source, index, byteCount);
+      } catch (IOException e) {
+        logWriteFailure(e);
+        // The range of the failed write has already been sent.
+        writeRange(tail, startOffset + byteCount, sizeBytes - startOffset - byteCount, output);
+        writeRange(tail, 0, startOffset, output);
+        sizeBytes = 0;
+        startOffset = 0;
+        output.write(source, index, end - index);
+        return;
+      }
       startOffset = (startOffset + byteCount) % sizeBytes;
       index += byteCount;
     }
@@ -139,13 +151,7 @@ final class Spool implements ResourceAccess.RequestBody, Closeable {
     if (tail == null) {
       return headStream;
     }
-    InputStream tailStream =
-        new BufferedInputStream(Channels.newInputStream(tail.position(0))) {
-          // A sequence closes each stream at its end.
-          @Override
-          public void close() {}
-        };
-    return new SequenceInputStream(headStream, tailStream);
+    return new SequenceInputStream(headStream, new BufferedInputStream(tail.openStream(0)));
   }
 
   @Override
@@ -158,10 +164,10 @@ final class Spool implements ResourceAccess.RequestBody, Closeable {
     }
   }
 
-  private static void writeRange(FileChannel file, long offset, long length, OutputStream output)
+  private static void writeRange(SpoolFile file, long offset, long length, OutputStream output)
       throws IOException {
     byte[] buffer = new byte[(int) Math.min(length, BUFFER_BYTES)];
-    InputStream content = ByteStreams.limit(Channels.newInputStream(file.position(offset)), length);
+    InputStream content = ByteStreams.limit(file.openStream(offset), length);
     for (int byteCount; (byteCount = content.read(buffer)) > 0; ) {
       output.write(buffer, 0, byteCount);
     }
@@ -192,8 +198,8 @@ final class Spool implements ResourceAccess.RequestBody, Closeable {
     return memory != null;
   }
 
-  private void appendToTail(ByteBuffer content) throws HttpError {
-    if (!disk.tryAdd(content.remaining())) {
+  private void appendToTail(byte[] source, int offset, int length) throws HttpError {
+    if (!disk.tryAdd(length)) {
       throw HttpError.unavailable(
           "requests in progress exceed gateway.maxSpoolSize, or the share of this token or repository, please retry");
     }
@@ -201,24 +207,20 @@ final class Spool implements ResourceAccess.RequestBody, Closeable {
       if (tail == null) {
         tail = createFile();
       }
-      while (content.hasRemaining()) {
-        tail.write(content);
-      }
+      tail.writeBytes(sizeBytes - head.length, source, offset, length);
     } catch (IOException e) {
-      LOGGER.warn("Cannot write a spool file in {}: {}", directory, e.toString());
+      logWriteFailure(e);
       throw HttpError.unavailable("the gateway cannot write the request to its disk, please retry");
     }
   }
 
-  private FileChannel createFile() throws IOException {
-    return FileChannel.open(
-        directory.resolve("spool-" + UUID.randomUUID()),
-        Set.of(
-            StandardOpenOption.CREATE_NEW,
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.DELETE_ON_CLOSE),
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+  private void logWriteFailure(IOException failure) {
+    LOGGER.warn("Cannot write a spool file in {}: {}", directory, failure.toString());
+  }
+
+  @VisibleForTesting
+  SpoolFile createFile() throws IOException {
+    return new SpoolFile(directory.resolve("spool-" + UUID.randomUUID()));
   }
 
   private static void checkSize(long byteCount, long maxBytes) throws HttpError {

@@ -3,18 +3,13 @@ package dev.mover.volume.nbd;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.mover.runtime.RandomIds;
+import dev.mover.runtime.file.SpoolFile;
 import dev.mover.runtime.memory.MemoryReservation;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,30 +71,22 @@ final class PayloadUpload implements AutoCloseable {
   /** Returns with the received bytes in memory. They are incomplete if the spool refused a part. */
   private void spoolRemainder(InputStream input) throws IOException {
     Path path = memory.getSpoolDirectory().resolve("nbd-" + RandomIds.generateId());
-    FileChannel file;
+    SpoolFile file;
     try {
-      file =
-          FileChannel.open(
-              path,
-              Set.of(
-                  StandardOpenOption.CREATE_NEW,
-                  StandardOpenOption.READ,
-                  StandardOpenOption.WRITE,
-                  StandardOpenOption.DELETE_ON_CLOSE),
-              PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+      file = new SpoolFile(path);
     } catch (IOException e) {
       logger.warn("cannot spool a slow NBD write: {}", e.toString());
       return;
     }
     try (UploadSpool.Usage usage = memory.createSpoolUsage();
         file) {
-      if (tryAppend(file, usage, data, position)) {
+      if (tryWrite(file, usage, 0, data, position)) {
         receiveIntoFile(input, file, usage);
       }
     }
   }
 
-  private void receiveIntoFile(InputStream input, FileChannel file, UploadSpool.Usage usage)
+  private void receiveIntoFile(InputStream input, SpoolFile file, UploadSpool.Usage usage)
       throws IOException {
     data = NO_DATA;
     isSpooling = true;
@@ -108,7 +95,7 @@ final class PayloadUpload implements AutoCloseable {
     int bufferedBytes = 0;
     while (position < length && bufferedBytes == 0) {
       bufferedBytes = readPart(input, buffer, 0, Math.min(BUFFER_BYTES, length - position));
-      if (tryAppend(file, usage, buffer, bufferedBytes)) {
+      if (tryWrite(file, usage, position, buffer, bufferedBytes)) {
         position += bufferedBytes;
         bufferedBytes = 0;
       }
@@ -118,7 +105,7 @@ final class PayloadUpload implements AutoCloseable {
     reservationWaitNanos = System.nanoTime() - startNanos;
     isSpooling = false;
     data = new byte[length];
-    InputStream spooled = Channels.newInputStream(file.position(0));
+    InputStream spooled = file.openStream(0);
     for (int offset = 0; offset < position; ) {
       offset += readPart(spooled, data, offset, Math.min(BUFFER_BYTES, position - offset));
     }
@@ -126,17 +113,13 @@ final class PayloadUpload implements AutoCloseable {
     position += bufferedBytes;
   }
 
-  /** Writes in parts, because the JDK copies each through a direct buffer of its size. */
-  private static boolean tryAppend(
-      FileChannel file, UploadSpool.Usage usage, byte[] source, int byteCount) {
+  private static boolean tryWrite(
+      SpoolFile file, UploadSpool.Usage usage, int filePosition, byte[] source, int byteCount) {
     if (!usage.tryAddBytes(byteCount)) {
       return false;
     }
     try {
-      for (int offset = 0; offset < byteCount; ) {
-        offset +=
-            file.write(ByteBuffer.wrap(source, offset, Math.min(BUFFER_BYTES, byteCount - offset)));
-      }
+      file.writeBytes(filePosition, source, 0, byteCount);
       return true;
     } catch (IOException e) {
       logger.warn("cannot spool a slow NBD write: {}", e.toString());

@@ -69,6 +69,11 @@ public record BlockWrite(long offset, long length, ByteString data) {
     return data.isEmpty();
   }
 
+  /** Returns false for a trim of whole chunks, which a full namespace accepts. */
+  public boolean needsSpace() {
+    return !isZeroing() || (offset | length) % CHUNK_BYTES != 0;
+  }
+
   public long getEndOffset() {
     return offset + length;
   }

@@ -20,6 +20,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the queued writes of one session into batches and keeps a few batches in flight. The
@@ -57,6 +58,13 @@ final class WriteBatcher {
       long queuedNanos) {}
 
   private final WriteSession session;
+
+  /**
+   * Sends the writes that need no space, which must not wait for a batch or a sender that a full
+   * namespace holds. Null in that batcher itself.
+   */
+  private final @Nullable WriteBatcher trimBatcher;
+
   private final Queue<QueuedWrite> queue = new ArrayDeque<>();
   private final Lock lock = new ReentrantLock();
   private final Condition batchReady = lock.newCondition();
@@ -67,7 +75,12 @@ final class WriteBatcher {
   private int inFlightBatchCount;
 
   WriteBatcher(WriteSession session) {
+    this(session, new WriteBatcher(session, null));
+  }
+
+  private WriteBatcher(WriteSession session, @Nullable WriteBatcher trimBatcher) {
     this.session = session;
+    this.trimBatcher = trimBatcher;
   }
 
   WriteSession getSession() {
@@ -94,7 +107,7 @@ final class WriteBatcher {
               new CompletableFuture<>(),
               System.nanoTime());
       results[index] = part.result;
-      enqueueWrite(part);
+      (trimBatcher == null || part.write.needsSpace() ? this : trimBatcher).enqueueWrite(part);
     }
     return CompletableFuture.allOf(results);
   }

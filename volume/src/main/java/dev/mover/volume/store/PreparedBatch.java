@@ -27,8 +27,7 @@ record PreparedBatch(List<PreparedBatch.Step> steps, int maxBodyBytes, boolean n
     List<Step> steps = new ArrayList<>();
     boolean needsSpace = false;
     for (BlockWrite write : BlockWrite.readBatch(body, geometry, size)) {
-      needsSpace |=
-          !write.isZeroing() || (write.offset() | write.getEndOffset()) % CHUNK_BYTES != 0;
+      needsSpace |= write.needsSpace();
       addSteps(write, hasher, steps);
     }
     return new PreparedBatch(steps, size.getMaxChangeBytes(), needsSpace);

@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.AccessException;
+import dev.mover.volume.BlockWrite;
 import dev.mover.volume.TestVolume;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NbdBatchingTest extends AbstractNbdTest {
   private static final int REQUEST_COUNT = 24;
@@ -155,6 +157,57 @@ class NbdBatchingTest extends AbstractNbdTest {
       assertThat(volume.read((long) index * CHUNK_BYTES + 1, 1)).containsOnly(99);
     }
     assertThatThrownBy(results.getLast()::join).hasCauseInstanceOf(AccessException.class);
+  }
+
+  @Test
+  void trimCompletesWhileEverySenderHasAHeldWrite() throws Exception {
+    fillChunks();
+    WriteBatcher batcher = createBatcher();
+    List<FakeResourceAccess.HeldWrite> holds = new ArrayList<>();
+    List<CompletableFuture<Void>> results = new ArrayList<>();
+    for (int index = 1; index <= WriteBatcher.MAX_BATCHES_IN_FLIGHT; index++) {
+      holds.add(access.holdNextWrite());
+      results.add(submitWrite(batcher, TestVolume.createWrite((long) index << 20, CHUNK_BYTES, 1)));
+      holds.getLast().arrival.get();
+    }
+    access.isFull = true;
+
+    CompletableFuture<Void> trim = submitWrite(batcher, BlockWrite.ofZeros(0, CHUNK_BYTES));
+
+    assertThat(trim).succeedsWithin(Duration.ofSeconds(30));
+    assertThat(volume.read(0, CHUNK_BYTES)).containsOnly(0);
+    access.isFull = false;
+    holds.forEach(hold -> hold.release.complete(true));
+    results.forEach(CompletableFuture::join);
+  }
+
+  /** A throttle delays each call to storage, so a write may wait for at most one other call. */
+  @Test
+  @ExpectedToFail(value = "throttled-overlapping-writes", withExceptions = AssertionError.class)
+  void overlappingWritesShareTheDelayOfAThrottle() throws Exception {
+    WriteBatcher batcher = createBatcher();
+    FakeResourceAccess.HeldWrite first = access.holdNextWrite();
+    FakeResourceAccess.HeldWrite second = access.holdNextWrite();
+    FakeResourceAccess.HeldWrite third = access.holdNextWrite();
+    second.release.complete(true);
+    third.release.complete(true);
+    List<CompletableFuture<Void>> results = new ArrayList<>();
+    for (int value = 1; value <= 3; value++) {
+      results.add(submitWrite(batcher, TestVolume.createWrite(0, 1 << 20, value)));
+      first.arrival.get();
+    }
+
+    first.release.complete(true);
+
+    results.forEach(CompletableFuture::join);
+    assertThat(third.arrival).isNotDone();
+  }
+
+  private CompletableFuture<Void> submitWrite(WriteBatcher batcher, BlockWrite write)
+      throws IOException {
+    ReplyQueue replies =
+        new ReplyQueue(new NbdTransport(closer.register(new BlockingSocket()), null));
+    return batcher.submitWrite(write, startHold(), replies, () -> false);
   }
 
   private WriteBatcher createBatcher() throws IOException {

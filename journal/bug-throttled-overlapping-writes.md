@@ -10,4 +10,9 @@ with `--max-bandwidth 4MiB`. A checker then compared each block with the send an
 
 The gateway sends overlapping batches one at a time, so that it can repeat one whose outcome is unknown. Their delays of up to 2 s therefore add up,
 by arithmetic to 80 s for a connection's window of 40 MiB. Each completion restarts the hold timeout of the others. NBD leaves the order of overlapping requests in flight undefined,
-so a client that needs an order does not send them. Nothing was changed.
+so a client that needs an order does not send them.
+
+**Open.** The manual bounds the throttle's delay of a batch at 2 s. Storage keeps that for each call, but a client sees the sum. No fix was attempted:
+the gateway would have to merge a chain into one batch, which holds about 4 MiB, or storage would have to exempt a batch that has already waited, which weakens the throttle.
+
+**Test.** `NbdBatchingTest.overlappingWritesShareTheDelayOfAThrottle` is expected to fail.

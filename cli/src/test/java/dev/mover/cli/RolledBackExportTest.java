@@ -69,7 +69,7 @@ final class RolledBackExportTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void archivesTheVersionWithALostTag(boolean movesAfterRecovery) throws Exception {
-    String expectedRefs = exportAndLoseTag();
+    String expectedRefs = exportAndLoseTag("ns-1");
     if (movesAfterRecovery) {
       runner.runJson("move start " + name + " --to ns-2 --wait");
     }
@@ -88,7 +88,7 @@ final class RolledBackExportTest {
 
   @Test
   void savesTheRefsIfTheExportedCopyIsDeleted() throws Exception {
-    String expectedRefs = exportAndLoseTag();
+    String expectedRefs = exportAndLoseTag("ns-1");
     runner.runJson("move start " + name + " --to ns-2 --wait");
     Stopwatch sinceMove = Stopwatch.createStarted();
     while (runner.runJson("repo show " + name).get("copies").size() > 1) {
@@ -107,7 +107,7 @@ final class RolledBackExportTest {
 
   @Test
   void savesTheRefsOfAnExportOfThePreviousRelease() throws Exception {
-    String expectedRefs = exportAndLoseTag();
+    String expectedRefs = exportAndLoseTag("ns-1");
     Files.deleteIfExists(export.resolve("mover-export.history"));
 
     assertThat(exportRepository()).doesNotContain("warning");
@@ -117,27 +117,45 @@ final class RolledBackExportTest {
   }
 
   @Test
-  void restartAndMovePreserveNoVersion() throws Exception {
-    runGit(work, "push " + url + " trunk:refs/tags/deleted");
+  void savesTheRefsThatAnUnchangedExportHasReadFromALaterCopy() throws Exception {
+    runGit(work, "push " + url + " trunk:refs/tags/lost");
+    assertThat(exportRepository()).doesNotContain("warning");
+    runner.runJson("move start " + name + " --to ns-2 --wait");
+    runGit(work, "push " + url + " :refs/tags/lost");
+    String expectedRefs = exportAndLoseTag("ns-2");
+
+    assertThat(exportRepository()).doesNotContain("warning");
+
+    assertThat(listSavedRefs()).hasSize(1);
+    assertThat(listSavedRefs().getFirst()).hasContent("ref: refs/heads/trunk\n" + expectedRefs);
+  }
+
+  @Test
+  void restartPreservesNothingAndMoveOnlyOneListOfRefs() throws Exception {
+    runGit(work, "push " + url + " trunk:refs/tags/deleted trunk:refs/tags/first");
     assertThat(exportRepository()).doesNotContain("warning");
     LocalCluster cluster = LocalCluster.open(clusterDirectory);
     String nodeId = cluster.getNamespaceNodes("ns-1").getFirst().getId();
     cluster.killNode(nodeId);
     cluster.startNode(nodeId);
+    runGit(work, "push " + url + " :refs/tags/first");
+    assertThat(exportRepository()).doesNotContain("warning");
+    assertThat(listSavedRefs()).isEmpty();
     runner.runJson("move start " + name + " --to ns-2 --wait");
     runGit(work, "push " + url + " :refs/tags/deleted");
 
     assertThat(exportRepository()).doesNotContain("warning");
 
     assertThat(runGit(export, "tag")).isEmpty();
+    createAndDeleteBranch();
     assertThat(listArchive()).isEmpty();
-    assertThat(listSavedRefs()).isEmpty();
+    assertThat(listSavedRefs()).hasSize(1);
   }
 
   /** Rebuilds the group from a disk that lacks an exported tag, and returns the exported refs. */
-  private String exportAndLoseTag() throws Exception {
+  private String exportAndLoseTag(String namespace) throws Exception {
     LocalCluster cluster = LocalCluster.open(clusterDirectory);
-    String nodeId = cluster.getNamespaceNodes("ns-1").getFirst().getId();
+    String nodeId = cluster.getNamespaceNodes(namespace).getFirst().getId();
     Path dataDirectory = cluster.getNode(nodeId).getConfig().dataDirectory();
     cluster.killNode(nodeId);
     runScript(directory, "cp -a %s saved".formatted(dataDirectory));

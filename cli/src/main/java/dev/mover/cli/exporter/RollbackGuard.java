@@ -18,7 +18,8 @@ import java.util.function.Consumer;
  * <p>A repository never drops an object, so a missing one proves a rollback, whatever its cause. A
  * lost write of refs alone looks like a later change, so it is assumed if the repository was
  * recovered since the export's last update, or the log of the exported copy has a new history. If
- * that history is unknown, only the refs are kept, because the repository has their objects.
+ * that history is unknown, or the repository has moved, only the refs are kept, because the
+ * repository has their objects.
  */
 record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
   /** Holds the repository's epoch at the export's last update. Absent for the first epoch. */
@@ -67,8 +68,10 @@ record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
               .formatted(
                   repository.name(), output.preserveVersion(repository, directory, previous)));
     } else if (!previous.equals(RefSnapshot.ABSENT)
-        && !reported.isKnown()
+        && !(current.isKnown() && current.equals(exported))
         && !next.includes(previous)) {
+      // An unchanged run, or one of 0.2.0, may have read a later copy without recording its
+      // history.
       output.preserveRefs(directory, previous);
     }
     if (!current.equals(exported)) {

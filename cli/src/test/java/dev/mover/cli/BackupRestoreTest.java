@@ -209,6 +209,29 @@ final class BackupRestoreTest extends ImportTestBase {
   }
 
   @Test
+  void repeatedRestoreKeepsRefsThatChangedBeforeAndAfterTheExport() throws Exception {
+    Path source = createExportOfAnotherCluster("web");
+    String command = "repo import %1$s/%2$sweb.git --name %2$sweb".formatted(backup, prefix);
+    String url = formatAuthorizedUrl(prefix + "web");
+    runner.runJson(command);
+    pushCommit(source, "web");
+    runScript(source, "git tag -m deleted deleted; git push " + url + " deleted");
+    exportAll(prefix + "web");
+    commitRandomFile(source, "later", 10);
+    runScript(source, "git tag -d deleted; git push " + url + " trunk :refs/tags/deleted");
+
+    assertThat(runner.runJson(command).at("/0/status").asText()).isEqualTo("UNCHANGED");
+    assertThat(runner.runJson(command).at("/0/status").asText()).isEqualTo("UNCHANGED");
+    assertReplicaMatches(prefix + "web", source);
+
+    // The export gets a commit that mover lacks, as after a recovery.
+    runScript(
+        backup.resolve(prefix + "web.git"),
+        "git branch -f trunk $(git commit-tree -p trunk -m lost 'trunk^{tree}')");
+    runner.assertFailure(command, 1, "refs/heads/trunk changed in both");
+  }
+
+  @Test
   void exportsARepositoryThatOnlyTheListingCallsDeleted() throws Exception {
     Path source = importRepository("restored");
     exportAll("");

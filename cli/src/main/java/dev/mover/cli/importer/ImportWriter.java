@@ -90,6 +90,11 @@ final class ImportWriter implements Closeable {
     return file.getIdentity();
   }
 
+  /** Returns whether the bound source is an export of the destination itself. */
+  boolean isSourceOwnExport() {
+    return identity.id().equals(resourceId);
+  }
+
   String getLastWriteId() {
     return lastWriteId;
   }

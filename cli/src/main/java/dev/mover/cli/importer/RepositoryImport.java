@@ -14,8 +14,10 @@ import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.eclipse.jgit.lib.Constants;
@@ -434,6 +436,9 @@ final class RepositoryImport {
                 ? baseline
                 : writer.createBaseline(findCommonValues(source, existing.refs())),
             writer::isChangedByClient);
+    if (baseline != null && !options.adopt() && writer.isSourceOwnExport()) {
+      decision = resolveExportConflicts(source, decision);
+    }
     if (!decision.conflictingNames().isEmpty()) {
       throw new IOException(
           "repository %s already exists with different refs, and was not changed: %s changed in both the source and mover; give each the same value on both sides and repeat the command"
@@ -452,6 +457,25 @@ final class RepositoryImport {
       warnings.accept("changed in mover and kept: " + formatNames(decision.keptNames()));
     }
     return decision;
+  }
+
+  /**
+   * {@code export} has earlier values of the destination, which has therefore changed alone. If it
+   * lacks such an object, it has lost writes, and the conflict remains.
+   */
+  private Decision resolveExportConflicts(SourceRepository export, Decision decision)
+      throws IOException {
+    List<String> keptNames = new ArrayList<>(decision.keptNames());
+    List<String> conflictingNames = new ArrayList<>();
+    for (String refName : decision.conflictingNames()) {
+      ObjectId id = export.refs().values().get(refName);
+      if (id == null || remote.hasAnyCommit(Set.of(id))) {
+        keptNames.add(refName);
+      } else {
+        conflictingNames.add(refName);
+      }
+    }
+    return new Decision(decision.updates(), keptNames, conflictingNames, decision.baseline());
   }
 
   /** Accepts a destination that is empty, identical or, with --adopt, only behind the source. */

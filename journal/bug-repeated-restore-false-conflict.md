@@ -1,0 +1,14 @@
+# repeated-restore-false-conflict
+
+**Found by** an independent test by a model.
+
+**Symptom.** After a restore, a push, an export to the same backup and another push, a repeat of the restore failed with "changed in both the source and mover".
+
+**Cause.** The source was now an export of the destination, so mover's earlier changes counted as the source's.
+
+**Fix.** If the source is the destination's own export, and mover stores the export's value of such a ref, the ref is kept with the usual warning. A missing object shows lost writes, and remains a conflict.
+Skipping the comparison for an own export would have hidden those.
+
+**Test.** `BackupRestoreTest.repeatedRestoreKeepsRefsThatChangedBeforeAndAfterTheExport`.
+
+**Cost.** Two requests for each such ref.

@@ -31,7 +31,15 @@ final class HookRelocationCheck {
 
   /** The directory walks of Perl, Python and Ruby, which by default enter no symbolic link. */
   private static final Pattern LIBRARY_WALK =
-      Pattern.compile("\\b(use\\h+File::Find|os\\.f?walk|Find\\.find)\\b|\\.rglob\\(");
+      Pattern.compile(
+          "\\b((use|require)\\h+File::Find|os\\.f?walk|from\\h+os\\h+import\\h.*\\bf?walk|Find\\.find)\\b"
+              + "|\\.rglob\\(|\\.walk\\((\\)|top_down|on_error)");
+
+  /** The globs of pathlib, Ruby and Bash, whose "**" enters no link. Python's glob.glob does. */
+  private static final Pattern GLOB_CALL =
+      Pattern.compile("(?<!\\bglob)\\.glob\\b|\\bDir\\[|\\bglobstar\\b");
+
+  private static final Pattern RECURSIVE_WILDCARD = Pattern.compile("\\*\\*[/\"']");
 
   private static final Pattern LIBRARY_WALK_FOLLOWS_LINKS =
       Pattern.compile(
@@ -125,14 +133,18 @@ final class HookRelocationCheck {
 
   private static void requireNoFindCall(Path file, String script) throws IOException {
     List<String> lines = script.lines().toList();
+    boolean hasGlobCall = GLOB_CALL.matcher(script).find();
     for (int index = 0; index < lines.size(); index++) {
       String line = COMMENT.matcher(lines.get(index)).replaceFirst("");
       if (MESSAGE.matcher(line).matches()) {
         continue;
       }
-      if (LIBRARY_WALK.matcher(line).find() && !LIBRARY_WALK_FOLLOWS_LINKS.matcher(script).find()) {
+      boolean walksTree =
+          LIBRARY_WALK.matcher(line).find()
+              || (hasGlobCall && RECURSIVE_WILDCARD.matcher(line).find());
+      if (walksTree && !LIBRARY_WALK_FOLLOWS_LINKS.matcher(script).find()) {
         throw new IOException(
-            "cannot block writes: line %d of %s walks a directory tree, which would skip the files beside the hook once they are symbolic links; make it follow links (Perl: 'follow => 1', Python: 'followlinks=True') or use a glob, and repeat the command"
+            "cannot block writes: line %d of %s walks a directory tree, which would skip the files beside the hook once they are symbolic links; make it follow links (Perl: 'follow => 1', Python: 'followlinks=True') or use a glob without '**', and repeat the command"
                 .formatted(index + 1, file));
       }
       for (Matcher call = FIND_CALL.matcher(line); call.find(); ) {

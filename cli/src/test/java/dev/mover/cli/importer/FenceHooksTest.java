@@ -89,6 +89,9 @@ final class FenceHooksTest {
         "#!/bin/sh\necho \"You can find the policy in the wiki\"\n",
         "#!/bin/sh\necho \"Run git log and find origin/main\" >&2\n",
         "#!/usr/bin/perl\nuse File::Find;\nfind({wanted => $run, follow => 1}, \"$0.d\");\n",
+        "#!/bin/sh\ngit diff $old $new -- ':(glob)**/*.py'\n",
+        "#!/usr/bin/python3\nglob.glob(directory + '/**/*.check', recursive=True)\n",
+        "#!/usr/bin/python3\nrun(directory.glob('lib/*.check'), **options); repo.walk(tip)\n",
         "#!/usr/bin/python3\nlist(os.walk(directory, followlinks=True))\n"
       })
   void movesTheOriginalFileUnmodified(String script, @TempDir Path root) throws IOException {
@@ -161,6 +164,13 @@ final class FenceHooksTest {
   @ValueSource(
       strings = {
         "#!/usr/bin/perl\nuse File::Find;\nfind($run, \"$0.d\");\n",
+        "#!/usr/bin/perl\nrequire File::Find;\nFile::Find::find($run, \"$0.d\");\n",
+        "#!/usr/bin/python3\nlist(Path(__file__).parent.glob('**/*.check'))\n",
+        "#!/usr/bin/python3\npattern = '**/*.check'\nPath(__file__).parent.glob(pattern)\n",
+        "#!/usr/bin/python3\nlist(Path(__file__).parent.walk())\n",
+        "#!/usr/bin/python3\nfrom os import path, walk\nwalk(path.dirname(__file__))\n",
+        "#!/usr/bin/ruby\nDir[File.join(__dir__, '**', '*.check')]\n",
+        "#!/bin/bash\nshopt -s globstar; run \"${0%/*}\"/**/*.check\n",
         "#!/usr/bin/python3\nlist(os.walk(os.path.dirname(__file__)))\n",
         "#!/bin/sh\nfor check in $(find \"$0\".* -type f); do $check; done\n"
       })

@@ -118,8 +118,9 @@ final class SourceIdentityTest extends ImportTestBase {
     assertRefusal("partly deleted");
   }
 
-  @Test
-  void refusesARemovalThatExposesAPackedDescendant() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "git tag -d v1"})
+  void refusesARemovalThatExposesAPackedDescendant(String packedRefsChange) throws Exception {
     runScript(
         source,
         """
@@ -128,7 +129,7 @@ final class SourceIdentityTest extends ImportTestBase {
         """);
     runner.runJson(command);
     importedRefs = listImportedRefs();
-    runScript(source, "rm -r refs/heads");
+    runScript(source, packedRefsChange + "; rm -r refs/heads");
 
     assertRefusal("partly deleted");
   }

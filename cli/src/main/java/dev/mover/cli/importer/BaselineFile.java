@@ -51,6 +51,9 @@ final class BaselineFile implements Closeable {
       if (fields instanceof ObjectNode object) {
         object.putIfAbsent("identity", MAPPER.valueToTree(SourceIdentity.UNKNOWN));
       }
+      if (fields.path("identity") instanceof ObjectNode identity) {
+        identity.putIfAbsent("shadowedValues", MAPPER.createObjectNode());
+      }
       Content content = MAPPER.treeToValue(fields, Content.class);
       if (content == null) {
         throw new IOException(file + " is empty; delete it and pass --adopt");

@@ -27,11 +27,16 @@ import org.eclipse.jgit.lib.ObjectId;
  * @param exportTimeMillis the time of an export's last update, or 0
  * @param creationTimeMillis the git directory's birth time if {@code id} is empty and the file
  *     system has one, or 0
+ * @param shadowedValues the packed values that a removal of the loose refs would expose
  */
 record SourceIdentity(
-    String id, Set<String> permanentPaths, long exportTimeMillis, long creationTimeMillis) {
+    String id,
+    Set<String> permanentPaths,
+    long exportTimeMillis,
+    long creationTimeMillis,
+    Map<String, String> shadowedValues) {
   /** The identity in a baseline of version 0.2.0. */
-  static final SourceIdentity UNKNOWN = new SourceIdentity("", Set.of(), 0, 0);
+  static final SourceIdentity UNKNOWN = new SourceIdentity("", Set.of(), 0, 0, Map.of());
 
   private static final String ID_FILE = "mover-source-id";
 
@@ -67,7 +72,12 @@ record SourceIdentity(
         id,
         paths,
         ExportMarker.readUpdateTimeMillis(commonDirectory),
-        id.isEmpty() ? readCreationTimeMillis(commonDirectory) : 0);
+        id.isEmpty() ? readCreationTimeMillis(commonDirectory) : 0,
+        Map.of());
+  }
+
+  SourceIdentity withShadowedValues(Map<String, String> values) {
+    return new SourceIdentity(id, permanentPaths, exportTimeMillis, creationTimeMillis, values);
   }
 
   /** Returns 0 for the modification time, which Java reports if there is no birth time. */
@@ -183,12 +193,11 @@ record SourceIdentity(
    * baseline}, so that no imported value was left in a file there. A ref that is new or has
    * advanced shows it. A rewrite of packed-refs alone does not, because a deletion also causes one.
    */
-  private static boolean wasPackedSince(
+  private boolean wasPackedSince(
       SourceRepository source, Baseline baseline, long baselineTimeMillis, String directory)
       throws IOException {
     Path packedRefs =
         source.repository().getCommonDirectory().toPath().resolve(Constants.PACKED_REFS);
-    // An older packed value may be a descendant of an imported one that a force push had rewound.
     if (DurableFiles.findAttributes(packedRefs)
         .filter(attributes -> attributes.lastModifiedTime().toMillis() >= baselineTimeMillis)
         .isEmpty()) {
@@ -196,8 +205,10 @@ record SourceIdentity(
     }
     for (Map.Entry<String, ObjectId> ref : source.refs().values().entrySet()) {
       String importedValue = baseline.common().get(ref.getKey());
+      // A shadowed value may be a descendant of an imported one that a force push had rewound.
       if (ref.getKey().startsWith(directory + "/")
           && !ref.getValue().name().equals(importedValue)
+          && !ref.getValue().name().equals(shadowedValues.get(ref.getKey()))
           && (importedValue == null || !source.hasDroppedValue(ref.getKey(), importedValue))) {
         return true;
       }

@@ -86,7 +86,8 @@ record SourceRepository(
       if (pendingHeadTarget != null) {
         refs = new SourceRefs(refs.values(), pendingHeadTarget);
       }
-      SourceIdentity identity = SourceIdentity.read(commonDirectory);
+      SourceIdentity identity =
+          SourceIdentity.read(commonDirectory).withShadowedValues(stored.getShadowedValues());
       if (!identity.includes(initialIdentity)) {
         throw new IOException(
             commonDirectory + " was replaced or partly deleted while it was read");

@@ -2,6 +2,7 @@ package dev.mover.cli.importer;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import dev.mover.git.refs.ForeignRefFiles;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -41,7 +43,13 @@ final class StoredRefs {
 
   private final Set<String> corruptNames;
 
-  private StoredRefs(SortedMap<String, String> contents, Set<String> corruptNames) {
+  private final Map<String, String> shadowedValues;
+
+  private StoredRefs(
+      SortedMap<String, String> contents,
+      Set<String> corruptNames,
+      Map<String, String> shadowedValues) {
+    this.shadowedValues = shadowedValues;
     this.contents = contents;
     this.corruptNames = corruptNames;
   }
@@ -50,21 +58,27 @@ final class StoredRefs {
       Path gitDirectory, Path commonDirectory, boolean usesReftable, Consumer<String> warnings)
       throws IOException {
     Set<String> corruptNames = new HashSet<>();
+    Map<String, String> shadowedValues = new TreeMap<>();
     SortedMap<String, String> contents =
-        readDirectory(commonDirectory, usesReftable, corruptNames, warnings);
+        readDirectory(commonDirectory, usesReftable, corruptNames, shadowedValues, warnings);
     if (!Files.isSameFile(gitDirectory, commonDirectory)) {
       SortedMap<String, String> own =
-          readDirectory(gitDirectory, usesReftable, corruptNames, warnings);
+          readDirectory(gitDirectory, usesReftable, corruptNames, shadowedValues, warnings);
       own.keySet().removeIf(name -> !belongsToWorkTree(name));
       contents.keySet().removeIf(StoredRefs::belongsToWorkTree);
       contents.putAll(own);
     }
-    return new StoredRefs(contents, corruptNames);
+    return new StoredRefs(contents, corruptNames, shadowedValues);
   }
 
   /** Returns the refs whose loose file holds neither an id nor a symbolic ref. */
   Set<String> getCorruptNames() {
     return corruptNames;
+  }
+
+  /** Returns the value in packed-refs of each ref that also has a loose file. */
+  Map<String, String> getShadowedValues() {
+    return shadowedValues;
   }
 
   /** Returns the names below refs/. */
@@ -105,15 +119,26 @@ final class StoredRefs {
   }
 
   private static SortedMap<String, String> readDirectory(
-      Path directory, boolean usesReftable, Set<String> corruptNames, Consumer<String> warnings)
+      Path directory,
+      boolean usesReftable,
+      Set<String> corruptNames,
+      Map<String, String> shadowedValues,
+      Consumer<String> warnings)
       throws IOException {
-    return usesReftable ? readReftables(directory) : readFiles(directory, corruptNames, warnings);
+    return usesReftable
+        ? readReftables(directory)
+        : readFiles(directory, corruptNames, shadowedValues, warnings);
   }
 
   private static SortedMap<String, String> readFiles(
-      Path directory, Set<String> corruptNames, Consumer<String> warnings) throws IOException {
+      Path directory,
+      Set<String> corruptNames,
+      Map<String, String> shadowedValues,
+      Consumer<String> warnings)
+      throws IOException {
     ForeignRefFiles files = ForeignRefFiles.read(directory);
     SortedMap<String, String> contents = new TreeMap<>(files.packed());
+    shadowedValues.putAll(Maps.filterKeys(files.packed(), files.loose()::containsKey));
     files
         .loose()
         .forEach(

@@ -10,11 +10,11 @@ import dev.mover.protocol.plan.MovePolicy;
 import java.io.Closeable;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
@@ -29,9 +29,13 @@ final class MoveRegistry implements Closeable {
   private final MovePolicy policy;
   private final StepExecutor executor;
 
-  /** A listing that was in flight when a move finished still shows it as unfinished. */
-  private final SequencedSet<String> recentlyFinishedIds = new LinkedHashSet<>();
+  /**
+   * The value of {@link #finishedCount} after each recent move. A listing that was in flight when a
+   * move finished still shows it as unfinished.
+   */
+  private final SequencedMap<String, Long> finishedCountsById = new LinkedHashMap<>();
 
+  private long finishedCount;
   private boolean closed;
 
   MoveRegistry(MovePolicy policy, StepExecutor executor) {
@@ -52,7 +56,7 @@ final class MoveRegistry implements Closeable {
     RunningMove running = movesById.get(move.getId());
     if (running != null) {
       running.exitListeners().add(onExit);
-    } else if (recentlyFinishedIds.contains(move.getId())) {
+    } else if (finishedCountsById.containsKey(move.getId())) {
       Thread.startVirtualThread(onExit);
     } else {
       MoveDriver driver = new MoveDriver(move, policy, executor, bandwidth);
@@ -60,6 +64,24 @@ final class MoveRegistry implements Closeable {
           Thread.ofVirtual().name("move-" + move.getId()).start(() -> runDriver(driver));
       movesById.put(
           move.getId(), new RunningMove(driver, thread, new ArrayList<>(List.of(onExit))));
+    }
+  }
+
+  synchronized long getFinishedCount() {
+    return finishedCount;
+  }
+
+  /**
+   * Permits a new driver for each move that is unfinished again, because the directory has lost its
+   * end.
+   *
+   * @param previousCount the result of {@link #getFinishedCount} before the listing began
+   */
+  synchronized void forgetReopenedMoves(List<MoveRecord> unfinishedMoves, long previousCount) {
+    for (MoveRecord move : unfinishedMoves) {
+      if (finishedCountsById.getOrDefault(move.getId(), Long.MAX_VALUE) <= previousCount) {
+        finishedCountsById.remove(move.getId());
+      }
     }
   }
 
@@ -102,10 +124,11 @@ final class MoveRegistry implements Closeable {
   }
 
   private synchronized RunningMove removeDriver(String moveId, boolean finished) {
-    if (finished
-        && recentlyFinishedIds.add(moveId)
-        && recentlyFinishedIds.size() > MAX_FINISHED_IDS) {
-      recentlyFinishedIds.removeFirst();
+    if (finished) {
+      finishedCountsById.put(moveId, ++finishedCount);
+      if (finishedCountsById.size() > MAX_FINISHED_IDS) {
+        finishedCountsById.pollFirstEntry();
+      }
     }
     return Objects.requireNonNull(movesById.remove(moveId));
   }

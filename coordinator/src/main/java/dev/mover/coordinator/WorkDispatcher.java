@@ -45,11 +45,13 @@ final class WorkDispatcher implements Closeable {
     // Taken before the listing: only then does absence from it show that a move has finished.
     Map<String, MoveDriver> driversById = new HashMap<>();
     moves.getDrivers().forEach(driver -> driversById.put(driver.getMove().getId(), driver));
+    long finishedCount = moves.getFinishedCount();
     List<MoveRecord> unfinishedMoves = new ArrayList<>();
     cluster.forEachPage(
         DirectoryQuery.newBuilder()
             .setMoves(DirectoryQuery.ListMoves.newBuilder().setUnfinished(true)),
         page -> unfinishedMoves.addAll(page.getMovesList()));
+    moves.forgetReopenedMoves(unfinishedMoves, finishedCount);
     List<DrainRecord> drains = new ArrayList<>();
     cluster.forEachPage(
         DirectoryQuery.newBuilder().setTable(DirectoryQuery.Table.DRAINS),

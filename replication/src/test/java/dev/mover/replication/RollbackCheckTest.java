@@ -92,6 +92,35 @@ class RollbackCheckTest {
   }
 
   @Test
+  void survivorOfTwoErasedMembersRefusesAForcedRecoveryAndCanBeRebuilt() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      List<String> expected = group.proposeNames("a", 5);
+      group.waitForNames(expected);
+      TestNode survivor = group.getOtherMembers(group.waitForLeader()).getFirst();
+      survivor.crash();
+      var _ = group.proposeNames("lost", 1);
+      witnessLeader(group);
+      crashMembers(group);
+      for (TestNode member : group.getOtherMembers(survivor)) {
+        member.wipeDisk();
+      }
+      restartMembers(group);
+      waitForRefusal(group, survivor, LOSS_MESSAGE);
+
+      assertThatThrownBy(() -> forceRecovery(group, survivor))
+          .hasMessageContaining("node rebuild-group " + survivor.id);
+
+      crashMembers(group);
+      for (TestNode member : group.getOtherMembers(survivor)) {
+        member.wipeDisk();
+      }
+      var _ = GroupRebuilder.rebuildGroup(survivor.createOptions(), 0, group.client);
+      restartMembers(group);
+      group.waitForNames(expected);
+    }
+  }
+
+  @Test
   void forcedMemberUsesAWitnessThatAnsweredAfterItsRefusal() throws IOException {
     try (TestGroup group = TestGroup.start(directory)) {
       group.waitForNames(group.proposeNames("a", 5));

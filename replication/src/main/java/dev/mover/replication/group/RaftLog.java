@@ -44,6 +44,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
@@ -418,9 +419,9 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
 
   /** Either branch starts a new history before the member can support an incomplete log. */
   private void forceRecovery() throws IOException {
-    if (context.store().getState().getSuperseded()) {
-      throw new RpcException(
-          RpcException.Status.INVALID, recoveryBarrier.findRefusal().orElseThrow());
+    Optional<String> refusal = recoveryBarrier.findUnforceableRefusal();
+    if (refusal.isPresent()) {
+      throw new RpcException(RpcException.Status.INVALID, refusal.get());
     }
     LOG.warn(
         "An operator forced {} to recover without {}; acknowledged writes are lost if its disk was rolled back",

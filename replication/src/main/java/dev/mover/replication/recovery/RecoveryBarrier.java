@@ -46,6 +46,7 @@ public final class RecoveryBarrier {
   private volatile List<String> awaitedNodeIds = List.of();
   private volatile ProbeResponse mostUpToDateReply = ProbeResponse.getDefaultInstance();
   private volatile String refusal = "";
+  private volatile boolean needsRebuild;
   private volatile boolean forced;
   private volatile boolean passed;
   private long lossCount;
@@ -103,6 +104,13 @@ public final class RecoveryBarrier {
               .formatted(context.options().groupName(), context.getNodeId()));
     }
     return Optional.of(refusal).filter(reason -> !reason.isEmpty());
+  }
+
+  /** Returns the refusal, unless there is none or a forced recovery could end it. */
+  public Optional<String> findUnforceableRefusal() {
+    return context.store().getState().getSuperseded() || (needsRebuild && !passed)
+        ? findRefusal()
+        : Optional.empty();
   }
 
   public boolean isPassed() {
@@ -205,12 +213,31 @@ public final class RecoveryBarrier {
       }
       return false;
     }
-    refusal = rollbackCheck.findLoss(replies).orElse("");
+    boolean lacksMajority = streamPossibleMemberships().noneMatch(this::hasMajorityOfDisks);
+    String remedy =
+        lacksMajority
+            ? "accept the loss with `mover node rebuild-group %s --accept-data-loss`, since too few voters have their disks to elect a leader; first stop every member, and erase the others' data directories"
+            : "accept the loss with `mover node force-recover %s --accept-data-loss`";
+    refusal = rollbackCheck.findLoss(replies, remedy.formatted(context.getNodeId())).orElse("");
+    needsRebuild = lacksMajority && !refusal.isEmpty();
     // The first refusal may come from outdated replies.
     if (!refusal.isEmpty() && ++lossCount == 2) {
       LOG.error("{} does not start: {}", context.getNodeId(), refusal);
     }
     return refusal.isEmpty() && !rollbackCheck.isSuperseded();
+  }
+
+  /** Counts every voter but those whose node has answered from another disk. */
+  private boolean hasMajorityOfDisks(Membership membership) {
+    long remainingCount =
+        membership.getVotersList().stream()
+            .filter(
+                voter -> {
+                  ProbeResponse reply = repliesByNodeId.get(voter.getNodeId());
+                  return reply == null || reply.getMember().getDiskId().equals(voter.getDiskId());
+                })
+            .count();
+    return 2 * remainingCount > membership.getVotersCount();
   }
 
   /** Returns the committed membership and every later one that may be in effect. */

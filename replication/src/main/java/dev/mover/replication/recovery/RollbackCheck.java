@@ -68,8 +68,12 @@ final class RollbackCheck {
         .getTerm();
   }
 
-  /** Describes the loss that the replies of all other voters show, unless it has been accepted. */
-  Optional<String> findLoss(Collection<ProbeResponse> replies) {
+  /**
+   * Describes the loss that the replies of all other voters show, unless it has been accepted.
+   *
+   * @param remedy tells the operator how to accept it
+   */
+  Optional<String> findLoss(Collection<ProbeResponse> replies, String remedy) {
     LogPosition witnessed = findWitnessedPosition(streamPositions());
     LogPosition last = findLastPosition(replies);
     int highestTerm =
@@ -83,14 +87,14 @@ final class RollbackCheck {
     return Optional.of(
         ("%s committed entry %d in term %d, but its members' logs end at entry %d of term %d:"
                 + " their disks were rolled back, erased or damaged. Restore the latest disks, or"
-                + " accept the loss with `mover node force-recover %s --accept-data-loss`")
+                + " %s")
             .formatted(
                 context.options().groupName(),
                 witnessed.getIndex(),
                 witnessed.getTerm(),
                 last.getIndex(),
                 last.getTerm(),
-                context.getNodeId()));
+                remedy));
   }
 
   private LogPosition findWitnessedPosition(Stream<GroupPosition> candidates) {

@@ -9,10 +9,10 @@ import dev.mover.cli.api.UploadPackCommands;
 import dev.mover.git.wire.PacketLines;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class FetchClient {
   private static final String SYMBOLIC_TARGET_PREFIX = "symref-target:";
   private static final String ERROR_PREFIX = "ERR ";
+  private static final String MISSING_OBJECT_PREFIX = ERROR_PREFIX + "upload-pack: not our ref ";
 
   /** A storage node sends keepalives while it prepares a pack. */
   private static final Duration INACTIVITY_TIMEOUT = Duration.ofMinutes(5);
@@ -105,20 +106,28 @@ final class FetchClient {
     return lastPack;
   }
 
-  /** Returns whether the repository stores all of {@code ids}, reachable or not. */
+  /**
+   * Returns whether the repository stores all of {@code ids}, reachable or not. They are wants of a
+   * negotiation that sends no pack, because 0.1.0 acknowledges a have only if it is a commit.
+   */
   boolean hasObjects(Set<ObjectId> ids) throws IOException {
     if (ids.isEmpty()) {
       return true;
     }
     List<String> arguments = new ArrayList<>(List.of("wait-for-done"));
-    ids.forEach(id -> arguments.add("have " + id.name()));
-    Set<String> lines = new HashSet<>();
+    ids.forEach(id -> arguments.add("want " + id.name()));
     try (InputStream response = sendCommand("fetch", arguments)) {
-      for (String line = readLine(response); line != null; line = readLine(response)) {
-        lines.add(line);
+      String line = PacketLines.readLine(response);
+      if (line != null && line.startsWith(MISSING_OBJECT_PREFIX)) {
+        return false;
       }
+      if (!"acknowledgments".equals(checkLine(line))) {
+        throw new IOException(
+            "expected the section 'acknowledgments', but the gateway sent " + line);
+      }
+      response.transferTo(OutputStream.nullOutputStream());
+      return true;
     }
-    return ids.stream().allMatch(id -> lines.contains("ACK " + id.name()));
   }
 
   long getReceivedBytes() {
@@ -133,7 +142,10 @@ final class FetchClient {
   }
 
   private static @Nullable String readLine(InputStream response) throws IOException {
-    String line = PacketLines.readLine(response);
+    return checkLine(PacketLines.readLine(response));
+  }
+
+  private static @Nullable String checkLine(@Nullable String line) throws IOException {
     if (line != null && line.startsWith(ERROR_PREFIX)) {
       throw new IOException(PacketLines.decodeText(line.substring(ERROR_PREFIX.length())));
     }

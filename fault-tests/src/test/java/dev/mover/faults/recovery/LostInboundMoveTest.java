@@ -1,0 +1,29 @@
+package dev.mover.faults.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A namespace is rebuilt from a member that lacks a move to it, and the later move from it. */
+final class LostInboundMoveTest extends RecoveryTestBase {
+  @Test
+  @ExpectedToFail(value = "lost-inbound-move-stays-switched", withExceptions = AssertionError.class)
+  void outboundMoveCompletes() throws IOException {
+    TestResource resource = createResource(TestResource.Kind.REPOSITORY, destination, 4096);
+    String survivorId = stopCurrentFollower(source);
+    String inboundPath = startMove(resource, source);
+    awaitMove(inboundPath, "SWITCHED");
+    String outboundPath = moveResource(resource);
+    rebuildGroup(source, survivorId);
+
+    // The sweep that deletes the first copy has passed the checks that the second needs.
+    sweepOldCopy(inboundPath, "COMPLETED");
+    gateway.postJson("/sweeps", Map.of());
+
+    resource.assertContent();
+    assertThat(gateway.getJson(outboundPath).get("state").asText()).isEqualTo("COMPLETED");
+  }
+}

@@ -4,6 +4,7 @@ import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.DirectoryCommand;
+import dev.mover.protocol.DirectoryCommand.SetClosed;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.ListCopiesRequest;
 import dev.mover.protocol.ResourceRecord;
@@ -93,6 +94,7 @@ final class SweepCandidates {
     Map<String, ResourceRecord> resources = readResources(records);
     for (CopyRecord record : records) {
       names.reconcileName(namespace, record, findResource(resources, record));
+      reconcileClosedHint(namespace, record, findResource(resources, record), dryRun);
     }
     List<CopyId> ids =
         records.stream()
@@ -117,6 +119,44 @@ final class SweepCandidates {
                     relistOldCopy(namespace, record, findResource(resources, record), dryRun))
                 .build());
       }
+    }
+  }
+
+  /**
+   * Lists a resource as open again if its namespace has lost the deletion. A lost restoration is
+   * only reported, because a resource that the directory lists as open is never purged.
+   */
+  private void reconcileClosedHint(
+      String namespace, CopyRecord listed, ResourceRecord resource, boolean dryRun)
+      throws IOException {
+    if (!resource.getRoute().getNamespace().equals(namespace)
+        || Resources.findClosedHintRepair(resource, listed).isEmpty()) {
+      return;
+    }
+    CopyRecord copy = cluster.storage().readCopies(namespace, List.of(listed.getId())).getFirst();
+    SetClosed hint = Resources.findClosedHintRepair(resource, copy).orElse(null);
+    if (hint == null) {
+      return;
+    }
+    if (hint.getClosed()) {
+      report.addError(
+          namespace,
+          "%s is deleted or closed, because a recovery has lost its restoration; it is kept until you restore it, or delete or close it again"
+              .formatted(resource.getName()));
+      return;
+    }
+    String obstacle =
+        dryRun
+            ? "the next sweep lists it as open"
+            : cluster
+                .directory()
+                .execute(DirectoryCommand.newBuilder().setSetClosed(hint).build())
+                .getRejection();
+    if (!obstacle.isEmpty()) {
+      report.addError(
+          namespace,
+          "%s is listed as closed, but a recovery has lost that write; %s"
+              .formatted(resource.getName(), obstacle));
     }
   }
 

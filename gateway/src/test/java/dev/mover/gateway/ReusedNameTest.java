@@ -77,6 +77,7 @@ class ReusedNameTest extends GitServiceFixture {
     ApiRoute route =
         new ResourceWriteRoutes(
                 new DirectoryClient(cluster.getClient("ns-1").getRpcClient(), List.of()),
+                cluster,
                 null,
                 new Authorizer(cluster),
                 cluster.createRouter(Duration.ofSeconds(60)),

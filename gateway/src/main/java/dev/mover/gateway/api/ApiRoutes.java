@@ -53,7 +53,8 @@ public record ApiRoutes(
     return Stream.of(
             new CreateRoutes(new ResourceCreator(directory, topology), router).getRoutes(),
             new ListingRoutes(directory, topology).getRoutes(),
-            new ResourceWriteRoutes(directory, recorder, authorizer, router, tokens, nbdEndpoint)
+            new ResourceWriteRoutes(
+                    directory, topology, recorder, authorizer, router, tokens, nbdEndpoint)
                 .getRoutes(),
             new RepositoryRenamer(directory, topology, router).getRoutes(),
             new FeedRoutes(directory, topology).getRoutes(),

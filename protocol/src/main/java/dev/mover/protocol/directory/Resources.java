@@ -8,6 +8,7 @@ import dev.mover.protocol.DirectoryCommand.SetClosed;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.ResourceRoute;
 import dev.mover.protocol.Route;
+import dev.mover.protocol.namespace.Copies;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -117,6 +118,29 @@ public final class Resources {
       }
     }
     resource.addCopies(copy);
+  }
+
+  /**
+   * Returns the hint that replaces one whose write the namespace has lost. It has the version of
+   * that write, because the directory ignores a lower one.
+   *
+   * @param copy a record of {@code resource.getRoute()}. The loss is proven only if it was read
+   *     after {@code resource}.
+   */
+  public static Optional<SetClosed> findClosedHintRepair(ResourceRecord resource, CopyRecord copy) {
+    boolean closed = copy.getAttributes().getClosed();
+    return isLive(resource)
+            && Copies.isCurrent(copy)
+            && copy.getId().getEpoch() == resource.getRoute().getEpoch()
+            && copy.getVersion() < resource.getClosedVersion()
+            && closed != resource.getClosed()
+        ? Optional.of(
+            SetClosed.newBuilder()
+                .setResourceId(resource.getId())
+                .setClosed(closed)
+                .setVersion(resource.getClosedVersion())
+                .build())
+        : Optional.empty();
   }
 
   /** A repeated deletion keeps the time of the first, so that it does not extend the retention. */

@@ -13,6 +13,7 @@ import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.routing.Router;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.protocol.Attributes;
+import dev.mover.protocol.CopyIds;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.ResourceKind;
@@ -20,14 +21,19 @@ import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.ResourceRoute;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.WriterFence;
+import dev.mover.protocol.directory.Resources;
 import dev.mover.protocol.namespace.Admission;
 import dev.mover.protocol.routing.FailureReason;
 import dev.mover.rpc.RpcException;
+import dev.mover.rpc.service.NamespaceLocator;
+import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.AccessException;
 import dev.mover.volume.BlockRead;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** Operations that are versioned writes to one resource, and so follow it through a move. */
 public final class ResourceWriteRoutes {
@@ -39,7 +45,10 @@ public final class ResourceWriteRoutes {
         throws IOException;
   }
 
+  private static final Duration RECORD_TIMEOUT = Duration.ofSeconds(10);
+
   private final DirectoryClient directory;
+  private final NamespaceLocator namespaces;
   private final AuditRecorder audit;
   private final Authorizer authorizer;
   private final Router router;
@@ -48,12 +57,14 @@ public final class ResourceWriteRoutes {
 
   public ResourceWriteRoutes(
       DirectoryClient directory,
+      NamespaceLocator namespaces,
       AuditRecorder audit,
       Authorizer authorizer,
       Router router,
       Tokens tokens,
       NbdEndpoint nbdEndpoint) {
     this.directory = directory;
+    this.namespaces = namespaces;
     this.audit = audit;
     this.authorizer = authorizer;
     this.router = router;
@@ -121,6 +132,7 @@ public final class ResourceWriteRoutes {
     Deadline deadline = router.createHoldDeadline();
     return new ResourceWriteRoutes(
         directory.withDeadline(deadline),
+        namespaces,
         audit,
         authorizer,
         router.withDeadline(deadline),
@@ -166,12 +178,37 @@ public final class ResourceWriteRoutes {
             .setClosed(copy.getAttributes().getClosed())
             .setVersion(copy.getVersion());
     try {
-      return ResourceView.from(
-          DirectoryCalls.executeOrThrow(directory, request.createCommand().setSetClosed(hint))
-              .getResource());
+      return ResourceView.from(repairClosedHint(request, sendHint(request, hint.build()), copy));
     } catch (IOException e) {
       throw createUnrecordedError(formatCloseAction(kind, closed), resource, e);
     }
+  }
+
+  private ResourceRecord sendHint(ApiRequest request, DirectoryCommand.SetClosed hint)
+      throws IOException {
+    return DirectoryCalls.executeOrThrow(directory, request.createCommand().setSetClosed(hint))
+        .getResource();
+  }
+
+  /**
+   * The directory has ignored the hint for {@code written} if it knows of a later write. A second
+   * read of the copy shows whether that write was concurrent, or lost in a recovery.
+   */
+  private ResourceRecord repairClosedHint(
+      ApiRequest request, ResourceRecord resource, CopyRecord written) throws IOException {
+    if (Resources.findClosedHintRepair(resource, written).isEmpty()) {
+      return resource;
+    }
+    CopyRecord copy =
+        namespaces
+            .getClient(resource.getRoute().getNamespace())
+            .call(
+                StorageMethods.GET_COPIES,
+                CopyIds.newBuilder().addIds(written.getId()).build(),
+                RECORD_TIMEOUT)
+            .getRecords(0);
+    Optional<DirectoryCommand.SetClosed> hint = Resources.findClosedHintRepair(resource, copy);
+    return hint.isPresent() ? sendHint(request, hint.get()) : resource;
   }
 
   /** A refusal would tell the client that nothing has changed, but storage has the write. */

@@ -9,6 +9,7 @@
 
 **Fix.** Uploads count towards the spool's `SharedLimit`, by volume. Like responses they have a fallback, so the two share three quarters of the limit and leave a quarter of
 a smaller disk free. An upload that is refused continues in memory, within its volume's share of that.
+That floor caused [slow-uploads-block-at-75-percent-disk](bug-slow-uploads-block-at-75-percent-disk.md), whose fix lowers it.
 
 **Tests.** `SpoolFactoryTest.uploadsToOneVolumeLeaveSpaceToOtherVolumes` and `uploadsLeaveAQuarterOfTheSpoolToRequestsAndReleaseTheRest`;
 `NbdMemoryTest.slowUploadsThatExceedTheSpoolContinueInMemory`. They fail with the check removed. In the original case the uploads now take 124 MiB, and the push and all 24 writes succeed.

@@ -1,5 +1,6 @@
 package dev.mover.gateway.smarthttp;
 
+import com.google.common.annotations.VisibleForTesting;
 import dev.mover.gateway.auth.Claims;
 import dev.mover.gateway.auth.SharedLimit;
 import dev.mover.protocol.ResourceRoute;
@@ -7,16 +8,20 @@ import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.volume.nbd.UploadSpool;
-import java.io.File;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Creates spools, which use memory while their repository's share lasts and then the disk. */
 public final class SpoolFactory implements UploadSpool {
+  private static final Logger logger = LoggerFactory.getLogger(SpoolFactory.class);
   private static final String OPTIONAL_OWNER = "optional";
   private static final int RESPONSE_BUFFER_BYTES = 32 << 10;
   private static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(1);
@@ -25,8 +30,16 @@ public final class SpoolFactory implements UploadSpool {
   private final long maxDiskBytes;
   private final MemoryBudget budget;
   private final SharedLimit diskBytes;
+  private final LongSupplier usableBytes;
+  private final AtomicLong uploadBytes = new AtomicLong();
 
   public SpoolFactory(Path directory, MemoryBudget budget, long maxDiskBytes) {
+    this(directory, budget, maxDiskBytes, directory.toFile()::getUsableSpace);
+  }
+
+  @VisibleForTesting
+  SpoolFactory(Path directory, MemoryBudget budget, long maxDiskBytes, LongSupplier usableBytes) {
+    this.usableBytes = usableBytes;
     this.directory = directory;
     this.maxDiskBytes = maxDiskBytes;
     this.budget = budget;
@@ -54,7 +67,7 @@ public final class SpoolFactory implements UploadSpool {
                 directory,
                 getMemoryAccount(repository),
                 createOptionalUsage(createOwnerPath(repository, claims)),
-                createOptionalSizeCheck()),
+                createResponseSizeCheck()),
         RESPONSE_BUFFER_BYTES,
         KEEPALIVE_INTERVAL);
   }
@@ -67,30 +80,37 @@ public final class SpoolFactory implements UploadSpool {
   @Override
   public Usage createUploadUsage(String resourceId) {
     SharedLimit.Usage usage = createOptionalUsage(List.of(resourceId));
-    LongPredicate sizeCheck = createOptionalSizeCheck();
     return new Usage() {
       private long sizeBytes;
 
       @Override
       public boolean tryAddBytes(int byteCount) {
-        if (!sizeCheck.test(sizeBytes + byteCount) || !usage.tryAdd(byteCount)) {
+        if (!isWithinOptionalLimit(sizeBytes + byteCount)
+            || !hasFreeSpaceForUpload(byteCount)
+            || !usage.tryAdd(byteCount)) {
+          logger.warn(
+              "a slow NBD write to {} stays in memory: the spool has no space for {} more bytes",
+              resourceId,
+              byteCount);
           return false;
         }
         sizeBytes += byteCount;
+        uploadBytes.addAndGet(byteCount);
         return true;
       }
 
       @Override
       public void close() {
         usage.close();
+        uploadBytes.addAndGet(-sizeBytes);
+        sizeBytes = 0;
       }
     };
   }
 
   /**
    * Without space, a response is streamed and an NBD upload stays in memory, but a push is refused.
-   * The first two together therefore leave a quarter of {@link #maxDiskBytes}, or of a smaller
-   * disk, to git requests.
+   * The first two together therefore leave a quarter of {@link #maxDiskBytes} to git requests.
    */
   private SharedLimit.Usage createOptionalUsage(List<String> ownerPath) {
     return diskBytes.createUsage(
@@ -98,11 +118,23 @@ public final class SpoolFactory implements UploadSpool {
   }
 
   /** Tests the total size of one {@linkplain #createOptionalUsage optional usage}. */
-  private LongPredicate createOptionalSizeCheck() {
-    File disk = directory.toFile();
-    long minFreeBytes = Math.min(maxDiskBytes, disk.getTotalSpace()) / 4;
-    return sizeBytes ->
-        sizeBytes <= maxDiskBytes - maxDiskBytes / 4 && disk.getUsableSpace() > minFreeBytes;
+  private boolean isWithinOptionalLimit(long sizeBytes) {
+    return sizeBytes <= maxDiskBytes - maxDiskBytes / 4;
+  }
+
+  /** Responses leave a quarter of {@link #maxDiskBytes}, or of a smaller disk, free. */
+  private LongPredicate createResponseSizeCheck() {
+    long minFreeBytes = Math.min(maxDiskBytes, directory.toFile().getTotalSpace()) / 4;
+    return sizeBytes -> isWithinOptionalLimit(sizeBytes) && usableBytes.getAsLong() > minFreeBytes;
+  }
+
+  /**
+   * Unlike a streamed response, an upload in memory delays other volumes. Uploads therefore leave
+   * only a quarter of the space that would be free without them.
+   */
+  private boolean hasFreeSpaceForUpload(int byteCount) {
+    long freeBytes = usableBytes.getAsLong();
+    return freeBytes - byteCount >= Math.min(maxDiskBytes, freeBytes + uploadBytes.get()) / 4;
   }
 
   /**

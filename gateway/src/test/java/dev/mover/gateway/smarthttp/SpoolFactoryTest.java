@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -117,6 +118,25 @@ final class SpoolFactoryTest {
     assertThat(tryStoreBody("api", createClaims("api"), DISK_BYTES * 3 / 4)).isFalse();
     uploads.forEach(UploadSpool.Usage::close);
     assertThat(tryStoreBody("api", createClaims("api"), DISK_BYTES * 3 / 4)).isTrue();
+  }
+
+  @Test
+  void uploadsUseThreeQuartersOfTheFreeSpaceOfANearlyFullDisk(@TempDir Path directory) {
+    AtomicLong usableBytes = new AtomicLong();
+    spools = new SpoolFactory(directory, new MemoryBudget(0), DISK_BYTES, usableBytes::get);
+
+    // The second round shows that closed uploads no longer count.
+    for (int round = 0; round < 2; round++) {
+      usableBytes.set(12 * BODY_BYTES);
+      List<UploadSpool.Usage> uploads =
+          Stream.generate(() -> spools.createUploadUsage("volume"))
+              .takeWhile(usage -> usage.tryAddBytes(BODY_BYTES))
+              .peek(_ -> usableBytes.addAndGet(-BODY_BYTES))
+              .toList();
+
+      assertThat(uploads).hasSize(9);
+      uploads.forEach(UploadSpool.Usage::close);
+    }
   }
 
   /** Returns the uploads that were accepted. */

@@ -153,11 +153,18 @@ final class ChangeApplier {
       state.checkUsable();
       CopyStore store = files.openOrCreateStore(getPendingBaseVersion());
       long version = store.getVersionedDigest().version();
+      boolean isSpaceChecked =
+          version < targetVersion
+              && !diskSpace.isWritable()
+              && files.hasSpaceToMoveOut(store, () -> listUnappliedChanges(store));
       do {
         Change change = pendingChanges.peekChangeAfter(version);
         if (change != null && !hasPayloads(change)) {
           pendingChanges.dropThrough(version + 1);
         } else if (change != null && (version < targetVersion || diskSpace.isWritable())) {
+          if (!isSpaceChecked) {
+            files.checkSpaceForChange(store, change);
+          }
           version = applyChange(store, change);
           pendingChanges.dropThrough(version);
         } else if (version < targetVersion) {
@@ -192,6 +199,7 @@ final class ChangeApplier {
         getRecord().getId(),
         change -> {
           if (change.getReceipt().getVersion() == store.getVersionedDigest().version() + 1) {
+            files.checkSpaceForChange(store, change);
             applyChange(store, change);
           }
         });
@@ -208,10 +216,9 @@ final class ChangeApplier {
     }
   }
 
-  /** Returns the store's new version. */
+  /** Returns the store's new version. The caller has checked the disk space. */
   @CanIgnoreReturnValue
   private long applyChange(CopyStore store, Change change) throws ReplicaUnavailableException {
-    files.checkSpaceForChange(store, change);
     try {
       if (!change.getBody().isEmpty()) {
         Failpoints.reach("storage.applyContent", getRecord().getId().getResourceId());

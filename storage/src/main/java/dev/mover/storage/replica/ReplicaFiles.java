@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +48,10 @@ final class ReplicaFiles {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaFiles.class);
   private static final String NO_SPACE_REASON = "its node is out of disk space";
   private static final long MIN_LINK_SPACE_BYTES = 1 << 20;
+  private static final long MIN_STATE_FILE_SPACE_BYTES = 1 << 20;
+
+  /** A chunk can allocate a page of data, one of hashes, one of sums, and extents for them. */
+  private static final int MAX_ALLOCATION_FACTOR = 4;
 
   private final ReentrantLock flushLock = new ReentrantLock();
   private final ReplicaContext context;
@@ -107,6 +112,35 @@ final class ReplicaFiles {
             : openStore instanceof BufferingCopyStore
                 && context.diskSpace().hasSpaceForMetadata(MIN_LINK_SPACE_BYTES);
     if (!isAllowedOnFullDisk) {
+      checkDiskSpace();
+    }
+  }
+
+  /**
+   * Returns whether a volume that is moving out may apply its {@code unappliedChanges} although the
+   * disk is not writable. All must fit, because reads cannot use the files after an ENOSPC.
+   */
+  boolean hasSpaceToMoveOut(CopyStore openStore, Supplier<List<Change>> unappliedChanges) {
+    CopyRecord record = replica.getRecord();
+    if (openStore instanceof BufferingCopyStore
+        || (record.getPinEpoch() == 0 && !record.hasSuccessor())) {
+      return false;
+    }
+    long sizeBytes = unappliedChanges.get().stream().mapToLong(Change::getSerializedSize).sum();
+    return sizeBytes > 0
+        && context
+            .diskSpace()
+            .hasSpaceForMetadata(MAX_ALLOCATION_FACTOR * sizeBytes + MIN_STATE_FILE_SPACE_BYTES);
+  }
+
+  /**
+   * A volume's data is written in place, so its flush allocates only the state file. The sweep
+   * needs that flush before it deletes an old copy, which frees space.
+   */
+  private void checkSpaceForFlush(CopyStore openStore) throws ReplicaUnavailableException {
+    if (openStore instanceof BufferingCopyStore
+        || !replica.getRecord().hasSuccessor()
+        || !context.diskSpace().hasSpaceForMetadata(MIN_STATE_FILE_SPACE_BYTES)) {
       checkDiskSpace();
     }
   }
@@ -182,7 +216,7 @@ final class ReplicaFiles {
   /** Flushes whatever the fault is. The caller excludes other flushes. */
   void forceFlush(CopyStore openStore) throws ReplicaUnavailableException {
     context.diskSpace().refresh();
-    checkDiskSpace();
+    checkSpaceForFlush(openStore);
     long version = openStore.getVersionedDigest().version();
     try {
       Failpoints.reach("storage.flush");
@@ -210,7 +244,7 @@ final class ReplicaFiles {
         && openStore.getVersionedDigest().version() > replica.getFlushedVersion();
   }
 
-  /** Flushes the store, if it is open, the replica is usable and the disk is writable. */
+  /** Flushes the store, if it is open, the replica is usable and the disk has the space. */
   void flushIfUsable() {
     CopyStore openStore = store;
     try {

@@ -21,10 +21,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Another program fills the disk between the commit of a write and its application. */
 final class FullDiskReadTest {
   private static final long CAPACITY_BYTES = 1L << 40;
+  private static final int LOW_SPACE_BYTES = 2 << 20;
 
   private volatile long usableBytes = CAPACITY_BYTES;
   private DiskSpace diskSpace;
@@ -74,6 +76,80 @@ final class FullDiskReadTest {
     replica.advance(replica.getRecord().toBuilder().setVersion(2).build(), List.of());
 
     assertThatThrownBy(this::readUnappliedVersions).isInstanceOf(ReplicaUnavailableException.class);
+  }
+
+  @Test
+  void onlyAPinnedVolumeAppliesTheWriteBelowTheLastLevel() throws IOException {
+    setUsableBytes(LOW_SPACE_BYTES);
+    assertThatThrownBy(this::readVersion).isInstanceOf(ReplicaUnavailableException.class);
+
+    replica.advance(replica.getRecord().toBuilder().setPinEpoch(2).build(), List.of());
+
+    assertThat(readVersion()).isOne();
+  }
+
+  @Test
+  void pinnedVolumeAppliesNoWriteUnlessAllFit() throws IOException {
+    Change write =
+        Change.newBuilder()
+            .setReceipt(Receipt.newBuilder().setVersion(2))
+            .setBody(ByteString.copyFrom(new byte[LOW_SPACE_BYTES / 2]))
+            .build();
+    replica.advance(
+        replica.getRecord().toBuilder().setPinEpoch(2).setVersion(2).build(), List.of(write));
+
+    setUsableBytes(LOW_SPACE_BYTES);
+
+    assertThat(readUnappliedVersions()).containsExactly(1, 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      withExceptions = ReplicaUnavailableException.class,
+      value = "unapplied-write-blocks-outbound-move")
+  void pinnedVolumeHasAHandleForItsSnapshotWithoutFreeSpace() throws IOException {
+    replica.advance(replica.getRecord().toBuilder().setPinEpoch(2).build(), List.of());
+
+    assertThat(readVersion()).isBetween(0L, 1L);
+  }
+
+  @Test
+  void onlyAnOldCopyIsFlushedBelowTheLastLevel() throws IOException {
+    releaseSpace();
+    assertThat(readVersion()).isOne();
+    setUsableBytes(LOW_SPACE_BYTES);
+    assertThatThrownBy(replica::flushWithoutWaiting)
+        .isInstanceOf(ReplicaUnavailableException.class);
+
+    quarantineCopy();
+    replica.flushWithoutWaiting();
+
+    assertThat(replica.getFlushedVersion()).isOne();
+  }
+
+  @Test
+  void oldCopyAppliesTheWriteBelowTheLastLevel() throws IOException {
+    quarantineCopy();
+    setUsableBytes(LOW_SPACE_BYTES);
+
+    assertThat(readVersion()).isOne();
+  }
+
+  @Test
+  void oldCopyIsNotFlushedWithoutAFreeBlock() throws IOException {
+    releaseSpace();
+    assertThat(readVersion()).isOne();
+    setUsableBytes(0);
+    quarantineCopy();
+
+    assertThatThrownBy(replica::flushWithoutWaiting)
+        .isInstanceOf(ReplicaUnavailableException.class);
+  }
+
+  private void quarantineCopy() {
+    CopyRecord.Builder record = replica.getRecord().toBuilder().setState(CopyState.QUARANTINED);
+    record.getSuccessorBuilder().setNamespace("ns-2");
+    replica.advance(record.build(), List.of());
   }
 
   private byte[] readUnappliedVersions() throws IOException {

@@ -6,7 +6,7 @@
 
 **Cause.** The source reuses the versions of lost entries, and `Seal` compares only the version and a digest that covers no attribute.
 
-**Fix.** Before a recovered source serves, it reads the destination anyway. It now aborts the move if the destination's version is above its own. Discarding the destination instead was rejected, because that could follow a concurrent `Seal`.
+**Fix.** A recovered source [discards the destination of each open move](bug-late-activate-after-lost-seal.md) before it serves. A first fix only aborted a move whose destination was ahead, which a late `Activate` could overtake.
 
 **Test.** `LostEntriesTest.moveAbortsIfItsDestinationHasALostEntry`.
 

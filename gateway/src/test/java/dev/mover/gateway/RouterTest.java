@@ -155,6 +155,18 @@ class RouterTest {
   }
 
   @Test
+  void returnsToASourceThatHasLostItsSealAndDiscardedTheDestination() throws IOException {
+    cluster.source.setReplies(replyWith(Status.MOVED, SEALED), replyWith(Status.OK, 8));
+    cluster.destination.setReplies(
+        replyWith(Status.NOT_ACTIVE, STAGING.toBuilder().setState(CopyState.DELETED).build()));
+
+    sendWrite();
+
+    assertThat(cluster.source.bodies).containsExactly(BODY, BODY);
+    assertThat(cluster.findRoute(RESOURCE_ID).orElseThrow().getEpoch()).isEqualTo(1);
+  }
+
+  @Test
   void doesNotActivateWithoutASealedSource() throws IOException {
     cluster.source.setReplies(replyWith(Status.NOT_ACTIVE, STAGING), replyWith(Status.OK, 8));
 

@@ -70,7 +70,10 @@ final class CommandService {
       case CREATE -> checkSpec(request.getCreate().getSpec());
       case STAGE -> checkSpec(request.getStage().getSpec());
       case SEAL ->
-          command.getSealBuilder().setSourceDigest(findDigest(id, request.getSeal().getVersion()));
+          command
+              .getSealBuilder()
+              .setSourceDigest(findDigest(id, request.getSeal().getVersion()))
+              .setRequiresNoHold(featureLevel >= FeatureLevel.RELEASE_0_3);
       case ACTIVATE -> {
         return activateCopy(command);
       }

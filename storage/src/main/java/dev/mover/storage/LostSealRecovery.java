@@ -17,6 +17,7 @@ import dev.mover.protocol.plan.LostSealPlanner;
 import dev.mover.replication.HistoryPosition;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcMethod;
+import dev.mover.rpc.client.GroupClient;
 import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.service.StorageMethods;
 import dev.mover.storage.peer.NamespaceGroup;
@@ -204,14 +205,29 @@ final class LostSealRecovery {
         // The feature level may have risen since a local hold began.
         setHold(listed.getId(), route.getEpoch());
       }
-      CopyRecord staged = readDestination(listed, route, silentNamespaces).orElse(null);
+      // The hold refuses a Seal, so the destination is not needed unless it was activated. A sender
+      // that saw a lost Seal could activate it later, and it may have copied lost entries.
+      group.getLog().awaitReadIndex();
+      CopyRecord source = state.getRecords().getRecord(listed.getId());
+      boolean discards =
+          Copies.isCurrent(source) && source.getUnconfirmedMoveEpoch() == route.getEpoch();
+      CopyRecord staged = callDestination(listed, route, discards, silentNamespaces).orElse(null);
       if (staged == null) {
         return true;
       }
       if (Copies.wasActivated(staged) && Copies.getPredecessorId(staged).equals(listed.getId())) {
         successor = destination;
-      } else if (!abortIfAhead(listed.getId(), staged)) {
-        return false;
+      } else if (discards) {
+        LOG.warn(
+            "The move of {} is aborted, because its source may have lost entries",
+            resource.getName());
+        NamespaceCommand.Abort.Builder abort =
+            NamespaceCommand.Abort.newBuilder()
+                .setMoveEpoch(route.getEpoch())
+                .setLacksDestination(true);
+        if (!proposeAbort(listed.getId(), abort)) {
+          return false;
+        }
       }
     }
     if (successor.isEmpty()) {
@@ -242,27 +258,6 @@ final class LostSealRecovery {
     }
     state.getLocalHolds().setHold(copy.getId(), 0);
     return true;
-  }
-
-  /**
-   * A destination that is ahead has copied lost entries. The source reuses their versions, and the
-   * Seal compares no attributes, so the cutover could undo a later attach or reopen. Returns false
-   * if the Abort is rejected.
-   */
-  private boolean abortIfAhead(CopyId sourceId, CopyRecord destination) throws IOException {
-    group.getLog().awaitReadIndex();
-    CopyRecord source = state.getRecords().getRecord(sourceId);
-    if (!Copies.isCurrent(source) || destination.getVersion() <= source.getVersion()) {
-      return true;
-    }
-    LOG.warn(
-        "The move of copy {} is aborted, because its destination has copied entries that the source has lost",
-        Copies.formatId(sourceId));
-    return proposeAbort(
-        sourceId,
-        NamespaceCommand.Abort.newBuilder()
-            .setMoveEpoch(destination.getId().getEpoch())
-            .setLacksDestination(true));
   }
 
   /** {@code resource} was read after {@code source}, and has no committed successor of it. */
@@ -299,24 +294,30 @@ final class LostSealRecovery {
   }
 
   /**
-   * The coordinator may have stopped between Activate and CommitMove. Returns nothing if the
-   * namespace is silent.
+   * Returns the destination's record, or nothing if its namespace is silent. The coordinator may
+   * have stopped between Activate and CommitMove; an activated copy rejects the Discard.
    */
-  private Optional<CopyRecord> readDestination(
-      CopyRecord source, Route route, Set<String> silentNamespaces) {
+  private Optional<CopyRecord> callDestination(
+      CopyRecord source, Route route, boolean discards, Set<String> silentNamespaces) {
     if (silentNamespaces.contains(route.getNamespace())) {
       return Optional.empty();
     }
-    CopyIds ids =
-        CopyIds.newBuilder()
-            .addIds(Copies.createId(source.getId().getResourceId(), route.getEpoch()))
-            .build();
+    CopyId id = Copies.createId(source.getId().getResourceId(), route.getEpoch());
     try {
+      GroupClient client = namespaces.getClient(route.getNamespace());
+      if (discards) {
+        NamespaceCommand.Builder discard =
+            NamespaceCommand.newBuilder()
+                .setCopy(id)
+                .setDiscard(NamespaceCommand.Discard.getDefaultInstance());
+        return Optional.of(
+            client
+                .call(StorageMethods.EXECUTE, discard.build(), NamespaceGroup.CALL_TIMEOUT)
+                .getRecord());
+      }
+      CopyIds ids = CopyIds.newBuilder().addIds(id).build();
       return Optional.of(
-          namespaces
-              .getClient(route.getNamespace())
-              .call(StorageMethods.GET_COPIES, ids, NamespaceGroup.CALL_TIMEOUT)
-              .getRecords(0));
+          client.call(StorageMethods.GET_COPIES, ids, NamespaceGroup.CALL_TIMEOUT).getRecords(0));
     } catch (RpcException e) {
       LOG.debug("Namespace {} did not answer", route.getNamespace(), e);
       silentNamespaces.add(route.getNamespace());

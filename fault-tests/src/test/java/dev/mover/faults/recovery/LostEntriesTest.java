@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.faults.fixture.GatewayClient;
 import dev.mover.faults.injection.FaultCluster;
+import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
 import dev.mover.protocol.CopyIds;
 import dev.mover.protocol.namespace.Copies;
@@ -67,6 +68,34 @@ final class LostEntriesTest extends RecoveryTestBase {
   }
 
   @Test
+  void activateThatFollowsALostSealIsRejected() throws IOException {
+    TestResource resource = createResource(Kind.REPOSITORY, source, 4096);
+    String movePath = holdMove(resource);
+    String survivorId = stopCurrentFollower(source);
+    String failpoint = "coordinator.before.Activate";
+    cluster.getFailpoints(COORDINATOR_ID).setAction(failpoint, Action.BLOCK);
+    String sealFailpoint = "coordinator.before.Seal";
+    cluster.getFailpoints(COORDINATOR_ID).setAction(sealFailpoint, Action.BLOCK);
+    gateway.postJson(movePath + "/release", Map.of());
+    awaitFailpoint(COORDINATOR_ID, sealFailpoint);
+    // The source's leader sends Activate too.
+    network.partitionNodes(source.getMemberIds(), destination.getMemberIds());
+    cluster.getFailpoints(COORDINATOR_ID).clearAction(sealFailpoint);
+    awaitFailpoint(COORDINATOR_ID, failpoint);
+    source.forEachMember(cluster::killNode);
+    // The partition holds the bytes of that Activate, and would deliver them.
+    network.resetConnections(destination.getMemberIds());
+    network.healAllLinks();
+    rebuildGroup(source, survivorId);
+    resource.completeWrite();
+
+    cluster.getFailpoints(COORDINATOR_ID).clearAction(failpoint);
+
+    awaitMove(movePath, "ABORTED");
+    resource.assertContent();
+  }
+
+  @Test
   void pinOfAMoveWhoseAbortWasLostIsReleased() throws IOException {
     TestResource resource = createResource(Kind.REPOSITORY, source, 4096);
     String movePath = holdMove(resource);
@@ -78,6 +107,8 @@ final class LostEntriesTest extends RecoveryTestBase {
 
     rebuildGroup(source, survivorId);
 
+    // A move that is open during the recovery would be aborted.
+    resource.completeWrite();
     var _ = moveResource(resource);
     resource.assertContent();
   }

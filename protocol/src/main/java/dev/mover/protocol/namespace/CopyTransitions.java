@@ -195,9 +195,12 @@ final class CopyTransitions {
         copy.getVersion() == seal.getVersion()
             && !seal.getDigest().isEmpty()
             && seal.getDigest().equals(seal.getSourceDigest());
+    boolean isHeld = seal.getRequiresNoHold() && copy.getUnconfirmedMoveEpoch() != 0;
     return applyIf(
-        Copies.isPinnedBy(copy, seal.getDestination().getEpoch()) && matchesDestination,
-        "Seal needs a copy pinned by its move, with the destination's version and digest",
+        Copies.isPinnedBy(copy, seal.getDestination().getEpoch()) && matchesDestination && !isHeld,
+        isHeld
+            ? "Seal is refused, because the source may have lost entries"
+            : "Seal needs a copy pinned by its move, with the destination's version and digest",
         enterState(SEALED)
             .setSuccessor(seal.getDestination())
             .setDigest(seal.getDigest())

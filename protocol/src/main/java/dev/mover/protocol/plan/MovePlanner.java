@@ -223,8 +223,11 @@ final class MovePlanner {
 
   private Plan planActivation() {
     if (!move.getDestinationLost() && !Copies.wasActivated(view.destination())) {
-      return Plan.runStep(
-          new Step.Execute(destination.namespace(), Copies.createActivation(view.source())));
+      Step activate =
+          new Step.Execute(destination.namespace(), Copies.createActivation(view.source()));
+      // A source that has lost the Seal discards the destination, and then aborts the move.
+      return new Plan.Run(
+          isDiscarded() ? List.of(activate, source.createRead()) : List.of(activate));
     }
     return planCommitMove();
   }

@@ -57,6 +57,8 @@ public final class ReplayProcedure {
   /** The copy that forwarded this request to {@link #route}, if any. */
   private @Nullable CopyRecord sealedSource;
 
+  private Route sourceRoute = Route.getDefaultInstance();
+
   /** {@code knownVersion} is one that the resource has reached, or {@link #NO_VERSION}. */
   public ReplayProcedure(long knownVersion) {
     this.knownVersion = knownVersion;
@@ -94,10 +96,7 @@ public final class ReplayProcedure {
     isOutOfSpace = response.getIsOutOfSpace();
     return switch (response.getStatus()) {
       case MOVED -> followSuccessor(record);
-      case NOT_ACTIVE ->
-          sealedSource != null && record.getState() == CopyState.STAGING
-              ? new Action.Activate(Copies.createActivation(sealedSource))
-              : holdUntilActive();
+      case NOT_ACTIVE -> acceptInactiveCopy(record);
       case RETRY ->
           holdRequest(
               response.getMessage().isEmpty() ? "writes are paused" : response.getMessage());
@@ -151,8 +150,22 @@ public final class ReplayProcedure {
         : new Action.Fail(reason, message);
   }
 
+  private Action acceptInactiveCopy(CopyRecord copy) {
+    if (sealedSource != null && copy.getState() == CopyState.STAGING) {
+      return new Action.Activate(Copies.createActivation(sealedSource));
+    }
+    Action hold = holdUntilActive();
+    if (sealedSource != null && copy.getState() == CopyState.DELETED) {
+      // The source has lost its Seal in a recovery, and has discarded this destination.
+      route = sourceRoute;
+      sealedSource = null;
+    }
+    return hold;
+  }
+
   private Action followSuccessor(CopyRecord source) {
     sealedSource = source;
+    sourceRoute = route;
     route = source.getSuccessor();
     holdReason = "the resource is moving to namespace " + route.getNamespace();
     return new Action.Replay();

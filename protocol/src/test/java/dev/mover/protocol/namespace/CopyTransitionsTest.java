@@ -53,6 +53,14 @@ final class CopyTransitionsTest {
   }
 
   @Test
+  void holdRejectsACoordinatorsSeal() {
+    String seal = formatSeal(1, "d").replaceFirst("seal \\{", "seal { requires_no_hold: true");
+    source.expectAccepted(PIN, "hold_clients { move_epoch: 2 }");
+    source.expectRejected(seal);
+    source.expectAccepted("hold_clients {}", seal);
+  }
+
+  @Test
   void holdYieldsToSealAndToAMoveWithoutADestination() {
     source.expectAccepted("hold_clients { move_epoch: 2 }", PIN, formatSeal(1, "d"));
     assertThat(source.getRecord().getUnconfirmedMoveEpoch()).isZero();

@@ -23,6 +23,8 @@ import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three replicas apply the same log and flush independently; each is then damaged. */
@@ -180,6 +182,31 @@ class PatchTest extends RepositoryFixture {
     // Only this replica has file1 intact, and only the first peer file0.
     damageEntryAndRow(peers.getLast(), "file0");
     damageEntryAndRow(peers.getLast(), "file1");
+    assertRebuildSucceeds();
+  }
+
+  /** The delta at depth 1 is the base of another. */
+  @ParameterizedTest
+  @CsvSource({"1, true", "1, false", "2, true", "2, false"})
+  void rebuildsAPackIfAnIndexHasAWrongIdForADelta(int depth, boolean isLocal) throws IOException {
+    for (int index = 0; index < 4; index++) {
+      client.runScript(
+          "seq -f 'line %%g of the file' %d %d >file; git add file; git commit -qm change"
+              .formatted(100 * index, 100 * index + 300));
+    }
+    createReplicasWithThreeBlobs();
+    TestRepository replica = isLocal ? repository : peers.getFirst();
+    Path pack = findLargestPack(replica);
+    String deltaId =
+        client.runScript(
+            "git verify-pack -v %s | awk '$2 == \"blob\" && $6 == %d { print $1 }'"
+                .formatted(pack, depth));
+    assertThat(deltaId).isNotBlank();
+    byte[] id = HexFormat.of().parseHex(deltaId.substring(0, 40));
+    flipBit(findIndex(pack), Bytes.indexOf(Files.readAllBytes(findIndex(pack)), id) + 19);
+    damageEntryAndRow(repository, "file0");
+    damageEntryAndRow(peers.getFirst(), "file1");
+    damageEntryAndRow(peers.getLast(), "file2");
     assertRebuildSucceeds();
   }
 

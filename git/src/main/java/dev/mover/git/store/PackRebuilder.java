@@ -1,6 +1,8 @@
 package dev.mover.git.store;
 
+import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import dev.mover.git.pack.Pack;
@@ -29,9 +31,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.slf4j.Logger;
@@ -48,14 +48,14 @@ final class PackRebuilder {
   /** The header and the fan-out table of git's idx format, version 2. */
   private static final int ID_TABLE_OFFSET = 8 + 256 * Integer.BYTES;
 
-  /** An id, and its entries in three sets. */
-  private static final int BYTES_PER_OBJECT = 200;
+  /** An id, and its entries in three sets and the map of deltas. */
+  private static final int BYTES_PER_OBJECT = 320;
 
   private final PackDirectory packs;
   private final List<StoredPack> localPacks;
   private final List<StoredPack> damagedPacks = new ArrayList<>();
   private final List<SnapshotSource> peers;
-  private final Set<ObjectId> ids = new LinkedHashSet<>();
+  private final Multiset<ObjectId> ids = LinkedHashMultiset.create();
   private final List<Pack> intactPacks = new ArrayList<>();
   private final ByteCursor cursor = new ByteCursor();
 
@@ -126,7 +126,7 @@ final class PackRebuilder {
     DurableFiles.syncDirectory(directory);
   }
 
-  /** A damaged row adds an id that no member can supply. */
+  /** Counts the rows of each id. A damaged row adds a wrong one. */
   private void collectIds() {
     for (StoredPack pack : damagedPacks) {
       try {

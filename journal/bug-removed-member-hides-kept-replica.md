@@ -8,7 +8,7 @@
 
 **Fix.** Partial. A move that the directory lists as DIVERGED stays so until the record shows a `Resolve`. `move diff` names the node, `--save` is refused, and `--discard` completes the move.
 
-**What remains.** If the member leaves before a sweep has seen its replica, nothing records the edit. Nor is it reported if another member still has a kept replica, or after an earlier `Resolve` of the same copy.
+**What remains.** If the member leaves before a sweep has seen its replica, nothing records the edit. Nor is it reported if it first appears after the move became DIVERGED, or after an earlier `Resolve` of the same copy.
 The group cannot know what a stopped member holds. For a running one, `node replace` and `node remove` could ask it first; that was not tried. Both keep the node's files, as they keep its `saved/`, which no sweep lists afterwards.
 
 **Test.** `RemovedKeptReplicaTest`. Its `moveDivergesIfTheMemberIsReplacedBeforeTheNextSweep` is expected to fail.

@@ -9,6 +9,8 @@ import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -23,7 +25,38 @@ final class RemovedKeptReplicaTest extends RecoveryTestBase {
     String nodeId = source.awaitFollower();
     String movePath = keepModifiedReplica(nodeId);
     sweepOldCopy(movePath, "DIVERGED");
+    assertSaveIsRefusedAfterReplacement(movePath, nodeId);
+  }
 
+  @Test
+  void saveIsRefusedIfOneOfTwoKeptReplicasIsAbsent() throws IOException {
+    TestResource resource = createResource(Kind.REPOSITORY, source, 4096);
+    List<String> nodeIds = source.getPeerIds(source.awaitLeader());
+    List<Path> replicas = new ArrayList<>();
+    for (String nodeId : nodeIds) {
+      replicas.add(locateReplica(resource, nodeId));
+    }
+    String movePath = moveResource(resource);
+    source.setFailpoint(RECLAIM_FAILPOINT, Action.BLOCK);
+    CompletableFuture<JsonNode> sweep =
+        CompletableFuture.supplyAsync(() -> gateway.postJson("/sweeps", Map.of()));
+    awaitFailpoint(source.awaitLeader(), RECLAIM_FAILPOINT);
+    for (Path replica : replicas) {
+      resource.addForeignWrite(
+          DurableFiles.getParent(replica)
+              .resolveSibling("quarantine")
+              .resolve(replica.getFileName()));
+    }
+    source.clearFailpoint(RECLAIM_FAILPOINT);
+    var _ = sweep.join();
+    sweepOldCopy(movePath, "DIVERGED");
+    assertThat(gateway.getJson(movePath).toString()).contains(nodeIds);
+
+    assertSaveIsRefusedAfterReplacement(movePath, nodeIds.getLast());
+  }
+
+  private void assertSaveIsRefusedAfterReplacement(String movePath, String nodeId)
+      throws IOException {
     tryMover("node", "replace", nodeId).assertSuccess();
     source.startMembers();
     gateway.postJson("/sweeps", Map.of());

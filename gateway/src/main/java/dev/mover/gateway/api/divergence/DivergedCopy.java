@@ -10,6 +10,8 @@ import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyIds;
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.CopyState;
 import dev.mover.protocol.DivergedEntry;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
@@ -29,10 +31,13 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** The old copy of a DIVERGED move, as one inspection of all its replicas found it. */
@@ -41,6 +46,10 @@ record DivergedCopy(MoveRecord move, InspectResponse inspection, NamespaceLocato
   private static final Duration BULK_TIMEOUT = Duration.ofHours(12);
 
   private static final int FINGERPRINT_LENGTH = 16;
+
+  /** A sweep stores the failure reason as "... its sealed digest: NODE (DETAIL), NODE (DETAIL)". */
+  private static final Pattern REASON_NODE_ID =
+      Pattern.compile("(?:its sealed digest: |\\), )(\\S+) \\(");
 
   static DivergedCopy inspectSource(MoveRecord move, NamespaceLocator namespaces)
       throws IOException {
@@ -84,10 +93,35 @@ record DivergedCopy(MoveRecord move, InspectResponse inspection, NamespaceLocato
                         || report.getCondition() == ReplicaReport.Condition.UNREACHABLE)
             .map(ReplicaReport::getNodeId)
             .collect(Collectors.toSet());
-    return inspection.getRecord().getMismatchesList().stream()
+    return listMismatches().stream()
         .filter(mismatch -> mismatch.getCondition() != ReplicaReport.Condition.UNREACHABLE)
         .filter(mismatch -> !holderIds.contains(mismatch.getNodeId()))
         .toList();
+  }
+
+  /**
+   * The record omits a replica that was kept after Reclaim once no member reports it. Then only the
+   * move's failure reason names its node.
+   */
+  private List<ReplicaReport> listMismatches() {
+    CopyRecord record = inspection.getRecord();
+    List<ReplicaReport> mismatches = new ArrayList<>(record.getMismatchesList());
+    if (record.getState() != CopyState.DIVERGED || record.getResolvedReportsCount() > 0) {
+      return mismatches;
+    }
+    for (Matcher matcher = REASON_NODE_ID.matcher(move.getFailureReason()); matcher.find(); ) {
+      String nodeId = matcher.group(1);
+      if (mismatches.stream().noneMatch(mismatch -> mismatch.getNodeId().equals(nodeId))) {
+        mismatches.add(
+            ReplicaReport.newBuilder()
+                .setNodeId(nodeId)
+                .setCondition(ReplicaReport.Condition.MODIFIED)
+                .setPath("copies/" + Copies.formatId(getId()))
+                .setDetail(move.getFailureReason())
+                .build());
+      }
+    }
+    return mismatches;
   }
 
   /** Identifies the copy, its members, and every file of every replica. */

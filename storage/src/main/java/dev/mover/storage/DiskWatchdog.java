@@ -4,7 +4,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.StorageReport;
 import dev.mover.replication.context.Lifecycle;
+import dev.mover.replication.transport.PeerTransport;
 import dev.mover.rpc.RpcException;
+import dev.mover.rpc.RpcMethod;
 import dev.mover.rpc.server.RpcServer;
 import dev.mover.runtime.concurrent.WorkerThreads;
 import dev.mover.runtime.file.PendingReads;
@@ -13,6 +15,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,24 +25,34 @@ import org.slf4j.LoggerFactory;
  * and keepalives, so callers would otherwise wait for it instead of using another member.
  *
  * <p>It isolates the member only while the others have a majority with working disks, so a stall of
- * storage that they share interrupts no call. Thread-safe.
+ * storage that they share interrupts no call. An isolated follower whose syncs return still follows
+ * the log, because a state transfer cannot restore a replica that a hung read holds. Thread-safe.
  */
 final class DiskWatchdog {
   private static final Logger LOG = LoggerFactory.getLogger(DiskWatchdog.class);
   private static final int ISOLATION_TIMEOUT_COUNT = 4;
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(1);
+  private static final Set<RpcMethod<?, ?>> RAFT_METHODS =
+      Set.of(PeerTransport.STREAM, PeerTransport.GET_TERM);
 
   private final NamespaceGroup group;
-  private final Lifecycle.IoAction probe;
+  private final Lifecycle.IoAction syncProbe;
+  private final Lifecycle.IoAction readProbe;
   private final Duration probeTimeout;
   private volatile boolean isStalled;
   private volatile boolean isIsolated;
+  private volatile boolean isRefusingRaft;
   private volatile boolean isStopped;
 
-  /** {@code probe} writes, syncs and reads a file. */
-  DiskWatchdog(NamespaceGroup group, Lifecycle.IoAction probe, Duration probeTimeout) {
+  /** {@code syncProbe} writes and syncs a file, and {@code readProbe} reads it. */
+  DiskWatchdog(
+      NamespaceGroup group,
+      Lifecycle.IoAction syncProbe,
+      Lifecycle.IoAction readProbe,
+      Duration probeTimeout) {
     this.group = group;
-    this.probe = probe;
+    this.syncProbe = syncProbe;
+    this.readProbe = readProbe;
     this.probeTimeout = probeTimeout;
   }
 
@@ -52,8 +65,8 @@ final class DiskWatchdog {
     return isIsolated;
   }
 
-  void checkCall() throws RpcException {
-    if (isIsolated) {
+  void checkCall(RpcMethod<?, ?> method) throws RpcException {
+    if (isIsolated && (isRefusingRaft || !RAFT_METHODS.contains(method))) {
       throw new RpcException(
           RpcException.Status.UNAVAILABLE, "the disk of node " + group.getNodeId() + " hangs");
     }
@@ -69,24 +82,24 @@ final class DiskWatchdog {
    * so a pause of the process is no stall.
    */
   void checkDisk(RpcServer server) {
-    CountDownLatch finished = new CountDownLatch(1);
-    WorkerThreads.startTask(
-        () -> {
-          try {
-            PendingReads.awaitReads();
-            probe.run();
-          } catch (IOException e) {
-            LOG.debug("The disk answered the probe with an error", e);
-          } finally {
-            finished.countDown();
-          }
-        });
+    CountDownLatch finished =
+        startProbe(
+            () -> {
+              PendingReads.awaitReads();
+              syncProbe.run();
+              readProbe.run();
+            });
+    CountDownLatch synced = new CountDownLatch(0);
     for (int timeoutCount = 1;
         !Uninterruptibles.awaitUninterruptibly(finished, probeTimeout) && !isStopped;
         timeoutCount++) {
       isStalled = true;
+      boolean hasSynced = synced.getCount() == 0;
+      if (hasSynced) {
+        synced = startProbe(syncProbe);
+      }
       if (timeoutCount >= ISOLATION_TIMEOUT_COUNT) {
-        updateIsolation(server);
+        updateIsolation(server, hasSynced);
       }
     }
     if (isIsolated && !isStopped) {
@@ -96,30 +109,49 @@ final class DiskWatchdog {
     isIsolated = false;
   }
 
+  private static CountDownLatch startProbe(Lifecycle.IoAction probe) {
+    CountDownLatch finished = new CountDownLatch(1);
+    WorkerThreads.startTask(
+        () -> {
+          try {
+            probe.run();
+          } catch (IOException e) {
+            LOG.debug("The disk answered the probe with an error", e);
+          } finally {
+            finished.countDown();
+          }
+        });
+    return finished;
+  }
+
   /** A member whose syncs return can still vote, so it rejoins a group that needs it. */
-  private void updateIsolation(RpcServer server) {
+  private void updateIsolation(RpcServer server, boolean hasSynced) {
     List<String> healthyIds = listHealthyVoterIds();
-    boolean isReplaceable = healthyIds.size() > group.getStatus().voterCount() / 2;
-    if (isReplaceable == isIsolated) {
-      return;
-    }
-    if (!isReplaceable) {
-      LOG.warn("The other voters are no healthy majority. This node accepts calls again");
+    if (healthyIds.size() <= group.getStatus().voterCount() / 2) {
+      if (isIsolated) {
+        LOG.warn("The other voters are no healthy majority. This node accepts calls again");
+      }
       isIsolated = false;
       return;
     }
-    LOG.error(
-        "A sync or read has not returned for {} ms. This node refuses every call until it does",
-        probeTimeout.multipliedBy(ISOLATION_TIMEOUT_COUNT).toMillis());
-    if (group.getStatus().leader()) {
+    if (!isIsolated) {
+      LOG.error(
+          "A sync or read has not returned for {} ms. This node refuses every call until it does",
+          probeTimeout.multipliedBy(ISOLATION_TIMEOUT_COUNT).toMillis());
+    }
+    boolean wasRefusingRaft = isIsolated && isRefusingRaft;
+    if (group.getStatus().leader() && !wasRefusingRaft) {
       try {
         group.getLog().transferLeadership(healthyIds.getFirst());
       } catch (IOException e) {
         LOG.debug("The handover is unconfirmed; the isolation causes an election", e);
       }
     }
-    isIsolated = true;
-    server.closeConnections();
+    isRefusingRaft = !hasSynced || group.getStatus().leader();
+    if (!isIsolated || (isRefusingRaft && !wasRefusingRaft)) {
+      isIsolated = true;
+      server.closeConnections();
+    }
   }
 
   private List<String> listHealthyVoterIds() {

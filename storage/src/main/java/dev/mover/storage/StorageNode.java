@@ -160,6 +160,7 @@ public final class StorageNode implements Closeable {
               Failpoints.reach("storage.probeDisk");
               var _ = probes.syncProbeFile();
             },
+            probes::readProbeFile,
             settings.get(Settings.LOG_LEADER_TIMEOUT));
     reporter =
         new StatusReporter(
@@ -200,7 +201,7 @@ public final class StorageNode implements Closeable {
     LostSealRecovery seals = new LostSealRecovery(node.group, node.state, namespaces, directory);
     server.setCallGuard(
         method -> {
-          node.diskWatchdog.checkCall();
+          node.diskWatchdog.checkCall(method);
           node.incarnationCheck.checkCall(method);
           seals.checkCall(method);
         });

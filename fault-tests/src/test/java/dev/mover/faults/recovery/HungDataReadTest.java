@@ -60,6 +60,39 @@ final class HungDataReadTest extends RecoveryTestBase {
   }
 
   @Test
+  void isolatedMemberFollowsTheLogPastItsTruncation() throws IOException {
+    TestResource hung = createResource(Kind.REPOSITORY, source, 2 * MEBIBYTE);
+    TestResource other = createResource(Kind.REPOSITORY, destination, 4096);
+    String movePath = moveResource(hung);
+    awaitCompleteReplicas(hung, destination);
+    String hungId = destination.awaitFollower();
+    cluster.getFailpoints(hungId).setAction(FAILPOINT, Action.BLOCK_FIRST);
+    // The sweep reads the packs at the destination, and its read holds the replica.
+    waitUntil(
+        "a sweep reads the replica on " + hungId,
+        () -> {
+          gateway.postJson("/sweeps", Map.of());
+          return cluster.getFailpoints(hungId).isReached(FAILPOINT);
+        });
+    waitUntil(hungId + " refuses calls", () -> cluster.findGroupStatus(hungId).isEmpty());
+    hung.completeWrite();
+    destination.awaitTruncation(hungId);
+    String leaderId = destination.awaitLeader();
+
+    cluster.killNode(
+        destination.getPeerIds(hungId).stream()
+            .filter(id -> !id.equals(leaderId))
+            .findAny()
+            .orElseThrow());
+
+    other.completeWrite();
+    other.assertContent();
+    destination.clearFailpoint(FAILPOINT);
+    destination.startMembers();
+    sweepOldCopy(movePath, "COMPLETED");
+  }
+
+  @Test
   void isolatedMemberVotesAgainIfAnotherFails() throws IOException {
     TestResource volume = createResource(Kind.VOLUME, source, 4096);
     TestResource repository = createResource(Kind.REPOSITORY, source, 4096);

@@ -115,22 +115,20 @@ public final class DelayProbes {
 
   private void probeDisk() throws IOException {
     if (scheduler.needsSyncSample(DISK_INTERVAL)) {
-      scheduler.recordSync(measureSync());
+      scheduler.recordSync(syncProbeFile());
     }
   }
 
-  /** Like {@link #measureSync}, and reads the block back from the device. One caller at a time. */
-  public long syncProbeFile() throws IOException {
-    long durationNanos = measureSync();
+  /** Reads the block of {@link #syncProbeFile} from the device. One caller at a time. */
+  public void readProbeFile() throws IOException {
     try (FileChannel channel =
         FileChannel.open(probeFile, StandardOpenOption.READ, DirectIo.OPEN_OPTION)) {
       channel.read(readBuffer.clear(), 0);
     }
-    return durationNanos;
   }
 
   /** Writes and syncs one block, and returns the duration in nanoseconds. */
-  private long measureSync() throws IOException {
+  public long syncProbeFile() throws IOException {
     try (FileChannel channel =
         FileChannel.open(probeFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       long startNanos = System.nanoTime();

@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
 final class DiskWatchdog {
   private static final Logger LOG = LoggerFactory.getLogger(DiskWatchdog.class);
   private static final int ISOLATION_TIMEOUT_COUNT = 4;
+  private static final Duration BACKOFF_RESET_INTERVAL = Duration.ofHours(1);
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(1);
   private static final Set<RpcMethod<?, ?>> RAFT_METHODS =
       Set.of(PeerTransport.STREAM, PeerTransport.GET_TERM);
@@ -43,6 +44,14 @@ final class DiskWatchdog {
   private volatile boolean isIsolated;
   private volatile boolean isRefusingRaft;
   private volatile boolean isStopped;
+
+  /**
+   * Replaces {@link #ISOLATION_TIMEOUT_COUNT} while syncs return, and doubles after each isolation.
+   * A read that is slow on every member would otherwise be interrupted on each in turn, for ever.
+   */
+  private long readTimeoutCount = ISOLATION_TIMEOUT_COUNT;
+
+  private long lastStallNanos = System.nanoTime();
 
   /** {@code syncProbe} writes and syncs a file, and {@code readProbe} reads it. */
   DiskWatchdog(
@@ -79,7 +88,7 @@ final class DiskWatchdog {
 
   /**
    * Runs one probe, and waits for the {@link PendingReads}. It counts timeouts, not elapsed time,
-   * so a pause of the process is no stall.
+   * so a pause of the process is no stall. One caller at a time.
    */
   void checkDisk(RpcServer server) {
     CountDownLatch finished =
@@ -89,18 +98,27 @@ final class DiskWatchdog {
               syncProbe.run();
               readProbe.run();
             });
+    if (System.nanoTime() - lastStallNanos > BACKOFF_RESET_INTERVAL.toNanos()) {
+      readTimeoutCount = ISOLATION_TIMEOUT_COUNT;
+    }
     CountDownLatch synced = new CountDownLatch(0);
+    boolean wasIsolatedByRead = false;
     for (int timeoutCount = 1;
         !Uninterruptibles.awaitUninterruptibly(finished, probeTimeout) && !isStopped;
         timeoutCount++) {
       isStalled = true;
+      lastStallNanos = System.nanoTime();
       boolean hasSynced = synced.getCount() == 0;
       if (hasSynced) {
         synced = startProbe(syncProbe);
       }
-      if (timeoutCount >= ISOLATION_TIMEOUT_COUNT) {
-        updateIsolation(server, hasSynced);
+      if (isIsolated || timeoutCount >= (hasSynced ? readTimeoutCount : ISOLATION_TIMEOUT_COUNT)) {
+        updateIsolation(server, hasSynced, timeoutCount);
+        wasIsolatedByRead |= isIsolated && hasSynced && timeoutCount >= readTimeoutCount;
       }
+    }
+    if (wasIsolatedByRead) {
+      readTimeoutCount *= 2;
     }
     if (isIsolated && !isStopped) {
       LOG.info("The disk responds again, and so does this node");
@@ -125,7 +143,7 @@ final class DiskWatchdog {
   }
 
   /** A member whose syncs return can still vote, so it rejoins a group that needs it. */
-  private void updateIsolation(RpcServer server, boolean hasSynced) {
+  private void updateIsolation(RpcServer server, boolean hasSynced, int timeoutCount) {
     List<String> healthyIds = listHealthyVoterIds();
     if (healthyIds.size() <= group.getStatus().voterCount() / 2) {
       if (isIsolated) {
@@ -137,7 +155,7 @@ final class DiskWatchdog {
     if (!isIsolated) {
       LOG.error(
           "A sync or read has not returned for {} ms. This node refuses every call until it does",
-          probeTimeout.multipliedBy(ISOLATION_TIMEOUT_COUNT).toMillis());
+          probeTimeout.multipliedBy(timeoutCount).toMillis());
     }
     boolean wasRefusingRaft = isIsolated && isRefusingRaft;
     if (group.getStatus().leader() && !wasRefusingRaft) {

@@ -6,8 +6,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -15,6 +18,34 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** One member's reads of packs and volumes hang, while its disk probe returns. */
 final class HungDataReadTest extends RecoveryTestBase {
   private static final String FAILPOINT = "file.read";
+  private static final Pattern STALL_MILLIS = Pattern.compile("has not returned for (\\d+) ms");
+
+  /** A member's timeout for reads depends on the isolations since its start. */
+  @BeforeEach
+  void restartMembers() throws IOException {
+    for (TestGroup group : List.of(source, destination)) {
+      group.forEachMember(cluster::killNode);
+      group.startMembers();
+    }
+  }
+
+  @Test
+  void readTimeoutDoublesAfterAnIsolation() throws IOException {
+    String slowId = source.awaitFollower();
+    for (int attempt = 0; attempt < 2; attempt++) {
+      TestResource volume = createResource(Kind.VOLUME, source, 4096);
+      awaitCompleteReplicas(volume, source);
+      cluster.getFailpoints(slowId).setAction(FAILPOINT, Action.BLOCK);
+      ((TestVolume) volume).overwriteFirstExtent();
+      waitUntil(slowId + " refuses calls", () -> cluster.findGroupStatus(slowId).isEmpty());
+      source.clearFailpoint(FAILPOINT);
+      waitUntil(slowId + " accepts calls", () -> cluster.findGroupStatus(slowId).isPresent());
+    }
+
+    List<String> stallMillis =
+        STALL_MILLIS.matcher(readLog(slowId)).results().map(match -> match.group(1)).toList();
+    assertThat(Long.parseLong(stallMillis.getLast())).isGreaterThanOrEqualTo(16_000);
+  }
 
   @ParameterizedTest
   @EnumSource

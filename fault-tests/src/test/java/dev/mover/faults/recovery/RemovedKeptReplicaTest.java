@@ -3,6 +3,7 @@ package dev.mover.faults.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.mover.faults.fixture.GitClient;
 import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
 import dev.mover.runtime.file.DurableFiles;
@@ -19,6 +20,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A member is replaced after it has kept a replica that was modified after its report. */
 final class RemovedKeptReplicaTest extends RecoveryTestBase {
   private static final String RECLAIM_FAILPOINT = "storage.beforePropose.RECLAIM";
+  private static final String RESOLVE_FAILPOINT = "storage.beforePropose.RESOLVE";
 
   @Test
   void moveStaysDivergedUntilItIsDiscarded() throws IOException {
@@ -96,6 +98,42 @@ final class RemovedKeptReplicaTest extends RecoveryTestBase {
   /** Unlike an AssertionError, no set-up step throws it. */
   static final class UnreportedEditException extends RuntimeException {
     private static final long serialVersionUID = 1;
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "refused-resolve-hides-kept-replica",
+      withExceptions = AssertionError.class)
+  void moveStaysDivergedIfTheMemberIsReplacedAfterARefusedResolve() throws IOException {
+    String nodeId = source.awaitFollower();
+    String movePath = keepModifiedReplica(nodeId);
+    sweepOldCopy(movePath, "DIVERGED");
+    JsonNode diff = gateway.getJson(movePath + "/diff");
+    Map<String, String> request =
+        Map.of("action", "discard", "fingerprint", diff.get("fingerprint").asText());
+    source.setFailpoint(RESOLVE_FAILPOINT, Action.BLOCK);
+    CompletableFuture<HttpResponse<String>> resolution =
+        CompletableFuture.supplyAsync(() -> gateway.tryPostJson(movePath + "/resolve", request));
+    awaitFailpoint(source.awaitLeader(), RESOLVE_FAILPOINT);
+    for (JsonNode replica : diff.get("replicas")) {
+      if (replica.get("node").asText().equals(nodeId)) {
+        new GitClient(Path.of(replica.get("path").asText()))
+            .runGit("--bare", "update-ref", "refs/heads/second-edit", "refs/heads/push-0");
+      }
+    }
+    source.clearFailpoint(RESOLVE_FAILPOINT);
+    if (resolution.join().statusCode() != 409) {
+      throw new IOException("the resolve was not refused: " + resolution.join().body());
+    }
+    gateway.postJson("/sweeps", Map.of());
+
+    if (tryMover("node", "replace", nodeId).exitStatus() != 0) {
+      throw new IOException("cannot replace node " + nodeId);
+    }
+    source.startMembers();
+    gateway.postJson("/sweeps", Map.of());
+
+    assertMoveState(movePath, "DIVERGED");
   }
 
   /** Returns the API path of a move whose old copy {@code nodeId} has kept since the last sweep. */

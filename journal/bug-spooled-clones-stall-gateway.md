@@ -11,4 +11,4 @@ with a handoff for each few bytes, `SpoolFactoryTest` had not finished after thr
 
 **Test.** `SpoolTest.virtualThreadsDoNoFileIo`.
 
-**Cost.** A thread handoff for each call of up to 64 KiB, not measured, and a platform thread for each request that is waiting for the disk. Clones still run at the speed of that disk.
+**Cost.** A thread handoff for each call of up to 64 KiB, not measured, and [up to 64](bug-frozen-spool-halts-gateway.md) platform threads that wait for the disk. Clones still run at the speed of that disk.

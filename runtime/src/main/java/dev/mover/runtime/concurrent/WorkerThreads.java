@@ -2,6 +2,7 @@ package dev.mover.runtime.concurrent;
 
 import dev.mover.runtime.failure.ThreadFailures;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
@@ -86,7 +87,16 @@ public final class WorkerThreads {
    * wait.
    */
   public static ThreadPoolExecutor createBoundedExecutor(String name, int threadCount) {
-    ThreadPoolExecutor executor =
+    return createBoundedPool(name, threadCount);
+  }
+
+  /** Returns a bounded executor that throws like {@link #startOptionalTask} instead of halting. */
+  public static Executor createOptionalExecutor(String name, int threadCount) {
+    return createBoundedPool(name, threadCount)::executeOptionalTask;
+  }
+
+  private static Pool createBoundedPool(String name, int threadCount) {
+    Pool executor =
         new Pool(
             threadCount,
             threadCount,

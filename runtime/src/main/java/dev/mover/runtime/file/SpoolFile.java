@@ -1,6 +1,9 @@
 package dev.mover.runtime.file;
 
+import com.google.common.annotations.VisibleForTesting;
+import com.google.common.base.Preconditions;
 import com.google.common.base.Throwables;
+import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.runtime.concurrent.WorkerThreads;
@@ -12,25 +15,49 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A private file that is unlinked when it is opened. Each call runs on {@link WorkerThreads}, so a
- * slow disk occupies no carrier of a virtual thread.
+ * slow disk occupies no carrier of a virtual thread. Not thread-safe.
+ *
+ * <p>The file is never synced, so a failed writeback is not reported, and the evicted pages can
+ * read back as zeros. Each block is therefore verified against a checksum in memory before it is
+ * used.
  */
 public class SpoolFile implements Closeable {
-  /** The JDK copies each read and write through a direct buffer of its size. */
-  private static final int MAX_CALL_BYTES = 64 << 10;
+  private static final Logger logger = LoggerFactory.getLogger(SpoolFile.class);
 
+  /** The JDK copies each read and write through a direct buffer of its size. */
+  private static final int BLOCK_BYTES = 64 << 10;
+
+  private static final int MAX_THREAD_COUNT = 64;
+  private static final Executor EXECUTOR =
+      WorkerThreads.createOptionalExecutor("spool", MAX_THREAD_COUNT);
+
+  private final Path path;
   private final FileChannel channel;
+  private int[] blockChecksums = new int[0];
+  private long sizeBytes;
+
+  /** The content, by block index, of blocks that a failed write may have changed in part. */
+  private final Map<Integer, byte[]> retainedBlocks = new HashMap<>();
 
   /** Creates {@code path}, which must not exist. */
   public SpoolFile(Path path) throws IOException {
+    this.path = path;
     channel =
         callOnWorker(
             () ->
@@ -45,14 +72,15 @@ public class SpoolFile implements Closeable {
                         PosixFilePermissions.fromString("rw-------"))));
   }
 
-  /** Writes at {@code position}. After an exception, the content of that range is undefined. */
+  /**
+   * Writes at {@code position}, which is at most the size of the file. After an exception, the
+   * content of that range is undefined.
+   */
   public void writeBytes(long position, byte[] source, int offset, int length) throws IOException {
     for (int writtenBytes = 0; writtenBytes < length; ) {
       long partPosition = position + writtenBytes;
-      ByteBuffer part =
-          ByteBuffer.wrap(
-              source, offset + writtenBytes, Math.min(MAX_CALL_BYTES, length - writtenBytes));
-      writtenBytes += callOnWorker(() -> channel.write(part, partPosition));
+      ByteBuffer part = ByteBuffer.wrap(source, offset + writtenBytes, length - writtenBytes);
+      writtenBytes += callOnWorker(() -> writeWithinBlock(part, partPosition));
     }
   }
 
@@ -69,9 +97,12 @@ public class SpoolFile implements Closeable {
 
       @Override
       public int read(byte[] target, int offset, int length) throws IOException {
-        ByteBuffer part = ByteBuffer.wrap(target, offset, Math.min(MAX_CALL_BYTES, length));
-        int byteCount = callOnWorker(() -> channel.read(part, position));
-        position += Math.max(0, byteCount);
+        if (position >= sizeBytes) {
+          return length == 0 ? 0 : -1;
+        }
+        ByteBuffer part = ByteBuffer.wrap(target, offset, length);
+        int byteCount = callOnWorker(() -> readWithinBlock(part, position));
+        position += byteCount;
         return byteCount;
       }
     };
@@ -87,12 +118,78 @@ public class SpoolFile implements Closeable {
         });
   }
 
+  private int writeWithinBlock(ByteBuffer source, long position) throws IOException {
+    Preconditions.checkArgument(
+        position <= sizeBytes, "position %s exceeds sizeBytes %s", position, sizeBytes);
+    int blockIndex = Math.toIntExact(position / BLOCK_BYTES);
+    int blockOffset = (int) (position % BLOCK_BYTES);
+    int byteCount = Math.min(source.remaining(), BLOCK_BYTES - blockOffset);
+    byte[] oldBlock = readBlock(blockIndex);
+    byte[] block = Arrays.copyOf(oldBlock, Math.max(oldBlock.length, blockOffset + byteCount));
+    source.get(block, blockOffset, byteCount);
+    try {
+      for (ByteBuffer part = ByteBuffer.wrap(block, blockOffset, byteCount);
+          part.hasRemaining(); ) {
+        channel.write(part, position - blockOffset + part.position());
+      }
+    } catch (IOException e) {
+      if (blockOffset < oldBlock.length) {
+        retainedBlocks.put(blockIndex, oldBlock);
+      }
+      throw e;
+    }
+    retainedBlocks.replace(blockIndex, block);
+    blockChecksums = Ints.ensureCapacity(blockChecksums, blockIndex + 1, blockIndex);
+    blockChecksums[blockIndex] = computeChecksum(block);
+    sizeBytes = Math.max(sizeBytes, position + byteCount);
+    return byteCount;
+  }
+
+  private int readWithinBlock(ByteBuffer target, long position) throws IOException {
+    byte[] block = readBlock(Math.toIntExact(position / BLOCK_BYTES));
+    int blockOffset = (int) (position % BLOCK_BYTES);
+    int byteCount = Math.min(target.remaining(), block.length - blockOffset);
+    target.put(block, blockOffset, byteCount);
+    return byteCount;
+  }
+
+  /** Returns the verified content of a block, which is empty for the block after the last. */
+  private byte[] readBlock(int blockIndex) throws IOException {
+    byte[] retainedBlock = retainedBlocks.get(blockIndex);
+    if (retainedBlock != null) {
+      return retainedBlock;
+    }
+    long position = (long) blockIndex * BLOCK_BYTES;
+    ByteBuffer block = ByteBuffer.allocate((int) Math.min(BLOCK_BYTES, sizeBytes - position));
+    try {
+      while (block.hasRemaining()) {
+        if (channel.read(block, position + block.position()) < 0) {
+          throw new IOException("the spool file is truncated in the block at offset " + position);
+        }
+      }
+      if (block.capacity() > 0 && computeChecksum(block.array()) != blockChecksums[blockIndex]) {
+        throw new IOException("the spool file has a checksum mismatch at offset " + position);
+      }
+    } catch (IOException e) {
+      logger.warn("Cannot read spool file {}: {}", path, e.toString());
+      throw e;
+    }
+    return block.array();
+  }
+
+  private static int computeChecksum(byte[] block) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(block);
+    return (int) checksum.getValue();
+  }
+
   /** Ignores interrupts, because {@code call} uses the caller's buffer until it returns. */
   @CanIgnoreReturnValue
-  private static <T> T callOnWorker(Callable<T> call) throws IOException {
+  @VisibleForTesting
+  static <T> T callOnWorker(Callable<T> call) throws IOException {
     FutureTask<T> task = new FutureTask<>(call);
     try {
-      WorkerThreads.startOptionalTask(task);
+      EXECUTOR.execute(task);
     } catch (RejectedExecutionException _) {
       task.run();
     }

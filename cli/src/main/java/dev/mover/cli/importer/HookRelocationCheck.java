@@ -39,7 +39,8 @@ final class HookRelocationCheck {
   private static final Pattern GLOB_CALL =
       Pattern.compile("(?<!\\bglob)\\.glob\\b|\\bDir\\[|\\bglobstar\\b");
 
-  private static final Pattern RECURSIVE_WILDCARD = Pattern.compile("\\*\\*[/\"']");
+  private static final Pattern RECURSIVE_WILDCARD =
+      Pattern.compile("(?<!\\*)\\*\\*/|[/\"']\\*\\*[\"']");
 
   private static final Pattern LIBRARY_WALK_FOLLOWS_LINKS =
       Pattern.compile(

@@ -92,6 +92,8 @@ final class FenceHooksTest {
         "#!/bin/sh\ngit diff $old $new -- ':(glob)**/*.py'\n",
         "#!/usr/bin/python3\nglob.glob(directory + '/**/*.check', recursive=True)\n",
         "#!/usr/bin/python3\nrun(directory.glob('lib/*.check'), **options); repo.walk(tip)\n",
+        "#!/usr/bin/python3\nrun(directory.glob('lib/*'))\nprint('*** rejected ***')\n",
+        "#!/usr/bin/python3\nrun(directory.glob('lib/*'))\nprint('**rejected**')\n",
         "#!/usr/bin/python3\nlist(os.walk(directory, followlinks=True))\n"
       })
   void movesTheOriginalFileUnmodified(String script, @TempDir Path root) throws IOException {
@@ -171,6 +173,7 @@ final class FenceHooksTest {
         "#!/usr/bin/python3\nfrom os import path, walk\nwalk(path.dirname(__file__))\n",
         "#!/usr/bin/ruby\nDir[File.join(__dir__, '**', '*.check')]\n",
         "#!/bin/bash\nshopt -s globstar; run \"${0%/*}\"/**/*.check\n",
+        "#!/bin/bash\nshopt -s globstar; cd \"${0%/*}\"; run **/*.check\n",
         "#!/usr/bin/python3\nlist(os.walk(os.path.dirname(__file__)))\n",
         "#!/bin/sh\nfor check in $(find \"$0\".* -type f); do $check; done\n"
       })

@@ -11,4 +11,7 @@ Skipping the comparison for an own export would have hidden those.
 
 **Test.** `BackupRestoreTest.repeatedRestoreKeepsRefsThatChangedBeforeAndAfterTheExport`.
 
+**Open.** Since [restore-hides-lost-merge](bug-restore-hides-lost-merge.md), the false conflict remains if the repository has moved since the export's last update, or the export has no history file.
+`RolledBackExportTest.repeatedRestoreKeepsLaterPushesAfterAMove` is expected to fail. No fix was tried for that case.
+
 **Cost.** Two requests for each such ref.

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Exports of a repository whose group has lost a write that added no object. */
 final class RolledBackExportTest {
@@ -152,6 +153,37 @@ final class RolledBackExportTest {
     assertThat(listSavedRefs()).hasSize(1);
   }
 
+  @Test
+  void repeatedRestoreReportsALostUpdateThatAddedNoObject() throws Exception {
+    String command = importOwnExport();
+    runGit(work, "commit --allow-empty -m second");
+    runGit(work, "push " + url + " trunk trunk~:refs/tags/lost");
+    assertThat(exportAndLoseTag("ns-1")).contains(runGit(work, "rev-parse trunk").strip());
+
+    runner.assertFailure(command, 1, "refs/tags/lost changed in both");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class, value = "the copy has another history")
+  void repeatedRestoreKeepsLaterPushesAfterAMove() throws Exception {
+    String command = importOwnExport();
+    runScript(work, "git commit --allow-empty -m second; git push " + url + " trunk");
+    assertThat(exportRepository()).doesNotContain("warning");
+    runScript(work, "git commit --allow-empty -m third; git push " + url + " trunk");
+    runner.runJson("move start " + name + " --to ns-2 --wait");
+
+    assertThat(runner.runCommand(command).exitStatus()).isZero();
+  }
+
+  /** Stores a baseline for the repository's export, and returns the import command. */
+  private String importOwnExport() throws Exception {
+    assertThat(exportRepository()).doesNotContain("warning");
+    String command =
+        "repo import %s --name %s --state-dir %s/state".formatted(export, name, directory);
+    runner.runJson(command + " --adopt");
+    return command;
+  }
+
   /** Rebuilds the group from a disk that lacks an exported tag, and returns the exported refs. */
   private String exportAndLoseTag(String namespace) throws Exception {
     LocalCluster cluster = LocalCluster.open(clusterDirectory);
@@ -160,7 +192,7 @@ final class RolledBackExportTest {
     cluster.killNode(nodeId);
     runScript(directory, "cp -a %s saved".formatted(dataDirectory));
     cluster.startNode(nodeId);
-    runGit(work, "push " + url + " trunk:refs/tags/lost");
+    runGit(work, "push " + url + " +trunk:refs/tags/lost");
     assertThat(exportRepository()).doesNotContain("warning");
     cluster.killNode(nodeId);
     runScript(directory, "rm -rf %1$s; mv saved %1$s".formatted(dataDirectory));

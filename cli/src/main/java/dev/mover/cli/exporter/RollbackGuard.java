@@ -21,7 +21,7 @@ import java.util.function.Consumer;
  * that history is unknown, or the repository has moved, only the refs are kept, because the
  * repository has their objects.
  */
-record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
+public record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
   /** Holds the repository's epoch at the export's last update. Absent for the first epoch. */
   private static final String EPOCH_FILE_NAME = "mover-export.epoch";
 
@@ -82,6 +82,17 @@ record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
       output.getTemporaryFiles().replaceFile(epochFile, Long.toString(epoch).getBytes(ISO_8859_1));
     }
     return next;
+  }
+
+  /**
+   * Returns whether the export in {@code directory} was last updated from the copy and history that
+   * {@code shown}, a response of {@code /repositories/show}, reports as current.
+   */
+  public static boolean hasCurrentHistory(Path directory, JsonNode shown) throws IOException {
+    CopyHistory exported = CopyHistory.readFrom(directory.resolve(HISTORY_FILE_NAME));
+    return exported.isKnown()
+        && exported.equals(CopyHistory.findCurrent(shown))
+        && getRecoveryEpoch(shown) <= exported.epoch();
   }
 
   private static long getRecoveryEpoch(JsonNode shown) {

@@ -6,6 +6,7 @@ import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.api.ApiException;
 import dev.mover.cli.api.RequestFields;
 import dev.mover.cli.api.UploadPackCommands;
+import dev.mover.cli.exporter.RollbackGuard;
 import dev.mover.git.wire.ImportRequest;
 import dev.mover.git.wire.PacketLines;
 import dev.mover.protocol.ImportRecord;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.SocketTimeoutException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -73,6 +75,12 @@ final class RemoteRepository {
     return existing != null
         && existing.path("id").asText().equals(resourceId)
         && existing.path("closed").asBoolean();
+  }
+
+  /** Returns false if a recovery may have followed the last update of {@code exportDirectory}. */
+  boolean hasExportedHistory(Path exportDirectory) throws IOException {
+    JsonNode existing = findResource("/repositories/show");
+    return existing != null && RollbackGuard.hasCurrentHistory(exportDirectory, existing);
   }
 
   /** Returns the id of the repository. */

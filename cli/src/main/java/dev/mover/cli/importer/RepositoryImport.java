@@ -436,7 +436,11 @@ final class RepositoryImport {
                 ? baseline
                 : writer.createBaseline(findCommonValues(source, existing.refs())),
             writer::isChangedByClient);
-    if (baseline != null && !options.adopt() && writer.isSourceOwnExport()) {
+    if (!decision.conflictingNames().isEmpty()
+        && baseline != null
+        && !options.adopt()
+        && writer.isSourceOwnExport()
+        && remote.hasExportedHistory(gitDirectory)) {
       decision = resolveExportConflicts(source, decision);
     }
     if (!decision.conflictingNames().isEmpty()) {

@@ -52,6 +52,25 @@ final class LostDeletionTest extends RecoveryTestBase {
     resource.assertContent();
   }
 
+  @Test
+  void renameAfterALostRestorationIsNoNewDeletion() throws IOException {
+    TestResource resource = createResource(TestResource.Kind.REPOSITORY, source, 4096);
+    sendAction("delete", resource);
+    String survivorId = stopCurrentFollower(source);
+    sendAction("restore", resource);
+    rebuildGroup(source, survivorId);
+    String newName = resource.getName() + "-renamed";
+    runMover("repo rename " + resource.getName() + " " + newName);
+
+    JsonNode report = runSweep();
+
+    assertThat(report.get("reclaimedCount").asInt()).isZero();
+    assertThat(report.get("kept").toString()).contains(newName, "restoration may have been lost");
+    gateway.postJson("/repositories/delete", Map.of("name", newName));
+    waitUntil(
+        "the repository is purged", () -> runSweep().get("reclaimed").toString().contains(newName));
+  }
+
   private void sendAction(String action, TestResource resource) {
     gateway.postJson("/repositories/" + action, Map.of("name", resource.getName()));
   }

@@ -126,6 +126,10 @@ record SweepPlanner(
         resource.getClosed() != closed
             ? resource.getClosedVersion() <= copy.getVersion()
             : closed && resource.getClosedVersion() < copy.getVersion();
+    if (isHintStale && isRestorationPossiblyLost(copy)) {
+      return new Plan.Wait(
+          "deleted, but listed as open, so its restoration may have been lost; restore it, or delete it again to start its retention");
+    }
     if (isHintStale) {
       // The hint precedes Purge, so that a later sweep finds a purge that a crash left unrecorded.
       SetClosed.Builder hint =
@@ -154,6 +158,18 @@ record SweepPlanner(
     }
     return waitUntilExpired("restorable", closedAtMillis, policy.deletedRetention())
         .orElseGet(() -> address.planCommand(command -> command.setPurge(purge)));
+  }
+
+  /**
+   * RENAME is the only write besides CLOSE that raises the version of a closed copy and leaves it
+   * closed. So the version of a renamed copy does not prove that its deletion followed the
+   * restoration at {@code closed_version}, which a recovery may have lost.
+   */
+  private boolean isRestorationPossiblyLost(CopyRecord copy) {
+    return copy.getAttributes().getClosed()
+        && copy.getAttributes().getNameVersion() > 0
+        && !resource.getClosed()
+        && resource.getClosedVersion() > 0;
   }
 
   private Plan planAbortedCopy(CopyAddress address, CopyRecord copy) {

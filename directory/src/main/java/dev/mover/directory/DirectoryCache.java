@@ -172,8 +172,7 @@ public final class DirectoryCache implements Closeable {
             .filter(Resources::isLive)
             .map(Resources::toRoute)
             .findFirst();
-    found.ifPresent(route -> routes.applyLookup(route, page.getPosition()));
-    return found.map(route -> routes.findById(route.getId()).orElse(route));
+    return found.map(route -> routes.applyLookup(route, page.getPosition()));
   }
 
   private void update() throws IOException {

@@ -70,11 +70,19 @@ final class RouteIndex {
 
   /**
    * Merges a LIVE route that was read at {@code position}, unless it may have been removed since.
+   *
+   * @return the merged route, or if it was not merged, {@code route} at the highest known epoch
    */
-  synchronized void applyLookup(ResourceRoute route, ChangePosition position) {
+  synchronized ResourceRoute applyLookup(ResourceRoute route, ChangePosition position) {
     if (isSameHistory(position, generationStart) && position.getRevision() >= lastRemovalRevision) {
       mergeRoute(route);
+      return findById(route.getId()).orElse(route);
     }
+    return findById(route.getId())
+        .map(ResourceRoute::getRoute)
+        .filter(known -> known.getEpoch() > route.getRoute().getEpoch())
+        .map(known -> route.toBuilder().setRoute(known).build())
+        .orElse(route);
   }
 
   /** A leader before 0.3.0 reports no history id. */

@@ -71,6 +71,21 @@ class RouteIndexTest {
     assertThat(table.findByName("acme/new")).isEmpty();
   }
 
+  @Test
+  void lookupInAnotherHistoryReturnsTheNewNameAndTheHighestEpoch() {
+    table.applyChange(createRoute(FIRST, 2, 9));
+    ChangePosition rebuilt = ChangePosition.newBuilder().setDirectoryId("rebuilt").build();
+
+    for (long epoch = 1; epoch <= 3; epoch++) {
+      ResourceRoute found =
+          table.applyLookup(
+              createRoute(FIRST, epoch, 1).toBuilder().setName("acme/new").build(), rebuilt);
+
+      assertThat(found.getName()).isEqualTo("acme/new");
+      assertThat(found.getRoute().getEpoch()).isEqualTo(Math.max(2, epoch));
+    }
+  }
+
   private static ResourceRoute createRoute(String id, long epoch, long revision) {
     return ResourceRoute.newBuilder()
         .setId(id)

@@ -22,10 +22,11 @@ final class HoldClock {
   /** A shorter time without a request in progress is a step between two queued requests. */
   private static final long MAX_GAP_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** A full namespace completes reads while it holds writes. */
+  /** A full namespace completes reads, and trims of whole chunks, while it holds writes. */
   enum Kind {
     READ,
-    WRITE
+    WRITE,
+    TRIM
   }
 
   private final long timeoutNanos;
@@ -90,7 +91,12 @@ final class HoldClock {
     /** Records that storage has completed the request, or a part of it. */
     void recordProgress() {
       synchronized (HoldClock.this) {
-        progressNanos.put(kind, nanoClock.getAsLong());
+        long nowNanos = nanoClock.getAsLong();
+        progressNanos.put(kind, nowNanos);
+        if (kind == Kind.WRITE) {
+          // A trim may be queued behind writes that a move throttles.
+          progressNanos.put(Kind.TRIM, nowNanos);
+        }
       }
     }
 

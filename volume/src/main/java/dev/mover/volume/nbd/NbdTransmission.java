@@ -131,7 +131,12 @@ final class NbdTransmission {
       transport.getInput().skipNBytes(request.command() == CMD_WRITE ? request.length() : 0);
       sendReply(request, NbdReply.ofError(request, error, negotiation.structuredReplies()));
     } else if (request.isModification()) {
-      HoldClock.Hold hold = holdClock.startHold(HoldClock.Kind.WRITE, arrivalNanos);
+      boolean needsSpace =
+          request.command() == CMD_WRITE
+              || BlockWrite.ofZeros(request.offset(), request.length()).needsSpace();
+      HoldClock.Hold hold =
+          holdClock.startHold(
+              needsSpace ? HoldClock.Kind.WRITE : HoldClock.Kind.TRIM, arrivalNanos);
       PayloadUpload upload = new PayloadUpload(memory, getPayloadBytes(request));
       try {
         startWrite(request, readPayload(upload, hold), hold, upload, position);

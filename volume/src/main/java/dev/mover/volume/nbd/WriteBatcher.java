@@ -230,7 +230,11 @@ final class WriteBatcher {
   private void recordCompletion(int writeCount, long latencyNanos) {
     lock.lock();
     try {
-      maxSenderCount = latencyNanos > SLOW_BATCH_LATENCY.toNanos() ? 1 : MAX_BATCHES_IN_FLIGHT;
+      // On a full namespace, a slow trim has waited for an overlapping write, not for a throttle.
+      boolean isThrottled =
+          latencyNanos > SLOW_BATCH_LATENCY.toNanos()
+              && (trimBatcher != null || !session.isOutOfSpace());
+      maxSenderCount = isThrottled ? 1 : MAX_BATCHES_IN_FLIGHT;
       gathering.recordCompletion(System.nanoTime());
       if (--inFlightBatchCount == 0) {
         gathering.startRefill(writeCount + queue.size(), latencyNanos);

@@ -41,7 +41,7 @@ final class WriteSession {
   private WriterFence fence;
   private volatile boolean ended;
 
-  /** Whether the latest batch that reached storage was refused for lack of space. */
+  /** Whether the latest batch, ignoring successful trims, was refused for lack of space. */
   private volatile boolean isOutOfSpace;
 
   private WriteSession(ResourceAccess access, NbdExport export, WriterFence fence) {
@@ -78,6 +78,10 @@ final class WriteSession {
 
   boolean hasEnded() {
     return ended;
+  }
+
+  boolean isOutOfSpace() {
+    return isOutOfSpace;
   }
 
   /** Asks storage, because the client may have used another gateway since the last write. */
@@ -135,7 +139,9 @@ final class WriteSession {
       Deadline deadline = deadlines.get();
       try {
         sendBatch(writes, deadline);
-        isOutOfSpace = false;
+        if (writes.stream().anyMatch(BlockWrite::needsSpace)) {
+          isOutOfSpace = false;
+        }
       } catch (AccessException e) {
         isOutOfSpace = e.getReason() == FailureReason.NO_SPACE;
         if (!isOutcomeUnknown(e) || !tryRepeat(writes, deadline)) {

@@ -53,6 +53,7 @@ final class FakeResourceAccess implements ResourceAccess {
 
   volatile Duration holdTimeout = Duration.ofMinutes(2);
   volatile boolean isFull;
+  volatile Deadline lastWriteDeadline = Deadline.NONE;
 
   /** Each call waits for its whole timeout, and fails. */
   volatile boolean hasOutage;
@@ -99,6 +100,7 @@ final class FakeResourceAccess implements ResourceAccess {
   @Override
   public ByteString write(String resourceId, WriterFence fence, RequestBody body, Deadline deadline)
       throws IOException {
+    lastWriteDeadline = deadline;
     holdDuringOutage(deadline, FailureReason.UNKNOWN_OUTCOME);
     PreparedWrite prepared = volume.prepareWrite(TestVolume.encodeBody(body));
     HeldWrite hold = holds.poll();

@@ -181,6 +181,50 @@ class NbdBatchingTest extends AbstractNbdTest {
     results.forEach(CompletableFuture::join);
   }
 
+  @Test
+  void trimThatWaitedForARefusedWriteDoesNotThrottleTrims() throws Exception {
+    WriteBatcher batcher = createBatcher();
+    access.isFull = true;
+    FakeResourceAccess.HeldWrite hold = access.holdNextWrite();
+    var _ = submitWrite(batcher, TestVolume.createWrite(0, CHUNK_BYTES, 1));
+    hold.arrival.get();
+    CompletableFuture<Void> slowTrim = submitWrite(batcher, BlockWrite.ofZeros(0, CHUNK_BYTES));
+    assertThat(slowTrim).failsWithin(Duration.ofMillis(1500));
+    hold.release.complete(true);
+    slowTrim.join();
+
+    assertSeparateTrimCompletes(batcher, 1, Duration.ofSeconds(30));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "trim-waits-behind-overlapping-trims",
+      withExceptions = AssertionError.class)
+  void trimCompletesWhileEverySenderHasAnOverlappingTrim() throws Exception {
+    assertSeparateTrimCompletes(
+        createBatcher(), WriteBatcher.MAX_BATCHES_IN_FLIGHT, Duration.ofSeconds(2));
+  }
+
+  /** Each of the {@code overlappingTrimCount} trims fills a batch and waits for a held write. */
+  private void assertSeparateTrimCompletes(
+      WriteBatcher batcher, int overlappingTrimCount, Duration timeout) throws Exception {
+    FakeResourceAccess.HeldWrite hold = access.holdNextWrite();
+    List<CompletableFuture<Void>> results = new ArrayList<>();
+    results.add(submitWrite(batcher, TestVolume.createWrite(0, CHUNK_BYTES, 1)));
+    hold.arrival.get();
+    for (int index = 0; index < overlappingTrimCount; index++) {
+      results.add(submitWrite(batcher, BlockWrite.ofZeros(0, BlockWrite.MAX_ZERO_BYTES)));
+    }
+    results.add(submitWrite(batcher, BlockWrite.ofZeros(BlockWrite.MAX_ZERO_BYTES, CHUNK_BYTES)));
+    try {
+      assertThat(results.getLast()).succeedsWithin(timeout);
+    } finally {
+      access.isFull = false;
+      hold.release.complete(true);
+      results.forEach(CompletableFuture::join);
+    }
+  }
+
   /** A throttle delays each call to storage, so a write may wait for at most one other call. */
   @Test
   @ExpectedToFail(value = "throttled-overlapping-writes", withExceptions = AssertionError.class)

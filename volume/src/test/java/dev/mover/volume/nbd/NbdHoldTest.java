@@ -4,6 +4,8 @@ import static dev.mover.volume.TestVolume.createBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mover.runtime.time.Deadline;
+import dev.mover.volume.VolumeGeometry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -81,6 +83,32 @@ class NbdHoldTest extends AbstractNbdTest {
     assertThatThrownBy(unknown.arrival.get()::call)
         .hasMessageContaining("the fence is not current");
     assertThat(volume.read(0, 3)).containsExactly(1, 2, 2);
+  }
+
+  @Test
+  void trimDoesNotExtendTheHoldOfAWrite() throws Exception {
+    Socket socket = connectLegacyClient();
+    access.isFull = true;
+    FakeResourceAccess.HeldWrite first = access.holdNextWrite();
+    sendRequest(socket.getOutputStream(), NbdProtocol.CMD_WRITE, 0, 1, createBytes(1, 1));
+    first.arrival.get();
+    sendRequest(socket.getOutputStream(), NbdProtocol.CMD_WRITE, 0, 1, createBytes(1, 2));
+    // The reply to this invalid request shows that the second write's hold has started.
+    sendRequest(socket.getOutputStream(), NbdProtocol.CMD_TRIM, SIZE_BYTES, 1, new byte[0]);
+    assertThat(readError(socket)).isEqualTo(NbdProtocol.EINVAL);
+    Deadline maxDeadline = Deadline.after(access.holdTimeout);
+
+    sendRequest(
+        socket.getOutputStream(),
+        NbdProtocol.CMD_TRIM,
+        1 << 20,
+        VolumeGeometry.CHUNK_BYTES,
+        new byte[0]);
+    assertThat(readError(socket)).isZero();
+    first.release.complete(true);
+
+    assertThat(List.of(readError(socket), readError(socket))).containsOnly(NbdProtocol.ENOSPC);
+    assertThat(access.lastWriteDeadline.expiryNanos() - maxDeadline.expiryNanos()).isNotPositive();
   }
 
   @Test

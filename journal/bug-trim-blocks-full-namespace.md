@@ -12,4 +12,4 @@
 **Test.** `DiskSpaceTest.almostFullFollowerAppendsATrimOnlyIfTheOthersCannotCommitIt` fails without the fix. The original case
 passes.
 
-**Cost.** Trims can use the last space of a log, which then waits for more. A batch of trims above 128 KiB is still withheld.
+**Cost.** Trims can use the last space of a log, which then waits for more. An entry above 128 KiB [must fit](bug-uncommitted-write-blocks-full-namespace.md).

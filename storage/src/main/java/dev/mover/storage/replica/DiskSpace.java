@@ -30,6 +30,7 @@ public final class DiskSpace {
   private static final long MAX_CRITICAL_BYTES = 256L << 20;
   private static final long MAX_UNMEASURED_BYTES = 128 << 10;
   private static final long MAX_SMALL_ENTRY_BYTES = 128 << 10;
+  private static final long MIN_BYTES_AFTER_ENTRY = 1 << 20;
   private static final long MAX_SMALL_SAVED_BYTES = 1 << 20;
   private static final long RESERVED_BYTES_PER_INODE = 16 << 10;
   static final long INODES_PER_SMALL_REPLICA = 14;
@@ -150,12 +151,12 @@ public final class DiskSpace {
    * Returns whether this member, as a follower, may append an entry with content. While a majority
    * is full, the leader proposes only trims, but those and the entries in its log block every later
    * entry until a follower with critical space appends them. A small one needs no more space than a
-   * deletion.
+   * deletion, and a larger one must leave space for deletions.
    */
   public boolean acceptsEntry(long sizeBytes) {
     boolean fits =
         sizeBytes <= MAX_SMALL_ENTRY_BYTES
-            || (isWritable() && usableBytes - sizeBytes >= criticalBytes / 4);
+            || usableBytes - sizeBytes >= Math.min(criticalBytes / 4, MIN_BYTES_AFTER_ENTRY);
     return !isCritical() || (isMajorityFull && fits);
   }
 

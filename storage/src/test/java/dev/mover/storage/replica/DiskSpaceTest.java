@@ -9,6 +9,7 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class DiskSpaceTest {
   private static final long GIB = 1L << 30;
@@ -63,5 +64,26 @@ final class DiskSpaceTest {
 
     assertThat(space.acceptsEntry(200)).isTrue();
     assertThat(space.acceptsEntry(512 << 10)).isFalse();
+  }
+
+  @Test
+  void almostFullFollowerAppendsALargeEntryThatFitsIfTheOthersCannotCommitIt() throws IOException {
+    DiskSpace space = new DiskSpace(() -> new FileSystemUsage(6 << 20, 200 * GIB, 0, 0), GIB);
+    assertThat(space.acceptsEntry(4 << 20)).isFalse();
+
+    space.setMajorityFull(true);
+
+    assertThat(space.acceptsEntry(4 << 20)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "uncommitted-write-blocks-full-namespace",
+      withExceptions = AssertionError.class)
+  void entryThatLeavesLittleSpaceDoesNotBlockTheLog() throws IOException {
+    DiskSpace space = new DiskSpace(() -> new FileSystemUsage(9 << 19, 200 * GIB, 0, 0), GIB);
+    space.setMajorityFull(true);
+
+    assertThat(space.acceptsEntry(4 << 20)).isTrue();
   }
 }

@@ -164,7 +164,9 @@ final class RolledBackExportTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class, value = "the copy has another history")
+  @ExpectedToFail(
+      value = "repeated-restore-false-conflict",
+      withExceptions = FalseConflictException.class)
   void repeatedRestoreKeepsLaterPushesAfterAMove() throws Exception {
     String command = importOwnExport();
     runScript(work, "git commit --allow-empty -m second; git push " + url + " trunk");
@@ -172,7 +174,14 @@ final class RolledBackExportTest {
     runScript(work, "git commit --allow-empty -m third; git push " + url + " trunk");
     runner.runJson("move start " + name + " --to ns-2 --wait");
 
-    assertThat(runner.runCommand(command).exitStatus()).isZero();
+    if (runner.runCommand(command).exitStatus() != 0) {
+      throw new FalseConflictException();
+    }
+  }
+
+  /** Unlike an AssertionError, no set-up step throws it. */
+  static final class FalseConflictException extends RuntimeException {
+    private static final long serialVersionUID = 1;
   }
 
   /** Stores a baseline for the repository's export, and returns the import command. */
@@ -198,6 +207,8 @@ final class RolledBackExportTest {
     runScript(directory, "rm -rf %1$s; mv saved %1$s".formatted(dataDirectory));
     runner.runJson("node rebuild-group " + nodeId + " --accept-data-loss");
     cluster.startNode(nodeId);
+    // Reads wait for the recovery's check, which aborts a move that precedes it.
+    runGit(work, "ls-remote " + url);
     String refs = runGit(export, "show-ref");
     assertThat(refs).contains("refs/tags/lost");
     return refs;

@@ -55,11 +55,7 @@ final class LostEntriesTest extends RecoveryTestBase {
     gateway.postJson(movePath + "/release", Map.of());
     cluster.startNode(COORDINATOR_ID);
 
-    waitUntil(
-        "the move has ended",
-        () ->
-            List.of("SWITCHED", "ABORTED")
-                .contains(gateway.getJson(movePath).get("state").asText()));
+    var _ = awaitEnd(movePath);
     volume.assertContent();
     assertMoveState(movePath, "ABORTED");
     var _ = moveResource(volume);
@@ -97,6 +93,36 @@ final class LostEntriesTest extends RecoveryTestBase {
 
   @Test
   void pinOfAMoveWhoseAbortWasLostIsReleased() throws IOException {
+    TestResource resource = loseAbort();
+
+    // A move that is open during the recovery would be aborted.
+    resource.completeWrite();
+    var _ = moveResource(resource);
+    resource.assertContent();
+  }
+
+  @Test
+  void moveThatImmediatelyFollowsALostAbortEnds() throws IOException {
+    TestResource resource = loseAbort();
+
+    String movePath = startMove(resource, destination);
+
+    if (awaitEnd(movePath).equals("ABORTED")) {
+      var _ = moveResource(resource);
+    }
+    resource.assertContent();
+  }
+
+  private String awaitEnd(String movePath) throws IOException {
+    waitUntil(
+        "the move has ended",
+        () ->
+            List.of("SWITCHED", "ABORTED")
+                .contains(gateway.getJson(movePath).get("state").asText()));
+    return gateway.getJson(movePath).get("state").asText();
+  }
+
+  private TestResource loseAbort() throws IOException {
     TestResource resource = createResource(Kind.REPOSITORY, source, 4096);
     String movePath = holdMove(resource);
     String survivorId = stopCurrentFollower(source);
@@ -106,11 +132,7 @@ final class LostEntriesTest extends RecoveryTestBase {
         () -> gateway.getJson(movePath).get("state").asText().equals("ABORTED"));
 
     rebuildGroup(source, survivorId);
-
-    // A move that is open during the recovery would be aborted.
-    resource.completeWrite();
-    var _ = moveResource(resource);
-    resource.assertContent();
+    return resource;
   }
 
   @Test

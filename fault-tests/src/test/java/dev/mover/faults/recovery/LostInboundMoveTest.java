@@ -1,7 +1,5 @@
 package dev.mover.faults.recovery;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -9,8 +7,15 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A namespace is rebuilt from a member that lacks a move to it, and the later move from it. */
 final class LostInboundMoveTest extends RecoveryTestBase {
+  /** Unlike an AssertionError, no set-up step throws it. */
+  static final class UnfinishedMoveException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   @Test
-  @ExpectedToFail(value = "lost-inbound-move-stays-switched", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "lost-inbound-move-stays-switched",
+      withExceptions = UnfinishedMoveException.class)
   void outboundMoveCompletes() throws IOException {
     TestResource resource = createResource(TestResource.Kind.REPOSITORY, destination, 4096);
     String survivorId = stopCurrentFollower(source);
@@ -24,6 +29,9 @@ final class LostInboundMoveTest extends RecoveryTestBase {
     gateway.postJson("/sweeps", Map.of());
 
     resource.assertContent();
-    assertThat(gateway.getJson(outboundPath).get("state").asText()).isEqualTo("COMPLETED");
+    if (gateway.getJson(outboundPath).get("state").asText().equals("SWITCHED")) {
+      throw new UnfinishedMoveException();
+    }
+    assertMoveState(outboundPath, "COMPLETED");
   }
 }

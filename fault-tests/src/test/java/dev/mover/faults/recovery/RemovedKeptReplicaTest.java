@@ -103,7 +103,7 @@ final class RemovedKeptReplicaTest extends RecoveryTestBase {
   @Test
   @ExpectedToFail(
       value = "refused-resolve-hides-kept-replica",
-      withExceptions = AssertionError.class)
+      withExceptions = UnreportedEditException.class)
   void moveStaysDivergedIfTheMemberIsReplacedAfterARefusedResolve() throws IOException {
     String nodeId = source.awaitFollower();
     String movePath = keepModifiedReplica(nodeId);
@@ -133,6 +133,9 @@ final class RemovedKeptReplicaTest extends RecoveryTestBase {
     source.startMembers();
     gateway.postJson("/sweeps", Map.of());
 
+    if (gateway.getJson(movePath).get("state").asText().equals("COMPLETED")) {
+      throw new UnreportedEditException();
+    }
     assertMoveState(movePath, "DIVERGED");
   }
 

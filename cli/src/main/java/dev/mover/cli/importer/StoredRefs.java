@@ -2,7 +2,6 @@ package dev.mover.cli.importer;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import dev.mover.git.refs.ForeignRefFiles;
 import java.io.IOException;
@@ -13,7 +12,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -43,13 +41,11 @@ final class StoredRefs {
 
   private final Set<String> corruptNames;
 
-  private final Map<String, String> shadowedValues;
+  private final ForeignRefFiles refFiles;
 
   private StoredRefs(
-      SortedMap<String, String> contents,
-      Set<String> corruptNames,
-      Map<String, String> shadowedValues) {
-    this.shadowedValues = shadowedValues;
+      SortedMap<String, String> contents, Set<String> corruptNames, ForeignRefFiles refFiles) {
+    this.refFiles = refFiles;
     this.contents = contents;
     this.corruptNames = corruptNames;
   }
@@ -58,17 +54,17 @@ final class StoredRefs {
       Path gitDirectory, Path commonDirectory, boolean usesReftable, Consumer<String> warnings)
       throws IOException {
     Set<String> corruptNames = new HashSet<>();
-    Map<String, String> shadowedValues = new TreeMap<>();
+    ForeignRefFiles refFiles = new ForeignRefFiles(new TreeMap<>(), new TreeMap<>());
     SortedMap<String, String> contents =
-        readDirectory(commonDirectory, usesReftable, corruptNames, shadowedValues, warnings);
+        readDirectory(commonDirectory, usesReftable, corruptNames, refFiles, warnings);
     if (!Files.isSameFile(gitDirectory, commonDirectory)) {
       SortedMap<String, String> own =
-          readDirectory(gitDirectory, usesReftable, corruptNames, shadowedValues, warnings);
+          readDirectory(gitDirectory, usesReftable, corruptNames, refFiles, warnings);
       own.keySet().removeIf(name -> !belongsToWorkTree(name));
       contents.keySet().removeIf(StoredRefs::belongsToWorkTree);
       contents.putAll(own);
     }
-    return new StoredRefs(contents, corruptNames, shadowedValues);
+    return new StoredRefs(contents, corruptNames, refFiles);
   }
 
   /** Returns the refs whose loose file holds neither an id nor a symbolic ref. */
@@ -76,9 +72,9 @@ final class StoredRefs {
     return corruptNames;
   }
 
-  /** Returns the value in packed-refs of each ref that also has a loose file. */
-  Map<String, String> getShadowedValues() {
-    return shadowedValues;
+  /** Returns the loose and packed refs as they were read. Both are empty with reftables. */
+  ForeignRefFiles getRefFiles() {
+    return refFiles;
   }
 
   /** Returns the names below refs/. */
@@ -122,23 +118,21 @@ final class StoredRefs {
       Path directory,
       boolean usesReftable,
       Set<String> corruptNames,
-      Map<String, String> shadowedValues,
+      ForeignRefFiles refFiles,
       Consumer<String> warnings)
       throws IOException {
     return usesReftable
         ? readReftables(directory)
-        : readFiles(directory, corruptNames, shadowedValues, warnings);
+        : readFiles(directory, corruptNames, refFiles, warnings);
   }
 
   private static SortedMap<String, String> readFiles(
-      Path directory,
-      Set<String> corruptNames,
-      Map<String, String> shadowedValues,
-      Consumer<String> warnings)
+      Path directory, Set<String> corruptNames, ForeignRefFiles refFiles, Consumer<String> warnings)
       throws IOException {
     ForeignRefFiles files = ForeignRefFiles.read(directory);
     SortedMap<String, String> contents = new TreeMap<>(files.packed());
-    shadowedValues.putAll(Maps.filterKeys(files.packed(), files.loose()::containsKey));
+    refFiles.loose().putAll(files.loose());
+    refFiles.packed().putAll(files.packed());
     files
         .loose()
         .forEach(

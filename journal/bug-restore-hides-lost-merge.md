@@ -7,7 +7,7 @@
 **Cause.** The importer took the presence of the export's object for proof that the export was older. A write of refs alone adds no object.
 
 **Fix.** The conflict also remains unless the export's `mover-export.history` names the repository's current copy and history.
-An export that is killed after a recovery may have written that file before its refs; it has then already preserved the earlier version.
+That file must [follow the refs](bug-interrupted-export-hides-lost-ref.md).
 
 **Test.** `RolledBackExportTest.repeatedRestoreReportsALostUpdateThatAddedNoObject`.
 

@@ -155,12 +155,39 @@ final class RolledBackExportTest {
 
   @Test
   void repeatedRestoreReportsALostUpdateThatAddedNoObject() throws Exception {
-    String command = importOwnExport();
-    runGit(work, "commit --allow-empty -m second");
-    runGit(work, "push " + url + " trunk trunk~:refs/tags/lost");
-    assertThat(exportAndLoseTag("ns-1")).contains(runGit(work, "rev-parse trunk").strip());
+    String command = importOwnExportAndLoseUpdate();
 
     runner.assertFailure(command, 1, "refs/tags/lost changed in both");
+  }
+
+  @Test
+  void repeatedRestoreReportsALostUpdateAfterAnInterruptedExport() throws Exception {
+    String command = importOwnExportAndLoseUpdate();
+    // The update fails at this file, after it has archived the export and before it writes refs.
+    runScript(export, "mv mover-export.time time; mkdir mover-export.time");
+    assertThat(runner.runCommand("repo export " + name + " --to " + backup).exitStatus()).isOne();
+    runScript(export, "rmdir mover-export.time; mv time mover-export.time");
+    assertThat(listArchive()).hasSize(1);
+
+    runner.assertFailure(command, 1, "refs/tags/lost changed in both");
+
+    assertThat(exportRepository()).contains(listArchive().getFirst().getFileName().toString());
+    assertThat(listArchive()).hasSize(1);
+  }
+
+  @Test
+  void repeatedRestoreReportsALostUpdateDuringAnExport() throws Exception {
+    String command = importOwnExportAndLoseUpdate();
+    LocalCluster cluster = LocalCluster.open(clusterDirectory);
+
+    try (ImportProxy proxy = new ImportProxy(cluster.getGatewayUrls().getFirst().toString())) {
+      // The importer lists the repository's refs after it has read those of the export.
+      proxy.runBeforeResponses("/" + name + ".git/git-upload-pack", this::exportRepository);
+      runner.assertFailure(
+          command + " --url " + proxy.getUrl(), 1, "refs/tags/lost changed in both");
+    }
+
+    assertThat(listArchive()).hasSize(1);
   }
 
   @Test
@@ -190,6 +217,15 @@ final class RolledBackExportTest {
     String command =
         "repo import %s --name %s --state-dir %s/state".formatted(export, name, directory);
     runner.runJson(command + " --adopt");
+    return command;
+  }
+
+  /** Loses an exported update of refs/tags/lost that adds no object. Returns the import command. */
+  private String importOwnExportAndLoseUpdate() throws Exception {
+    String command = importOwnExport();
+    runGit(work, "commit --allow-empty -m second");
+    runGit(work, "push " + url + " trunk trunk~:refs/tags/lost");
+    assertThat(exportAndLoseTag("ns-1")).contains(runGit(work, "rev-parse trunk").strip());
     return command;
   }
 

@@ -13,7 +13,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** A copy of a repository, and the history of its namespace's log. No write is lost within one. */
-record CopyHistory(long epoch, String historyId) {
+public record CopyHistory(long epoch, String historyId) {
   /** No copy has this epoch. */
   private static final CopyHistory UNKNOWN = new CopyHistory(0, "");
 

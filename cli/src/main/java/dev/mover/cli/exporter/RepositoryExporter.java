@@ -266,11 +266,8 @@ public final class RepositoryExporter {
     for (int attemptCount = 1; ; attemptCount++) {
       RefSnapshot previous = target.readSnapshot();
       try {
-        RefSnapshot next = rollbackGuard.prepareUpdate(repository, directory, previous, source);
+        RefSnapshot next = rollbackGuard.applyUpdate(repository, directory, previous, source);
         Status status = next.equals(previous) ? Status.UNCHANGED : Status.EXPORTED;
-        if (status == Status.EXPORTED) {
-          target.updateSnapshot(previous, next, source);
-        }
         return ExportResult.create(repository, output.getPath(repository), status)
             .withCounts(next.refs().size(), source.getReceivedBytes());
       } catch (IOException e) {

@@ -31,10 +31,11 @@ public record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
   private static final long FIRST_EPOCH = 1;
 
   /**
-   * Returns the cluster's version, once it may replace {@code previous} in {@code directory}. Sends
-   * one request if the two are equal.
+   * Replaces {@code previous} in {@code directory} by the cluster's version, and returns that.
+   * Sends one request if the two are equal. The history is written after the refs, so that an
+   * interrupted update never attributes lost refs to the current history.
    */
-  RefSnapshot prepareUpdate(
+  RefSnapshot applyUpdate(
       RepositoryIdentity repository, Path directory, RefSnapshot previous, FetchClient source)
       throws IOException {
     RefSnapshot next = source.listRefs();
@@ -43,8 +44,7 @@ public record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
     }
     Path epochFile = directory.resolve(EPOCH_FILE_NAME);
     long exportedEpoch = readEpoch(epochFile);
-    Path historyFile = directory.resolve(HISTORY_FILE_NAME);
-    CopyHistory exported = CopyHistory.readFrom(historyFile);
+    CopyHistory exported = readHistory(directory);
     JsonNode shown = source.checkIdentity();
     // The listing may have been that of a lost copy or history, unless the same precedes it.
     CopyHistory current = exported;
@@ -74,8 +74,11 @@ public record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
       // history.
       output.preserveRefs(directory, previous);
     }
+    if (!next.equals(previous)) {
+      output.openTarget(directory).updateSnapshot(previous, next, source);
+    }
     if (!current.equals(exported)) {
-      current.writeTo(historyFile, output.getTemporaryFiles());
+      current.writeTo(directory.resolve(HISTORY_FILE_NAME), output.getTemporaryFiles());
     }
     long epoch = shown.path("epoch").asLong();
     if (epoch > exportedEpoch) {
@@ -84,12 +87,16 @@ public record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
     return next;
   }
 
+  /** Refs that are read from {@code directory} afterwards are of this history or a later one. */
+  public static CopyHistory readHistory(Path directory) throws IOException {
+    return CopyHistory.readFrom(directory.resolve(HISTORY_FILE_NAME));
+  }
+
   /**
-   * Returns whether the export in {@code directory} was last updated from the copy and history that
-   * {@code shown}, a response of {@code /repositories/show}, reports as current.
+   * Returns whether {@code exported} is the copy and history that {@code shown}, a response of
+   * {@code /repositories/show}, reports as current.
    */
-  public static boolean hasCurrentHistory(Path directory, JsonNode shown) throws IOException {
-    CopyHistory exported = CopyHistory.readFrom(directory.resolve(HISTORY_FILE_NAME));
+  public static boolean hasCurrentHistory(CopyHistory exported, JsonNode shown) {
     return exported.isKnown()
         && exported.equals(CopyHistory.findCurrent(shown))
         && getRecoveryEpoch(shown) <= exported.epoch();

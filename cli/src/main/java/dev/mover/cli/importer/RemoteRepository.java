@@ -6,6 +6,7 @@ import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.api.ApiException;
 import dev.mover.cli.api.RequestFields;
 import dev.mover.cli.api.UploadPackCommands;
+import dev.mover.cli.exporter.CopyHistory;
 import dev.mover.cli.exporter.RollbackGuard;
 import dev.mover.git.wire.ImportRequest;
 import dev.mover.git.wire.PacketLines;
@@ -16,7 +17,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.SocketTimeoutException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -77,10 +77,10 @@ final class RemoteRepository {
         && existing.path("closed").asBoolean();
   }
 
-  /** Returns false if a recovery may have followed the last update of {@code exportDirectory}. */
-  boolean hasExportedHistory(Path exportDirectory) throws IOException {
+  /** Returns false if a recovery may have followed an export of the history {@code exported}. */
+  boolean hasExportedHistory(CopyHistory exported) throws IOException {
     JsonNode existing = findResource("/repositories/show");
-    return existing != null && RollbackGuard.hasCurrentHistory(exportDirectory, existing);
+    return existing != null && RollbackGuard.hasCurrentHistory(exported, existing);
   }
 
   /** Returns the id of the repository. */

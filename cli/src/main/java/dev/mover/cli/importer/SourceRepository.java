@@ -4,8 +4,10 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.io.MoreFiles;
 import dev.mover.cli.JGitEnvironment;
+import dev.mover.cli.exporter.CopyHistory;
 import dev.mover.cli.exporter.ExportMarker;
 import dev.mover.cli.exporter.PendingHead;
+import dev.mover.cli.exporter.RollbackGuard;
 import dev.mover.git.wire.PacketLines;
 import dev.mover.protocol.plan.ImportPlanner;
 import dev.mover.runtime.file.DurableFiles;
@@ -35,12 +37,14 @@ import org.eclipse.jgit.util.FS;
  * A local repository that is open for reading and has passed inspection.
  *
  * @param identity as read after {@code refs}
+ * @param exportHistory as read before {@code refs}; unknown unless this is an export
  * @param warnings what the import omits or converts
  */
 record SourceRepository(
     Repository repository,
     SourceRefs refs,
     SourceIdentity identity,
+    CopyHistory exportHistory,
     boolean usesReftable,
     Set<String> corruptRefNames,
     List<String> warnings)
@@ -69,6 +73,7 @@ record SourceRepository(
     Path commonDirectory = findCommonDirectory(gitDirectory);
     Config config = requireSupportedFormat(commonDirectory);
     SourceIdentity initialIdentity = SourceIdentity.read(commonDirectory);
+    CopyHistory exportHistory = RollbackGuard.readHistory(commonDirectory);
     Repository repository =
         new FileRepositoryBuilder()
             .setGitDir(commonDirectory.toFile())
@@ -96,6 +101,7 @@ record SourceRepository(
           repository,
           refs,
           identity,
+          exportHistory,
           usesReftable,
           stored.getCorruptNames(),
           List.copyOf(warnings));

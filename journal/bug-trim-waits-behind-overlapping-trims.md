@@ -1,13 +1,17 @@
-# A trim waits behind trims that overlap a held write
+# A trim waited behind trims that overlap a held write
 
 **Found by** an independent test by a model.
 
 **Symptom.** On a full namespace, a trim that overlapped nothing waited 4.9 s of a hold timeout of 6 s.
 
-**Cause.** A trim that overlaps a held write occupies a sender while it waits. That wait counted as a slow batch, which left trims only one sender.
+**Cause.** A trim that overlapped a held write kept its sender and the other trims of its batch while it waited. Later trims that overlapped it waited too.
 
-**Partial fix.** A slow batch of trims does not reduce the senders while the session is out of space (`NbdBatchingTest.trimThatWaitedForARefusedWriteDoesNotThrottleTrims`).
+**Fix.** If a batch of trims overlaps a write in flight, it releases its sender, and each trim is sent alone. Trims do not wait for each other, because they write the same zeros.
+Only a trim that itself overlaps a held write still waits.
 
-**Open.** A trim still waits if it shares a batch with such a trim, or if such trims occupy every sender. No fix was attempted: a batch would have to wait for its predecessors before it takes a sender.
+**Failed attempt.** Exempting slow trims from the reduction of senders left the wait for a shared batch, or for all eight senders. That exemption is removed.
 
-**Test.** `NbdBatchingTest.trimCompletesWhileEverySenderHasAnOverlappingTrim` is expected to fail.
+**Tests.** `NbdBatchingTest.trimCompletesWhileEverySenderHasAnOverlappingTrim`, `trimCompletesWhileItOverlapsOnlyWaitingTrims` and `trimCompletesWhileSmallTrimsOfItsQueueWait`.
+The first occupies as many senders as any limit allows, so it replaces the exemption's test, which needed a wait of 1.5 s.
+
+**Cost.** Such a batch takes one call for each of its trims; not measured.

@@ -9,6 +9,6 @@
 **Fix.** Trims of whole chunks are their own `HoldClock.Kind`. A completed write still restarts the holds of trims.
 A successful trim also no longer clears the session's record that space is lacking, which selects `ENOSPC` over `EIO`.
 
-**Test.** `NbdHoldTest.trimDoesNotExtendTheHoldOfAWrite`.
+**Tests.** `NbdHoldTest.trimDoesNotExtendTheHoldOfAWrite` and `timeoutBehindAHeldWriteReportsNoSpaceUntilDataIsStored`.
 
 **Cost.** The time that a write is queued behind trims counts towards its hold timeout.

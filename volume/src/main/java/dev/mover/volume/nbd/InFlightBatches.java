@@ -13,8 +13,9 @@ import java.util.concurrent.CountDownLatch;
 /**
  * Orders the overlapping batches of one session by their arrival. Thread-safe.
  *
- * <p>Only the session writes to its volume. No other batch touches the bytes of a batch from its
- * first attempt to its last, so applying it twice equals applying it once.
+ * <p>Only the session writes to its volume. No other batch changes the bytes of a batch from its
+ * first attempt to its last, so applying it twice equals applying it once. Two batches of trims
+ * write the same zeros, and therefore need no order.
  */
 final class InFlightBatches {
   private final List<Batch> batches = new ArrayList<>();
@@ -24,7 +25,7 @@ final class InFlightBatches {
     Batch batch = new Batch(writes);
     synchronized (this) {
       batches.stream()
-          .filter(batch::overlapsBatch)
+          .filter(batch::conflictsWithBatch)
           .forEach(earlier -> batch.predecessors.add(earlier.completion));
       batches.add(batch);
     }
@@ -36,12 +37,18 @@ final class InFlightBatches {
     private final RangeSet<Long> ranges = TreeRangeSet.create();
     private final List<CountDownLatch> predecessors = new ArrayList<>();
     private final CountDownLatch completion = new CountDownLatch(1);
+    private final boolean hasOnlyTrims;
 
     private Batch(List<BlockWrite> writes) {
+      hasOnlyTrims = writes.stream().noneMatch(BlockWrite::needsSpace);
       writes.forEach(write -> ranges.add(Range.closedOpen(write.offset(), write.getEndOffset())));
     }
 
-    /** Returns whether every earlier overlapping batch was closed within {@code timeout}. */
+    boolean hasPredecessors() {
+      return !predecessors.isEmpty();
+    }
+
+    /** Returns whether every earlier conflicting batch was closed within {@code timeout}. */
     boolean awaitPredecessors(Duration timeout) {
       long expiryNanos = System.nanoTime() + timeout.toNanos();
       return predecessors.stream()
@@ -59,8 +66,9 @@ final class InFlightBatches {
       completion.countDown();
     }
 
-    private boolean overlapsBatch(Batch other) {
-      return ranges.asRanges().stream().anyMatch(other.ranges::intersects);
+    private boolean conflictsWithBatch(Batch other) {
+      return !(hasOnlyTrims && other.hasOnlyTrims)
+          && ranges.asRanges().stream().anyMatch(other.ranges::intersects);
     }
   }
 }

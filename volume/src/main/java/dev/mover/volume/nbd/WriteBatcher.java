@@ -155,7 +155,10 @@ final class WriteBatcher {
     // A refused batch has used up its hold, whatever other batches have completed meanwhile.
     AtomicReference<Deadline> lastDeadline = new AtomicReference<>(computeDeadline(batch));
     try {
-      sendBatch(batch, () -> lastDeadline.updateAndGet(_ -> computeDeadline(batch)));
+      if (!sendBatch(batch, () -> lastDeadline.updateAndGet(_ -> computeDeadline(batch)))) {
+        batch.forEach(queued -> startAlone(queued, queued.hold::computeDeadline));
+        return;
+      }
     } catch (IOException | RuntimeException e) {
       if (batch.size() > 1 && isRefusedAsAWhole(e)) {
         batch.forEach(queued -> startAlone(queued, lastDeadline::get));
@@ -188,7 +191,7 @@ final class WriteBatcher {
         .start(
             () -> {
               try {
-                commitWrites(List.of(queued), deadlines);
+                var _ = commitWrites(List.of(queued), deadlines, /* mayWait= */ true);
                 queued.result.complete(null);
               } catch (IOException | RuntimeException e) {
                 queued.result.completeExceptionally(e);
@@ -202,17 +205,22 @@ final class WriteBatcher {
     batch.clear();
   }
 
-  private void sendBatch(List<QueuedWrite> batch, Supplier<Deadline> deadlines) throws IOException {
+  /**
+   * Returns false, with nothing sent, for trims of which one overlaps a write in flight. A full
+   * namespace may hold that write, so the trim must wait without its sender and the other trims.
+   */
+  private boolean sendBatch(List<QueuedWrite> batch, Supplier<Deadline> deadlines)
+      throws IOException {
     long startNanos = System.nanoTime();
     try {
-      commitWrites(batch, deadlines);
+      return commitWrites(batch, deadlines, /* mayWait= */ trimBatcher != null);
     } finally {
       recordCompletion(batch.size(), System.nanoTime() - startNanos);
     }
   }
 
-  private void commitWrites(List<QueuedWrite> batch, Supplier<Deadline> deadlines)
-      throws IOException {
+  private boolean commitWrites(
+      List<QueuedWrite> batch, Supplier<Deadline> deadlines, boolean mayWait) throws IOException {
     List<BlockWrite> writes = new ArrayList<>(batch.size());
     for (QueuedWrite queued : batch) {
       if (queued.cancelled.getAsBoolean()) {
@@ -222,19 +230,18 @@ final class WriteBatcher {
       }
     }
     if (!writes.isEmpty()) {
-      session.writeBatch(writes, deadlines);
+      if (!session.writeBatch(writes, deadlines, mayWait)) {
+        return false;
+      }
       batch.forEach(queued -> queued.hold.recordProgress());
     }
+    return true;
   }
 
   private void recordCompletion(int writeCount, long latencyNanos) {
     lock.lock();
     try {
-      // On a full namespace, a slow trim has waited for an overlapping write, not for a throttle.
-      boolean isThrottled =
-          latencyNanos > SLOW_BATCH_LATENCY.toNanos()
-              && (trimBatcher != null || !session.isOutOfSpace());
-      maxSenderCount = isThrottled ? 1 : MAX_BATCHES_IN_FLIGHT;
+      maxSenderCount = latencyNanos > SLOW_BATCH_LATENCY.toNanos() ? 1 : MAX_BATCHES_IN_FLIGHT;
       gathering.recordCompletion(System.nanoTime());
       if (--inFlightBatchCount == 0) {
         gathering.startRefill(writeCount + queue.size(), latencyNanos);

@@ -80,10 +80,6 @@ final class WriteSession {
     return ended;
   }
 
-  boolean isOutOfSpace() {
-    return isOutOfSpace;
-  }
-
   /** Asks storage, because the client may have used another gateway since the last write. */
   boolean isCurrent(Deadline deadline) throws IOException {
     try {
@@ -125,9 +121,14 @@ final class WriteSession {
    * only an unknown outcome means that it may have been applied.
    *
    * @param deadlines returns the deadline, which advances while earlier writes complete
+   * @return false, with nothing sent, if the batch has predecessors and {@code mayWait} is false
    */
-  void writeBatch(List<BlockWrite> writes, Supplier<Deadline> deadlines) throws IOException {
+  boolean writeBatch(List<BlockWrite> writes, Supplier<Deadline> deadlines, boolean mayWait)
+      throws IOException {
     try (InFlightBatches.Batch batch = batches.addBatch(writes)) {
+      if (!mayWait && batch.hasPredecessors()) {
+        return false;
+      }
       while (!batch.awaitPredecessors(
           deadlines.get().computeCallTimeout(access.getHoldTimeout()))) {
         if (deadlines.get().isExpired()) {
@@ -148,6 +149,7 @@ final class WriteSession {
           throw e;
         }
       }
+      return true;
     }
   }
 

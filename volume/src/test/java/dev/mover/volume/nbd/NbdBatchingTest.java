@@ -18,6 +18,7 @@ import java.io.RandomAccessFile;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -181,48 +182,50 @@ class NbdBatchingTest extends AbstractNbdTest {
     results.forEach(CompletableFuture::join);
   }
 
+  /** Each overlapping trim fills a batch, and their count reaches every limit of the senders. */
   @Test
-  void trimThatWaitedForARefusedWriteDoesNotThrottleTrims() throws Exception {
-    WriteBatcher batcher = createBatcher();
-    access.isFull = true;
-    FakeResourceAccess.HeldWrite hold = access.holdNextWrite();
-    var _ = submitWrite(batcher, TestVolume.createWrite(0, CHUNK_BYTES, 1));
-    hold.arrival.get();
-    CompletableFuture<Void> slowTrim = submitWrite(batcher, BlockWrite.ofZeros(0, CHUNK_BYTES));
-    assertThat(slowTrim).failsWithin(Duration.ofMillis(1500));
-    hold.release.complete(true);
-    slowTrim.join();
-
-    assertSeparateTrimCompletes(batcher, 1, Duration.ofSeconds(30));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "trim-waits-behind-overlapping-trims",
-      withExceptions = AssertionError.class)
   void trimCompletesWhileEverySenderHasAnOverlappingTrim() throws Exception {
     assertSeparateTrimCompletes(
-        createBatcher(), WriteBatcher.MAX_BATCHES_IN_FLIGHT, Duration.ofSeconds(2));
+        Collections.nCopies(
+            WriteBatcher.MAX_OVERDUE_BATCHES_IN_FLIGHT,
+            BlockWrite.ofZeros(0, BlockWrite.MAX_ZERO_BYTES)),
+        BlockWrite.ofZeros(BlockWrite.MAX_ZERO_BYTES, CHUNK_BYTES));
   }
 
-  /** Each of the {@code overlappingTrimCount} trims fills a batch and waits for a held write. */
+  @Test
+  void trimCompletesWhileItOverlapsOnlyWaitingTrims() throws Exception {
+    assertSeparateTrimCompletes(
+        List.of(BlockWrite.ofZeros(0, BlockWrite.MAX_ZERO_BYTES)),
+        BlockWrite.ofZeros(CHUNK_BYTES, CHUNK_BYTES));
+  }
+
+  @Test
+  void trimCompletesWhileSmallTrimsOfItsQueueWait() throws Exception {
+    assertSeparateTrimCompletes(
+        Collections.nCopies(REQUEST_COUNT, BlockWrite.ofZeros(0, CHUNK_BYTES)),
+        BlockWrite.ofZeros(CHUNK_BYTES, CHUNK_BYTES));
+  }
+
+  /** Each of {@code overlappingTrims} waits for a held write, and {@code separateTrim} does not. */
   private void assertSeparateTrimCompletes(
-      WriteBatcher batcher, int overlappingTrimCount, Duration timeout) throws Exception {
+      List<BlockWrite> overlappingTrims, BlockWrite separateTrim) throws Exception {
+    WriteBatcher batcher = createBatcher();
     FakeResourceAccess.HeldWrite hold = access.holdNextWrite();
     List<CompletableFuture<Void>> results = new ArrayList<>();
     results.add(submitWrite(batcher, TestVolume.createWrite(0, CHUNK_BYTES, 1)));
     hold.arrival.get();
-    for (int index = 0; index < overlappingTrimCount; index++) {
-      results.add(submitWrite(batcher, BlockWrite.ofZeros(0, BlockWrite.MAX_ZERO_BYTES)));
+    for (BlockWrite trim : overlappingTrims) {
+      results.add(submitWrite(batcher, trim));
     }
-    results.add(submitWrite(batcher, BlockWrite.ofZeros(BlockWrite.MAX_ZERO_BYTES, CHUNK_BYTES)));
+
     try {
-      assertThat(results.getLast()).succeedsWithin(timeout);
+      assertThat(submitWrite(batcher, separateTrim)).succeedsWithin(Duration.ofSeconds(30));
+      assertThat(results).noneMatch(CompletableFuture::isDone);
     } finally {
-      access.isFull = false;
       hold.release.complete(true);
       results.forEach(CompletableFuture::join);
     }
+    assertThat(volume.read(0, CHUNK_BYTES)).containsOnly(0);
   }
 
   /** A throttle delays each call to storage, so a write may wait for at most one other call. */

@@ -4,17 +4,23 @@ import static dev.mover.volume.TestVolume.createBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mover.protocol.routing.FailureReason;
 import dev.mover.runtime.time.Deadline;
+import dev.mover.storage.spi.AccessException;
+import dev.mover.volume.BlockWrite;
+import dev.mover.volume.TestVolume;
 import dev.mover.volume.VolumeGeometry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NbdHoldTest extends AbstractNbdTest {
@@ -109,6 +115,39 @@ class NbdHoldTest extends AbstractNbdTest {
 
     assertThat(List.of(readError(socket), readError(socket))).containsOnly(NbdProtocol.ENOSPC);
     assertThat(access.lastWriteDeadline.expiryNanos() - maxDeadline.expiryNanos()).isNotPositive();
+  }
+
+  /** After a refusal, a full namespace still completes a trim, but no write of data. */
+  @ParameterizedTest
+  @CsvSource({"true, NO_SPACE", "false, UNAVAILABLE"})
+  void timeoutBehindAHeldWriteReportsNoSpaceUntilDataIsStored(
+      boolean isTrim, FailureReason expectedReason) throws Exception {
+    access.holdTimeout = Duration.ZERO;
+    WriteSession session =
+        WriteSession.open(access, exports.get(EXPORT_NAME), Deadline.NONE, () -> {});
+    BlockWrite data = TestVolume.createWrite(0, VolumeGeometry.CHUNK_BYTES, 1);
+    access.isFull = true;
+    assertThatThrownBy(() -> writeAtDeadline(session, data)).isInstanceOf(AccessException.class);
+    access.isFull = isTrim;
+    writeAtDeadline(session, isTrim ? BlockWrite.ofZeros(0, VolumeGeometry.CHUNK_BYTES) : data);
+    FakeResourceAccess.HeldWrite hold = access.holdNextWrite();
+    FutureTask<Boolean> heldWrite = new FutureTask<>(() -> writeAtDeadline(session, data));
+    Thread.startVirtualThread(heldWrite);
+    hold.arrival.get();
+
+    assertThatThrownBy(() -> writeAtDeadline(session, data))
+        .isInstanceOfSatisfying(
+            AccessException.class, e -> assertThat(e.getReason()).isEqualTo(expectedReason));
+
+    access.isFull = false;
+    hold.release.complete(true);
+    assertThat(heldWrite.get()).isTrue();
+  }
+
+  private static boolean writeAtDeadline(WriteSession session, BlockWrite write)
+      throws IOException {
+    Deadline deadline = Deadline.after(Duration.ZERO);
+    return session.writeBatch(List.of(write), () -> deadline, /* mayWait= */ true);
   }
 
   @Test

@@ -21,6 +21,7 @@ import dev.mover.protocol.WriterFence;
 import dev.mover.protocol.routing.FailureReason;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.time.Conditions;
+import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.WriteCredentials;
 import dev.mover.storage.spi.AccessException;
 import java.io.IOException;
@@ -433,6 +434,18 @@ class RouterTest {
         .extracting(WriteRequest::getRequestId)
         .containsOnly(cluster.source.writes.getFirst().getRequestId());
     assertThat(cluster.source.bodies).containsExactly(BODY, BODY);
+  }
+
+  @Test
+  void writeReportsItsWaitForOverlappingWrites() throws IOException {
+    router.write(
+        RESOURCE_ID,
+        WriterFence.getDefaultInstance(),
+        BODY::writeTo,
+        Deadline.NONE,
+        Duration.ofMillis(1500));
+
+    assertThat(cluster.source.writes.getFirst().getOverlapWaitMillis()).isEqualTo(1500);
   }
 
   private List<CompletableFuture<ByteString>> startWrites(int count) {

@@ -1,5 +1,6 @@
 package dev.mover.gateway.routing;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.mover.gateway.routing.AttemptSender.Answer;
 import dev.mover.gateway.routing.AttemptSender.Attempt;
@@ -112,9 +113,19 @@ public final class Router implements ResourceAccess {
   }
 
   @Override
-  public ByteString write(String resourceId, WriterFence fence, RequestBody body, Deadline deadline)
+  public ByteString write(
+      String resourceId,
+      WriterFence fence,
+      RequestBody body,
+      Deadline deadline,
+      Duration overlapWait)
       throws IOException {
-    return withDeadline(deadline).write(resourceId, fence, body);
+    WriteRequest.Builder request =
+        WriteRequest.newBuilder()
+            .setExpectedName(ANY_NAME)
+            .setFence(fence)
+            .setOverlapWaitMillis(Ints.saturatedCast(overlapWait.toMillis()));
+    return withDeadline(deadline).commitWrite(resourceId, request, body).getOutcome();
   }
 
   @Override
@@ -152,9 +163,7 @@ public final class Router implements ResourceAccess {
 
   public ByteString write(String resourceId, WriterFence fence, RequestBody body)
       throws IOException {
-    return commitWrite(
-            resourceId, WriteRequest.newBuilder().setExpectedName(ANY_NAME).setFence(fence), body)
-        .getOutcome();
+    return write(resourceId, fence, body, deadline, Duration.ZERO);
   }
 
   /**

@@ -16,11 +16,16 @@ final class WriteSchedule {
     batchReleaseNanos = nowNanos;
   }
 
-  synchronized Duration scheduleInlineWrite(long costNanos, long nowNanos) {
+  /**
+   * A gateway sends overlapping writes one at a time, so {@code overlapWait} counts towards the
+   * longest delay. Later writes are still charged for this one.
+   */
+  synchronized Duration scheduleInlineWrite(long costNanos, long nowNanos, Duration overlapWait) {
     long delayNanos =
         Math.min(Math.max(inlineReleaseNanos - nowNanos, 0) + costNanos, MAX_INLINE_DELAY_NANOS);
     inlineReleaseNanos = nowNanos + delayNanos;
-    return Duration.ofNanos(delayNanos);
+    return Duration.ofNanos(
+        Math.clamp(MAX_INLINE_DELAY_NANOS - overlapWait.toNanos(), 0, delayNanos));
   }
 
   /**

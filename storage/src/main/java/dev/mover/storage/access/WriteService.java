@@ -244,7 +244,11 @@ public final class WriteService {
           : createRetry(
               replica.getRecord(), "a majority of the storage nodes could not store the data");
     }
-    throttle.delayWrite(replica, content.getMaxBodyBytes() + payloadBytes, !files.isEmpty());
+    throttle.delayWrite(
+        replica,
+        content.getMaxBodyBytes() + payloadBytes,
+        !files.isEmpty(),
+        Duration.ofMillis(write.getRequest().getOverlapWaitMillis()));
     write.setContent(content);
     return commitWrite(replica, queue, write);
   }

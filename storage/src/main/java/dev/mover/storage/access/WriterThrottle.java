@@ -25,7 +25,7 @@ public final class WriterThrottle {
   }
 
   /** Delays a write of {@code byteCount} bytes until its scheduled time or the end of the move. */
-  void delayWrite(Replica replica, long byteCount, boolean hasPayloads)
+  void delayWrite(Replica replica, long byteCount, boolean hasPayloads, Duration overlapWait)
       throws InterruptedException {
     Limit limit =
         replica.getRecord().getPinEpoch() == 0 ? null : limits.getIfPresent(replica.getId());
@@ -35,7 +35,7 @@ public final class WriterThrottle {
           record -> record.hasSuccessor() || record.getPinEpoch() == 0,
           hasPayloads
               ? limit.schedule().schedulePayloadWrite(costNanos, System.nanoTime())
-              : limit.schedule().scheduleInlineWrite(costNanos, System.nanoTime()));
+              : limit.schedule().scheduleInlineWrite(costNanos, System.nanoTime(), overlapWait));
     }
   }
 }

@@ -30,8 +30,18 @@ public interface ResourceAccess {
   /** Returns the configured time for which a client's request is held, over all of its calls. */
   Duration getHoldTimeout();
 
-  /** Sends {@code body} to {@link CopyStore#prepareWrite} and returns the committed outcome. */
-  ByteString write(String resourceId, WriterFence fence, RequestBody body, Deadline deadline)
+  /**
+   * Sends {@code body} to {@link CopyStore#prepareWrite} and returns the committed outcome.
+   *
+   * @param overlapWait the time spent behind overlapping writes, which counts towards the longest
+   *     delay of a move's throttle
+   */
+  ByteString write(
+      String resourceId,
+      WriterFence fence,
+      RequestBody body,
+      Deadline deadline,
+      Duration overlapWait)
       throws IOException;
 
   /**

@@ -12,9 +12,27 @@ class WriteScheduleTest {
 
   @Test
   void inlineDelaysAccumulateUpToTwoSeconds() {
-    assertThat(schedule.scheduleInlineWrite(SECOND_NANOS, 0)).hasSeconds(1);
-    assertThat(schedule.scheduleInlineWrite(SECOND_NANOS / 2, 0)).hasMillis(1500);
-    assertThat(schedule.scheduleInlineWrite(60 * SECOND_NANOS, 0)).hasSeconds(2);
+    assertThat(schedule.scheduleInlineWrite(SECOND_NANOS, 0, Duration.ZERO)).hasSeconds(1);
+    assertThat(schedule.scheduleInlineWrite(SECOND_NANOS / 2, 0, Duration.ZERO)).hasMillis(1500);
+    assertThat(schedule.scheduleInlineWrite(60 * SECOND_NANOS, 0, Duration.ZERO)).hasSeconds(2);
+  }
+
+  @Test
+  void chainOfOverlappingWritesIsDelayedByTwoSecondsInTotal() {
+    Duration totalDelay = Duration.ZERO;
+    for (int index = 0; index < 40; index++) {
+      totalDelay =
+          totalDelay.plus(
+              schedule.scheduleInlineWrite(3 * SECOND_NANOS / 4, totalDelay.toNanos(), totalDelay));
+    }
+
+    assertThat(totalDelay).hasSeconds(2);
+  }
+
+  @Test
+  void writeThatWaitedForOverlappingOnesIsStillCharged() {
+    assertThat(schedule.scheduleInlineWrite(SECOND_NANOS, 0, Duration.ofSeconds(3))).isZero();
+    assertThat(schedule.scheduleInlineWrite(0, 0, Duration.ZERO)).hasSeconds(1);
   }
 
   @Test
@@ -23,7 +41,7 @@ class WriteScheduleTest {
     assertThat(schedule.schedulePayloadWrite(6 * SECOND_NANOS, SECOND_NANOS)).hasSeconds(5);
     assertThat(schedule.schedulePayloadWrite(6 * SECOND_NANOS, 4 * SECOND_NANOS)).hasSeconds(2);
     assertThat(schedule.schedulePayloadWrite(SECOND_NANOS, 6 * SECOND_NANOS)).hasSeconds(10);
-    assertThat(schedule.scheduleInlineWrite(1, 6 * SECOND_NANOS)).hasNanos(1);
+    assertThat(schedule.scheduleInlineWrite(1, 6 * SECOND_NANOS, Duration.ZERO)).hasNanos(1);
     assertThat(schedule.schedulePayloadWrite(SECOND_NANOS, 60 * SECOND_NANOS)).isZero();
   }
 }

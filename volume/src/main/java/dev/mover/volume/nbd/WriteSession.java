@@ -8,6 +8,7 @@ import dev.mover.storage.spi.AccessException;
 import dev.mover.storage.spi.ResourceAccess;
 import dev.mover.volume.BlockWrite;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
@@ -129,6 +130,7 @@ final class WriteSession {
       if (!mayWait && batch.hasPredecessors()) {
         return false;
       }
+      long waitStartNanos = System.nanoTime();
       while (!batch.awaitPredecessors(
           deadlines.get().computeCallTimeout(access.getHoldTimeout()))) {
         if (deadlines.get().isExpired()) {
@@ -137,15 +139,16 @@ final class WriteSession {
               "timed out while an overlapping write was held");
         }
       }
+      Duration overlapWait = Duration.ofNanos(System.nanoTime() - waitStartNanos);
       Deadline deadline = deadlines.get();
       try {
-        sendBatch(writes, deadline);
+        sendBatch(writes, deadline, overlapWait);
         if (writes.stream().anyMatch(BlockWrite::needsSpace)) {
           isOutOfSpace = false;
         }
       } catch (AccessException e) {
         isOutOfSpace = e.getReason() == FailureReason.NO_SPACE;
-        if (!isOutcomeUnknown(e) || !tryRepeat(writes, deadline)) {
+        if (!isOutcomeUnknown(e) || !tryRepeat(writes, deadline, overlapWait)) {
           throw e;
         }
       }
@@ -154,10 +157,11 @@ final class WriteSession {
   }
 
   /** Storage may have evicted the receipt of the first attempt, so this is a new write. */
-  private boolean tryRepeat(List<BlockWrite> writes, Deadline deadline) throws IOException {
+  private boolean tryRepeat(List<BlockWrite> writes, Deadline deadline, Duration overlapWait)
+      throws IOException {
     while (!deadline.isExpired()) {
       try {
-        sendBatch(writes, deadline);
+        sendBatch(writes, deadline, overlapWait);
         return true;
       } catch (AccessException e) {
         if (!isOutcomeUnknown(e)) {
@@ -168,7 +172,8 @@ final class WriteSession {
     return false;
   }
 
-  private void sendBatch(List<BlockWrite> writes, Deadline deadline) throws IOException {
+  private void sendBatch(List<BlockWrite> writes, Deadline deadline, Duration overlapWait)
+      throws IOException {
     while (true) {
       WriterFence usedFence = awaitFence(deadline);
       try {
@@ -176,7 +181,8 @@ final class WriteSession {
             export.resourceId(),
             usedFence,
             output -> BlockWrite.writeBatch(writes, output),
-            deadline);
+            deadline,
+            overlapWait);
         return;
       } catch (AccessException e) {
         switch (e.getReason()) {

@@ -29,6 +29,8 @@ final class FakeResourceAccess implements ResourceAccess {
 
     /** Completed with true to deliver the write, or with false to report an unknown outcome. */
     final CompletableFuture<Boolean> release = new CompletableFuture<>();
+
+    volatile Duration overlapWait = Duration.ZERO;
   }
 
   /** Holds one call before it reaches the namespace. */
@@ -98,13 +100,19 @@ final class FakeResourceAccess implements ResourceAccess {
   }
 
   @Override
-  public ByteString write(String resourceId, WriterFence fence, RequestBody body, Deadline deadline)
+  public ByteString write(
+      String resourceId,
+      WriterFence fence,
+      RequestBody body,
+      Deadline deadline,
+      Duration overlapWait)
       throws IOException {
     lastWriteDeadline = deadline;
     holdDuringOutage(deadline, FailureReason.UNKNOWN_OUTCOME);
     PreparedWrite prepared = volume.prepareWrite(TestVolume.encodeBody(body));
     HeldWrite hold = holds.poll();
     if (hold != null) {
+      hold.overlapWait = overlapWait;
       hold.arrival.complete(() -> commitWrite(fence, prepared));
       if (!hold.release.join()) {
         throw new AccessException(FailureReason.UNKNOWN_OUTCOME, "injected timeout");

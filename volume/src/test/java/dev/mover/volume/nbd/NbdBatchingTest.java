@@ -5,6 +5,7 @@ import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.time.Deadline;
@@ -21,9 +22,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NbdBatchingTest extends AbstractNbdTest {
   private static final int REQUEST_COUNT = 24;
@@ -228,26 +230,44 @@ class NbdBatchingTest extends AbstractNbdTest {
     assertThat(volume.read(0, CHUNK_BYTES)).containsOnly(0);
   }
 
-  /** A throttle delays each call to storage, so a write may wait for at most one other call. */
+  /**
+   * A throttle deducts the reported wait from a call's delay, so each call must report the time
+   * that storage held all of its predecessors.
+   */
   @Test
-  @ExpectedToFail(value = "throttled-overlapping-writes", withExceptions = AssertionError.class)
   void overlappingWritesShareTheDelayOfAThrottle() throws Exception {
-    WriteBatcher batcher = createBatcher();
-    FakeResourceAccess.HeldWrite first = access.holdNextWrite();
-    FakeResourceAccess.HeldWrite second = access.holdNextWrite();
-    FakeResourceAccess.HeldWrite third = access.holdNextWrite();
-    second.release.complete(true);
-    third.release.complete(true);
-    List<CompletableFuture<Void>> results = new ArrayList<>();
+    WriteSession session =
+        WriteSession.open(access, exports.get(EXPORT_NAME), Deadline.NONE, () -> {});
+    List<FakeResourceAccess.HeldWrite> holds = new ArrayList<>();
+    List<FutureTask<Boolean>> results = new ArrayList<>();
     for (int value = 1; value <= 3; value++) {
-      results.add(submitWrite(batcher, TestVolume.createWrite(0, 1 << 20, value)));
-      first.arrival.get();
+      holds.add(access.holdNextWrite());
+      CompletableFuture<Void> registration = new CompletableFuture<>();
+      Supplier<Deadline> deadlines =
+          () -> {
+            registration.complete(null);
+            return Deadline.NONE;
+          };
+      List<BlockWrite> batch = List.of(TestVolume.createWrite(0, 1 << 20, value));
+      results.add(
+          new FutureTask<>(() -> session.writeBatch(batch, deadlines, /* mayWait= */ true)));
+      Thread.startVirtualThread(results.getLast());
+      registration.get();
     }
 
-    first.release.complete(true);
+    Stopwatch sinceRegistration = Stopwatch.createStarted();
+    Duration minOverlapWait = Duration.ZERO;
+    for (FakeResourceAccess.HeldWrite hold : holds) {
+      hold.arrival.get();
+      assertThat(hold.overlapWait).isGreaterThanOrEqualTo(minOverlapWait);
+      minOverlapWait = sinceRegistration.elapsed();
+      hold.release.complete(true);
+    }
 
-    results.forEach(CompletableFuture::join);
-    assertThat(third.arrival).isNotDone();
+    for (FutureTask<Boolean> result : results) {
+      assertThat(result.get()).isTrue();
+    }
+    assertThat(volume.read(0, 1 << 20)).containsOnly(3);
   }
 
   private CompletableFuture<Void> submitWrite(WriteBatcher batcher, BlockWrite write)

@@ -1,18 +1,23 @@
-# Overlapping volume writes under a move's throttle
+# Overlapping volume writes added up a throttle's delays
 
-A model's review asked whether they can be reordered, or stall. One connection kept up to 32 writes of 1 MiB in flight, at up to 20 a second, over 64 MiB, during a drain
-with `--max-bandwidth 4MiB`. A checker then compared each block with the send and reply times of its writes. Each row is one run of `47c0bc60` on a saturated host.
+**Found by** a model's review.
 
-| Writes | Count | Errors | Wrong or reordered final blocks | Longest latency | Move after 135 s |
-|---|---|---|---|---|---|
-| Each overlaps the previous one | 2,367 | 0 | 0 | 22.7 s | Switched after 47 s |
-| Disjoint while in flight | 1,038 | 0 | 0 | 8.2 s | Still copying |
+**Symptom.** One connection kept up to 32 writes of 1 MiB in flight, at up to 20 a second, over 64 MiB, during a drain with `--max-bandwidth 4MiB`.
+Each row is one run on a saturated host. None had an error, or a final block that contradicted the send and reply times of its writes.
 
-The gateway sends overlapping batches one at a time, so that it can repeat one whose outcome is unknown. Their delays of up to 2 s therefore add up,
-by arithmetic to 80 s for a connection's window of 40 MiB. Each completion restarts the hold timeout of the others. NBD leaves the order of overlapping requests in flight undefined,
-so a client that needs an order does not send them.
+| Writes | Version | Longest latency | Move after 90 s |
+|---|---|---|---|
+| Each overlaps the previous one | Before the fix | 21.9 s | Switched |
+| Each overlaps the previous one | With the fix | 8.8 s | Still copying |
+| Disjoint while in flight | With the fix | 7.6 s | Still copying |
 
-**Open.** The manual bounds the throttle's delay of a batch at 2 s. Storage keeps that for each call, but a client sees the sum. No fix was attempted:
-the gateway would have to merge a chain into one batch, which holds about 4 MiB, or storage would have to exempt a batch that has already waited, which weakens the throttle.
+**Cause.** The gateway sends overlapping batches one at a time, so that it can repeat one whose outcome is unknown. Storage delayed each by up to 2 s.
 
-**Test.** `NbdBatchingTest.overlappingWritesShareTheDelayOfAThrottle` is expected to fail.
+**Fix.** The gateway reports how long a batch waited for its predecessors (`WriteRequest.overlap_wait_millis`), and storage deducts that from the 2 s.
+A chain is therefore delayed like the same number of disjoint batches. The rest of the latency is the gateway's queue of up to 5 s, which is the same for both and unchanged.
+Merging a chain into one batch was rejected, because a batch holds about 4 MiB.
+
+**Tests.** `NbdBatchingTest.overlappingWritesShareTheDelayOfAThrottle`, `RouterTest.writeReportsItsWaitForOverlappingWrites` and `WriteScheduleTest.chainOfOverlappingWritesIsDelayedByTwoSecondsInTotal`.
+The first had required merged batches, and now requires the reported wait.
+
+**Cost.** A writer with many overlapping writes in flight can now outrun the copy, as one with disjoint writes can. The field is not stored, and earlier versions ignore it.

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.faults.injection.FaultCluster;
 import dev.mover.faults.injection.NodeFailpoints.Action;
-import dev.mover.protocol.FeatureLevel;
-import dev.mover.replication.store.LogStore;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.util.List;
@@ -103,17 +101,8 @@ final class LaggingSurvivorTest extends RecoveryTestBase {
     String movePath = holdMove(moved);
     String survivorId = stopCurrentFollower(source);
     activateWithoutCommit(movePath);
-    for (String lostId : source.getPeerIds(survivorId)) {
-      cluster.killNode(lostId);
-      cluster.getDisk(lostId).wipeData();
-    }
+    rebuildBelowFeatureLevel3(source, survivorId);
     network.partitionNodes(source.getMemberIds(), destination.getMemberIds());
-    tryMover("node", "rebuild-group", survivorId, "--accept-data-loss").assertSuccess();
-    // The level does not rise while the lost members are down.
-    try (LogStore store = LogStore.open(getDataDirectory(survivorId).resolve("log"))) {
-      store.updateState(state -> state.setFeatureLevel(FeatureLevel.RELEASE_0_3 - 1));
-      store.flush();
-    }
     String failpoint = "storage.afterCommit.HOLD_CLIENTS";
     cluster.getFailpoints(survivorId).setAction(failpoint, Action.BLOCK);
 

@@ -7,7 +7,10 @@ import dev.mover.faults.fixture.GatewayClient;
 import dev.mover.faults.injection.FaultCluster;
 import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
+import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyIds;
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.CopyState;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.service.StorageMethods;
 import dev.mover.volume.nbd.NbdClient;
@@ -22,10 +25,13 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Entries that a rebuild from a survivor has lost do not affect later operations. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class LostEntriesTest extends RecoveryTestBase {
+  private static final String ACTIVATE_FAILPOINT = "coordinator.before.Activate";
+
   @Override
   int getGatewayCount() {
     return 2;
@@ -36,19 +42,7 @@ final class LostEntriesTest extends RecoveryTestBase {
     TestVolume volume = (TestVolume) createResource(Kind.VOLUME, source, 4096);
     String movePath = holdMove(volume);
     String survivorId = stopCurrentFollower(source);
-    volume.openConnection().close();
-    waitUntil(
-        "the destination has the source's version",
-        () ->
-            gateway
-                    .getJson("/volumes/show?name=" + volume.getName())
-                    .get("copies")
-                    .valueStream()
-                    .map(copy -> copy.get("version"))
-                    .distinct()
-                    .count()
-                == 1);
-    cluster.killNode(COORDINATOR_ID);
+    copyAttachToDestination(volume);
     rebuildGroup(source, survivorId);
 
     volume.attachAgain(gateway);
@@ -68,8 +62,80 @@ final class LostEntriesTest extends RecoveryTestBase {
     TestResource resource = createResource(Kind.REPOSITORY, source, 4096);
     String movePath = holdMove(resource);
     String survivorId = stopCurrentFollower(source);
-    String failpoint = "coordinator.before.Activate";
-    cluster.getFailpoints(COORDINATOR_ID).setAction(failpoint, Action.BLOCK);
+    sealWithoutActivation(movePath);
+    rebuildGroup(source, survivorId);
+    resource.completeWrite();
+
+    cluster.getFailpoints(COORDINATOR_ID).clearAction(ACTIVATE_FAILPOINT);
+
+    awaitMove(movePath, "ABORTED");
+    resource.assertContent();
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE - 1)
+  @ExpectedToFail(withExceptions = AssertionError.class, value = "cutover-undoes-attach")
+  void attachAfterARecoveryBelowFeatureLevel3OutlastsTheMove() throws IOException {
+    TestVolume volume = (TestVolume) createResource(Kind.VOLUME, source, 4096);
+    String movePath = holdMove(volume);
+    String survivorId = stopCurrentFollower(source);
+    copyAttachToDestination(volume);
+    rebuildBelowFeatureLevel3(source, survivorId);
+    cluster.startNode(survivorId);
+
+    volume.attachAgain(gateway);
+    gateway.postJson(movePath + "/release", Map.of());
+    cluster.startNode(COORDINATOR_ID);
+
+    String state = awaitEnd(movePath);
+    assertThat(volume.tryWrite()).as("the latest attachment writes once %s", state).isTrue();
+  }
+
+  /** Runs last, because it leaves two current copies and an unfinished move. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  @ExpectedToFail(withExceptions = AssertionError.class, value = "late-activate-after-lost-seal")
+  void activateThatFollowsALostSealBelowFeatureLevel3IsRejected() throws IOException {
+    TestResource resource = createResource(Kind.REPOSITORY, source, 4096);
+    JsonNode created = gateway.getJson("/repositories/show?name=" + resource.getName());
+    CopyId copyId = Copies.createId(created.get("id").asText(), created.get("epoch").asLong() + 1);
+    String movePath = holdMove(resource);
+    String survivorId = stopCurrentFollower(source);
+    sealWithoutActivation(movePath);
+    rebuildBelowFeatureLevel3(source, survivorId);
+    cluster.startNode(survivorId);
+    resource.completeWrite();
+
+    cluster.getFailpoints(COORDINATOR_ID).clearAction(ACTIVATE_FAILPOINT);
+
+    waitUntil(
+        "the destination is activated or discarded",
+        () -> readRecord(destination, copyId).getState() != CopyState.STAGING);
+    assertThat(readRecord(destination, copyId).getState())
+        .as("the destination, which lacks an acknowledged write")
+        .isNotEqualTo(CopyState.ACTIVE);
+  }
+
+  /** Stops the coordinator once the destination of the held move has the new version. */
+  private void copyAttachToDestination(TestVolume volume) throws IOException {
+    volume.openConnection().close();
+    waitUntil(
+        "the destination has the source's version",
+        () ->
+            gateway
+                    .getJson("/volumes/show?name=" + volume.getName())
+                    .get("copies")
+                    .valueStream()
+                    .map(copy -> copy.get("version"))
+                    .distinct()
+                    .count()
+                == 1);
+    cluster.killNode(COORDINATOR_ID);
+  }
+
+  /** Leaves the source's members stopped, and the coordinator at {@link #ACTIVATE_FAILPOINT}. */
+  private void sealWithoutActivation(String movePath) throws IOException {
+    cluster.getFailpoints(COORDINATOR_ID).setAction(ACTIVATE_FAILPOINT, Action.BLOCK);
     String sealFailpoint = "coordinator.before.Seal";
     cluster.getFailpoints(COORDINATOR_ID).setAction(sealFailpoint, Action.BLOCK);
     gateway.postJson(movePath + "/release", Map.of());
@@ -77,18 +143,11 @@ final class LostEntriesTest extends RecoveryTestBase {
     // The source's leader sends Activate too.
     network.partitionNodes(source.getMemberIds(), destination.getMemberIds());
     cluster.getFailpoints(COORDINATOR_ID).clearAction(sealFailpoint);
-    awaitFailpoint(COORDINATOR_ID, failpoint);
+    awaitFailpoint(COORDINATOR_ID, ACTIVATE_FAILPOINT);
     source.forEachMember(cluster::killNode);
     // The partition holds the bytes of that Activate, and would deliver them.
     network.resetConnections(destination.getMemberIds());
     network.healAllLinks();
-    rebuildGroup(source, survivorId);
-    resource.completeWrite();
-
-    cluster.getFailpoints(COORDINATOR_ID).clearAction(failpoint);
-
-    awaitMove(movePath, "ABORTED");
-    resource.assertContent();
   }
 
   @Test
@@ -210,18 +269,18 @@ final class LostEntriesTest extends RecoveryTestBase {
 
   private String readRecordedName(JsonNode resource) throws IOException {
     TestGroup namespace = new TestGroup(cluster, resource.get("namespace").asText());
+    CopyId id = Copies.createId(resource.get("id").asText(), resource.get("epoch").asLong());
+    return readRecord(namespace, id).getAttributes().getName();
+  }
+
+  private CopyRecord readRecord(TestGroup namespace, CopyId id) throws IOException {
     return cluster
         .getRpcClient()
         .call(
             cluster.getGroupStatus(namespace.awaitLeader()).getNode().getAddress(),
             StorageMethods.GET_COPIES,
-            CopyIds.newBuilder()
-                .addIds(
-                    Copies.createId(resource.get("id").asText(), resource.get("epoch").asLong()))
-                .build(),
+            CopyIds.newBuilder().addIds(id).build(),
             Duration.ofSeconds(10))
-        .getRecords(0)
-        .getAttributes()
-        .getName();
+        .getRecords(0);
   }
 }

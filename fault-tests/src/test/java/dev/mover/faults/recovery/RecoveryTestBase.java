@@ -16,6 +16,8 @@ import dev.mover.faults.injection.NodeFailpoints;
 import dev.mover.faults.injection.Polling;
 import dev.mover.faults.injection.ProxyNetwork;
 import dev.mover.faults.recovery.TestResource.Kind;
+import dev.mover.protocol.FeatureLevel;
+import dev.mover.replication.store.LogStore;
 import dev.mover.runtime.config.Settings;
 import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
@@ -250,12 +252,25 @@ abstract class RecoveryTestBase {
   }
 
   void rebuildGroup(TestGroup group, String survivorId) throws IOException {
+    rebuildSurvivor(group, survivorId);
+    group.startMembers();
+  }
+
+  /** Leaves every member stopped. The level does not rise while the lost members are down. */
+  void rebuildBelowFeatureLevel3(TestGroup group, String survivorId) throws IOException {
+    rebuildSurvivor(group, survivorId);
+    try (LogStore store = LogStore.open(getDataDirectory(survivorId).resolve("log"))) {
+      store.updateState(state -> state.setFeatureLevel(FeatureLevel.RELEASE_0_3 - 1));
+      store.flush();
+    }
+  }
+
+  private void rebuildSurvivor(TestGroup group, String survivorId) throws IOException {
     for (String lostId : group.getPeerIds(survivorId)) {
       cluster.killNode(lostId);
       cluster.getDisk(lostId).wipeData();
     }
     tryMover("node", "rebuild-group", survivorId, "--accept-data-loss").assertSuccess();
-    group.startMembers();
   }
 
   Processes.Result tryMover(String... arguments) throws IOException {

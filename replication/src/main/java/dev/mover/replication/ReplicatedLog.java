@@ -76,6 +76,12 @@ public interface ReplicatedLog<R> extends Closeable {
    */
   boolean isAwaitingState();
 
+  /**
+   * Returns whether this member should accept entries and payloads beyond its limit of unapplied
+   * ones. That limit waits for the apply thread, which may be blocked in one entry indefinitely.
+   */
+  boolean waivesBacklogLimit();
+
   /** Returns the term of the entry whose commands the state machine is applying. */
   int getApplyingTerm();
 }

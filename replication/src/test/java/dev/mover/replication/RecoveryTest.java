@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.protobuf.Empty;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.replication.context.Lifecycle;
@@ -16,7 +15,6 @@ import dev.mover.replication.store.LogStore;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.service.GroupMethods;
 import dev.mover.rpc.service.GroupStatuses;
-import dev.mover.runtime.config.Settings;
 import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -196,7 +194,7 @@ class RecoveryTest {
       List<String> expected = commitAndRollBack(group, rolledBack, lagging);
       leader.crash();
       rolledBack.start();
-      assertNoLeaderIsElected(group);
+      group.assertNoLeaderIsElected();
       assertThat(group.getStatus(rolledBack).getAwaitedNodeIdsList()).containsExactly(leader.id);
       lagging.getState().payloadsPresent = true;
       leader.start();
@@ -217,7 +215,7 @@ class RecoveryTest {
           () -> group.getStatus(rolledBack).getLeaderNodeId().equals(leader.id));
       assertThat(rolledBack.getLog().getStatus().ready()).isFalse();
       leader.crash();
-      assertNoLeaderIsElected(group);
+      group.assertNoLeaderIsElected();
       rolledBack.getState().payloadsPresent = true;
       lagging.getState().payloadsPresent = true;
       leader.start();
@@ -265,6 +263,33 @@ class RecoveryTest {
   }
 
   @Test
+  void erasedMemberRefusesAForcedRecovery() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      List<String> expected = group.proposeNames("a", 5);
+      group.waitForNames(expected);
+      TestNode erased = group.members.getFirst();
+      for (TestNode node : group.members) {
+        node.crash();
+      }
+      erased.wipeDisk();
+      erased.start();
+      assertThat(group.getStatus(erased).getPhase()).isEqualTo(GroupStatus.Phase.BOOTSTRAPPING);
+      assertThatThrownBy(() -> group.requestForcedRecovery(erased))
+          .hasMessageContaining("is no member");
+
+      group.members.get(1).start();
+      group.waitUntil(
+          "the erased member has adopted the group",
+          () -> group.getStatus(erased).getPhase() == GroupStatus.Phase.NOT_MEMBER);
+      assertThatThrownBy(() -> group.requestForcedRecovery(erased))
+          .hasMessageContaining("is no member");
+
+      group.members.get(2).start();
+      group.waitForNames(expected);
+    }
+  }
+
+  @Test
   void onlyAForcedRecoveryStartsANewHistory() throws IOException {
     try (TestGroup group = TestGroup.start(directory)) {
       long historyId = readHistoryId(group);
@@ -291,11 +316,7 @@ class RecoveryTest {
 
   /** The forced member's term deposes any leader, so this waits for that election. */
   private static void forceRecovery(TestGroup group, TestNode node) throws IOException {
-    group.client.call(
-        group.getAddress(node).getAddress(),
-        GroupMethods.FORCE_RECOVERY,
-        Empty.getDefaultInstance(),
-        TestGroup.TIMEOUT);
+    group.requestForcedRecovery(node);
     group.waitUntil(node.id + " is ready", () -> node.getLog().getStatus().ready());
   }
 
@@ -334,11 +355,5 @@ class RecoveryTest {
     rolledBack.crash();
     rolledBack.restoreDisk(backup);
     return names;
-  }
-
-  private static void assertNoLeaderIsElected(TestGroup group) {
-    Uninterruptibles.sleepUninterruptibly(
-        group.settings.get(Settings.LOG_LEADER_TIMEOUT).multipliedBy(2));
-    assertThat(group.findLeader()).isEmpty();
   }
 }

@@ -138,6 +138,20 @@ final class TestGroup implements Closeable {
         .call(GroupMethods.GET_STATUS, Empty.getDefaultInstance(), TIMEOUT);
   }
 
+  void requestForcedRecovery(TestNode node) throws IOException {
+    client.call(
+        getAddress(node).getAddress(),
+        GroupMethods.FORCE_RECOVERY,
+        Empty.getDefaultInstance(),
+        TIMEOUT);
+  }
+
+  void assertNoLeaderIsElected() {
+    Uninterruptibles.sleepUninterruptibly(
+        settings.get(Settings.LOG_LEADER_TIMEOUT).multipliedBy(2));
+    assertThat(findLeader()).isEmpty();
+  }
+
   Optional<TestNode> findLeader() {
     return getRunningNodes().stream()
         .filter(node -> !node.partitioned && node.getLog().getStatus().leader())

@@ -156,7 +156,7 @@ final class NodeCommands extends CommandSupport {
       throw new UsageException(
           "if the disk of node "
               + id
-              + " was erased or rolled back, force-recover loses the acknowledged writes"
+              + " was rolled back, force-recover loses the acknowledged writes"
               + " that only it and the unreachable member held; pass --accept-data-loss to proceed");
     }
     // A gateway that started while the directory had no majority accepts no request.

@@ -119,8 +119,8 @@ public final class AppendReceiver {
     if (entry.getMembershipChange() || store.containsEntry(index, entry.getTerm())) {
       return true;
     }
-    return store.getSizeBytes(applier.getAppliedIndex(), store.getCommitIndex())
-            <= MAX_UNAPPLIED_BYTES
+    long unappliedBytes = store.getSizeBytes(applier.getAppliedIndex(), store.getCommitIndex());
+    return (unappliedBytes <= MAX_UNAPPLIED_BYTES || applier.waivesBacklogLimit())
         && Batches.ensurePayloads(applier.getStateMachine(), index, entry.getBody());
   }
 

@@ -15,7 +15,9 @@ import dev.mover.replication.store.StoredEntry;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.service.GroupMethods;
 import dev.mover.rpc.service.GroupStatuses;
+import dev.mover.runtime.config.Settings;
 import dev.mover.runtime.failure.Failpoints;
+import dev.mover.runtime.file.FileSystemUsage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -38,6 +40,7 @@ public final class Applier<R> implements Closeable {
   private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(8);
   private static final long MAX_STEP_BYTES = 1 << 20;
 
   private record Transfer(List<NodeAddress> peers, long minimumIndex) {}
@@ -53,6 +56,8 @@ public final class Applier<R> implements Closeable {
   private volatile @Nullable Thread thread;
   private volatile long appliedIndex;
   private volatile int applyingTerm;
+  private volatile long applyingIndex;
+  private volatile long applyStartNanos;
   private volatile boolean isBehindLeaderLog;
   private volatile boolean isTransferring;
 
@@ -119,6 +124,26 @@ public final class Applier<R> implements Closeable {
     return isBehindLeaderLog || isTransferring;
   }
 
+  /**
+   * See {@link ReplicatedLog#waivesBacklogLimit}. The disk keeps the space to apply the backlog,
+   * since the log cannot be truncated before that.
+   */
+  public boolean waivesBacklogLimit() {
+    if (applyingIndex <= appliedIndex
+        || System.nanoTime() - applyStartNanos < STALL_TIMEOUT.toNanos()) {
+      return false;
+    }
+    try {
+      long spareBytes =
+          FileSystemUsage.measurePath(context.options().directory()).usableBytes()
+              - context.store().getSizeBytes(appliedIndex, Long.MAX_VALUE);
+      return spareBytes / 2 > context.getSetting(Settings.STORAGE_RESERVED_SPACE);
+    } catch (IOException e) {
+      LOG.debug("The backlog limit applies, because the free space is unknown", e);
+      return false;
+    }
+  }
+
   public void awaitApplied(long index, Duration timeout) throws IOException {
     if (appliedIndex < index) {
       CompletableFuture<Long> waiter =
@@ -176,6 +201,8 @@ public final class Applier<R> implements Closeable {
     Preconditions.checkState(
         index == appliedIndex + 1, "entry %s follows applied index %s", index, appliedIndex);
     applyingTerm = entry.getTerm();
+    applyStartNanos = System.nanoTime();
+    applyingIndex = index;
     List<R> results = new ArrayList<>();
     if (!entry.isMembershipChange()) {
       Failpoints.reach("log.apply");

@@ -33,6 +33,10 @@ public final class Memberships {
         .anyMatch(member -> member.getDiskId().equals(diskId));
   }
 
+  public static boolean isSoleVoter(Membership membership, String diskId) {
+    return membership.getVotersCount() == 1 && isVoter(membership, diskId);
+  }
+
   public static Member createMember(NodeAddress node, String diskId) {
     return Member.newBuilder()
         .setNodeId(node.getNodeId())

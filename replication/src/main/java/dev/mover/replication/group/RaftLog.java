@@ -235,6 +235,11 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
   }
 
   @Override
+  public boolean waivesBacklogLimit() {
+    return applier.waivesBacklogLimit();
+  }
+
+  @Override
   public boolean isAwaitingState() {
     return status.isAwaitingState();
   }
@@ -311,7 +316,19 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
     }
   }
 
+  /** A sole voter elects itself without a message, and would reuse the checkpoint's indexes. */
+  private void validateSoleVoterLog() throws IOException {
+    LogStore store = context.store();
+    if (Memberships.isSoleVoter(store.getLatestMembership(), context.getDiskId())
+        && applier.getDurableIndex() > store.getLastIndex()) {
+      throw new IOException(
+          "the only voter's log ends at index %d, below its checkpoint at %d. Restore the latest log, or accept the loss of any later entries with `mover node rebuild-group %s --accept-data-loss`"
+              .formatted(store.getLastIndex(), applier.getDurableIndex(), context.getNodeId()));
+    }
+  }
+
   private void startMember() throws IOException {
+    validateSoleVoterLog();
     status.setMembership(recoveryBarrier.getCommittedMembership());
     FeatureNegotiator features = new FeatureNegotiator(context, prober);
     features.raiseLevelIfSupported();
@@ -410,7 +427,14 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
     server.register(
         GroupMethods.FORCE_RECOVERY,
         _ -> {
-          if (describeGroup().getPhase() == GroupStatus.Phase.RECOVERING) {
+          GroupStatus.Phase phase = describeGroup().getPhase();
+          if (!recoveryBarrier.isListed()) {
+            throw new RpcException(
+                RpcException.Status.INVALID,
+                "the disk of node %s is no member of %s that could be forced: it is new, erased or removed. Start the other members; if only one still has its disk, run `mover node rebuild-group` on that one"
+                    .formatted(context.getNodeId(), context.options().groupName()));
+          }
+          if (phase == GroupStatus.Phase.RECOVERING) {
             forceRecovery();
           }
           return describeGroup();

@@ -222,7 +222,7 @@ public final class RaftMember implements PeerTransport.Receiver, Closeable {
 
   private void dispatchMessage(Endpoint sender, Envelope envelope) throws IOException {
     int term = envelope.getTerm();
-    if (!parts.recoveryBarrier().permitsMessage(envelope) || lacksCopiedEntries(sender, envelope)) {
+    if (!permitsMessage(sender.member().getNodeId(), envelope)) {
       return;
     }
     switch (envelope.getMessageCase()) {
@@ -246,12 +246,18 @@ public final class RaftMember implements PeerTransport.Receiver, Closeable {
     }
   }
 
+  /** Returns false for an inbound or outbound request to elect a log that may lack entries. */
+  private boolean permitsMessage(String senderId, Envelope envelope) {
+    return parts.recoveryBarrier().permitsMessage(envelope)
+        && !lacksCopiedEntries(senderId, envelope);
+  }
+
   /**
-   * After a state transfer, the checkpoint is ahead of the log until the leader's next request.
-   * Raft compares only logs, so after a forced recovery it could elect a candidate that lacks those
-   * entries, and this member would skip the new ones with their indexes.
+   * After a state transfer or a rollback of the log, the checkpoint is ahead of the log. Raft
+   * compares only logs, so after a forced recovery it could elect a candidate, this member
+   * included, that lacks those entries, and this member would skip the new ones with their indexes.
    */
-  private boolean lacksCopiedEntries(Endpoint sender, Envelope envelope) {
+  private boolean lacksCopiedEntries(String senderId, Envelope envelope) {
     if (!envelope.hasElectionRequest()) {
       return false;
     }
@@ -261,9 +267,9 @@ public final class RaftMember implements PeerTransport.Receiver, Closeable {
       return false;
     }
     LOG.warn(
-        "{} does not vote for {}, whose log ends at index {}, below the copied checkpoint at {}. If the members that have those entries are lost, run 'node rebuild-group {}'",
+        "{} does not vote for {}, whose log ends at index {}, below its own checkpoint at {}. If the members that have those entries are lost, run 'node rebuild-group {}'",
         context.getNodeId(),
-        sender.member().getNodeId(),
+        senderId,
         lastIndex,
         appliedIndex,
         context.getNodeId());
@@ -285,7 +291,7 @@ public final class RaftMember implements PeerTransport.Receiver, Closeable {
             .setCommitIndex(core.getCommitIndex())
             .setBlocked(appendReceiver.isBlocked());
       }
-      if (parts.recoveryBarrier().permitsMessage(builder.build())) {
+      if (permitsMessage(context.getNodeId(), builder.build())) {
         parts.transport().send(target.member(), builder, List.of());
       }
     }

@@ -182,8 +182,7 @@ public final class RecoveryBarrier {
   /** A log's only voter elects itself without a message, so it needs a new identity instead. */
   private boolean isOutdatedSoleVoter() {
     Membership local = context.store().getLatestMembership();
-    return local.getVotersCount() == 1
-        && Memberships.isVoter(local, context.getDiskId())
+    return Memberships.isSoleVoter(local, context.getDiskId())
         && getCommittedMembership().getIndex() > local.getIndex();
   }
 
@@ -252,7 +251,8 @@ public final class RecoveryBarrier {
         latest.filter(membership -> membership.getIndex() > committed.getIndex()));
   }
 
-  private boolean isListed() {
+  /** Returns whether a membership in the local log or in a reply has this disk. */
+  public boolean isListed() {
     return findLocalMember().isPresent();
   }
 

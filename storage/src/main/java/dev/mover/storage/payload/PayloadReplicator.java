@@ -227,7 +227,7 @@ public final class PayloadReplicator {
   }
 
   private Empty fetchRequestedPayloads(ReplicatePayloadsRequest request) throws IOException {
-    if (request.getMinimumIndex() > 0) {
+    if (request.getMinimumIndex() > 0 && !group.getLog().waivesBacklogLimit()) {
       group.getLog().awaitApplied(request.getMinimumIndex(), NamespaceGroup.CALL_TIMEOUT);
     }
     ParallelTasks.runAll(

@@ -1,0 +1,13 @@
+# `force-recover` reported success on an erased member
+
+**Found by** an independent test by a model.
+
+**Symptom.** The command printed that the node "no longer waits for unreachable members", and exited with 0. The node still waited, or still had no vote.
+
+**Cause.** A member ignored the request unless it was RECOVERING. No data was at risk: an erased disk has a new id, which no membership lists as a voter.
+
+**Fix.** A disk that no known membership lists refuses the request, and names `node rebuild-group`.
+
+**Test.** `RecoveryTest.erasedMemberRefusesAForcedRecovery` fails without the fix. It also checks that the group keeps its entries.
+
+**Cost.** None.

@@ -4,6 +4,7 @@ import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.GroupMember;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.NodeAddress;
+import dev.mover.replication.HistoryPosition;
 import dev.mover.replication.LogStatus;
 import dev.mover.replication.apply.Applier;
 import dev.mover.replication.context.MemberContext;
@@ -143,7 +144,11 @@ public final class StatusTracker {
     Endpoint leader = view.leader();
     List<String> awaitedNodeIds = leader == null ? barrier.getAwaitedNodeIds() : List.of();
     Membership membership = getMembership();
-    return GroupStatus.newBuilder()
+    GroupStatus.Builder status = GroupStatus.newBuilder();
+    if (store.getState().getFormerGroupIdsCount() == 0) {
+      status.setInitialHistoryId(HistoryPosition.computeHistoryId(context.getGroupId(), 0));
+    }
+    return status
         .setPhase(getPhase(!barrier.isPassed() || !awaitedNodeIds.isEmpty()))
         .setNode(context.options().localNode())
         .setDiskId(context.getDiskId())

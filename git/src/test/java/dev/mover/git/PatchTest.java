@@ -2,6 +2,7 @@ package dev.mover.git;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Bytes;
@@ -21,10 +22,13 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
+import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three replicas apply the same log and flush independently; each is then damaged. */
@@ -210,25 +214,148 @@ class PatchTest extends RepositoryFixture {
     assertRebuildSucceeds();
   }
 
+  /** Two pushes have stored one blob, as deltas of different bases. */
+  @Test
+  void rebuildsAPackIfAWronglyIndexedDeltaIsStoredDifferentlyElsewhere() throws IOException {
+    byte[] base = createRandomBytes(1, 100);
+    PushBuilder first = new PushBuilder();
+    byte[] otherBase = Bytes.concat(base, new byte[] {1});
+    first.addObject(OBJ_BLOB, otherBase);
+    ObjectId id = first.addDelta(OBJ_BLOB, otherBase, new byte[] {2});
+    repository.commitPush(first.createRef(MAIN, first.addCommitOfBlob(id, ZERO_ID)).build());
+    repository.store.flush();
+    PushBuilder second = new PushBuilder();
+    second.addObject(OBJ_BLOB, base);
+    second.addDelta(OBJ_BLOB, base, new byte[] {1, 2});
+    ObjectId large = second.addObject(OBJ_BLOB, createRandomBytes(2, 2 << 20));
+    repository.commitPush(second.createRef("refs/tags/large", large).build());
+    repository.store.flush();
+    createPeers();
+    Path pack = findLargestPack(repository);
+    for (Path otherPack : repository.listPackFiles()) {
+      if (!otherPack.equals(pack)) {
+        flipBit(otherPack, 30);
+      }
+    }
+    flipBit(pack, 1 << 20);
+    flipBit(findIndex(pack), findIdOffset(pack, id) + 19);
+
+    assertRebuildAloneSucceeds();
+  }
+
+  /** No index says which object the damaged base of the intact delta was. */
+  @ParameterizedTest
+  @ValueSource(strings = {"blob", "tree"})
+  void rebuildsADeltaWhoseBaseIsIntactOnlyOnAnotherReplica(String type) throws IOException {
+    client.runScript("seq 20 | split -l 1; git add .");
+    for (int index = 0; index < 4; index++) {
+      client.runScript(
+          "seq -f 'line %%g of the file' %d %d >file; git add file; git commit -qm change"
+              .formatted(1000 + 100 * index, 1300 + 100 * index));
+    }
+    createReplicasWithThreeBlobs();
+    String[] ids =
+        client
+            .runScript(
+                "git verify-pack -v %s | awk '$2 == \"%s\" && $6 == 1 { print $1, $7; exit }'"
+                    .formatted(findLargestPack(repository), type))
+            .strip()
+            .split(" ", -1);
+    for (TestRepository replica : listReplicas()) {
+      Path pack = findLargestPack(replica);
+      ObjectId damagedId = ObjectId.fromString(ids[replica.equals(repository) ? 1 : 0]);
+      flipBit(pack, findEntryOffset(pack, damagedId) + 10);
+      Files.delete(findIndex(pack));
+    }
+    assertRebuildSucceeds();
+  }
+
+  @Test
+  void rebuildsAPackWithoutAnyIndexAfterDamageAtAnyOffset() throws IOException {
+    for (int index = 0; index < 4; index++) {
+      client.runScript("seq %d >file; git add file; git commit -qm change".formatted(200 + index));
+    }
+    createUnequalReplicas();
+    repository.store.flush();
+    String expected = listStoredObjects();
+    for (TestRepository peer : peers) {
+      Files.delete(findIndex(findLargestPack(peer)));
+    }
+    for (int offset = 0; offset < 1500; offset += 61) {
+      Path pack = findLargestPack(repository);
+      flipBit(pack, offset % Files.size(pack));
+      Files.delete(findIndex(pack));
+
+      rebuildFromPeers();
+
+      repository.store.verifyInFull();
+      assertThat(listStoredObjects()).as("offset %s", offset).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void rebuildsAPackFromATruncatedPackWithoutAnIndex() throws IOException {
+    createReplicasWithThreeBlobs();
+    damageEntryAndRow(repository, "file0");
+    damageEntryAndRow(peers.getFirst(), "file0");
+    Path truncatedPack = findLargestPack(peers.getLast());
+    byte[] content = Files.readAllBytes(truncatedPack);
+    Files.write(truncatedPack, Arrays.copyOf(content, content.length - 1000));
+    deleteIndexes();
+    assertRebuildSucceeds();
+  }
+
+  /** The flipped bit makes the blob a tree, and its data still inflates. */
+  @Test
+  void rebuildWithoutAnyIndexSkipsAnEntryWithADamagedType() throws IOException {
+    createReplicasWithThreeBlobs();
+    Path pack = findLargestPack(repository);
+    byte[] content = Files.readAllBytes(pack);
+    content[findEntryOffset(pack, resolveFile("file0"))] ^= 0x10;
+    Files.write(pack, content);
+    deleteIndexes();
+    assertRebuildAloneSucceeds();
+  }
+
+  @Test
+  @ExpectedToFail(
+      withExceptions = CorruptCopyException.class,
+      value = "merged-pack-unrepairable: the scan takes the entries of a committed pack file")
+  void rebuildsAPackWithoutAnyIndexIfADamagedBlobIsAPack() throws IOException {
+    PushBuilder fixture = new PushBuilder();
+    fixture.addCommit(PushBuilder.computeId(OBJ_BLOB, new byte[1]), ZERO_ID);
+    PushBuilder push = new PushBuilder();
+    // Deflate stores incompressible data as it is.
+    ObjectId blob =
+        push.addObject(OBJ_BLOB, Bytes.concat(createRandomBytes(1, 8 << 10), fixture.build()));
+    repository.commitPush(push.createRef(MAIN, push.addCommitOfBlob(blob, ZERO_ID)).build());
+    repository.store.flush();
+    createPeers();
+    flipBit(findLargestPack(repository), 4000);
+    deleteIndexes();
+    assertRebuildAloneSucceeds();
+  }
+
+  @Test
+  void rebuildWithoutAnyIndexReplacesNothingIfNoReplicaHasAnObject() throws IOException {
+    createReplicasWithThreeBlobs();
+    for (TestRepository replica : listReplicas()) {
+      damageEntryAndRow(replica, "file1");
+    }
+    deleteIndexes();
+    assertRebuildReplacesNothing();
+  }
+
   @Test
   void rebuildReplacesNothingIfNoReplicaHasAnObject() throws IOException {
     createReplicasWithThreeBlobs();
     for (TestRepository replica : List.of(repository, peers.getFirst(), peers.getLast())) {
       damageEntryAndRow(replica, "file1");
     }
-    Path directory = DurableFiles.getParent(findLargestPack(repository));
-    List<Path> expected = MoreFiles.listFiles(directory);
-
-    assertThatThrownBy(this::rebuildFromPeers).isInstanceOf(CorruptCopyException.class);
-
-    assertThat(MoreFiles.listFiles(directory)).hasSameElementsAs(expected);
-    assertThat(getSavedDirectory()).doesNotExist();
+    assertRebuildReplacesNothing();
   }
 
   @Test
-  @ExpectedToFail(
-      withExceptions = CorruptCopyException.class,
-      value = "merged-pack-unrepairable: an entry is found only through an index")
   void rebuildsAPackIfNoReplicaHasAnIndex() throws IOException {
     createReplicasWithThreeBlobs();
     List<TestRepository> replicas = List.of(repository, peers.getFirst(), peers.getLast());
@@ -302,19 +429,68 @@ class PatchTest extends RepositoryFixture {
   /** Damages the data of a blob, and its id in the index. */
   private void damageEntryAndRow(TestRepository replica, String fileName) throws IOException {
     Path pack = findLargestPack(replica);
-    byte[] id = HexFormat.of().parseHex(client.runScript("git rev-parse HEAD:" + fileName).strip());
+    ObjectId id = resolveFile(fileName);
+    flipBit(pack, findEntryOffset(pack, id) + 4000);
+    flipBit(findIndex(pack), findIdOffset(pack, id) + 19);
+  }
+
+  private ObjectId resolveFile(String fileName) throws IOException {
+    return ObjectId.fromString(client.runScript("git rev-parse HEAD:" + fileName).strip());
+  }
+
+  private void deleteIndexes() throws IOException {
+    for (TestRepository replica : listReplicas()) {
+      Files.delete(findIndex(findLargestPack(replica)));
+    }
+  }
+
+  private static int findIdOffset(Path pack, ObjectId id) throws IOException {
+    int offset =
+        Bytes.indexOf(Files.readAllBytes(findIndex(pack)), HexFormat.of().parseHex(id.name()));
+    assertThat(offset).isPositive();
+    return offset;
+  }
+
+  private static int findEntryOffset(Path pack, ObjectId id) throws IOException {
     byte[] index = Files.readAllBytes(findIndex(pack));
-    int idOffset = Bytes.indexOf(index, id);
     // The ids follow 1032 bytes. Then come the CRC-32s, the offsets, and two checksums.
     int objectCount = (index.length - 1032 - 40) / 28;
-    int entryOffset =
-        ByteBuffer.wrap(index).getInt(1032 + 24 * objectCount + (idOffset - 1032) / 20 * 4);
-    flipBit(pack, entryOffset + 4000);
-    flipBit(findIndex(pack), idOffset + 19);
+    return ByteBuffer.wrap(index)
+        .getInt(1032 + 24 * objectCount + (findIdOffset(pack, id) - 1032) / 20 * 4);
+  }
+
+  private static byte[] createRandomBytes(int seed, int sizeBytes) {
+    byte[] bytes = new byte[sizeBytes];
+    new Random(seed).nextBytes(bytes);
+    return bytes;
+  }
+
+  private List<TestRepository> listReplicas() {
+    return List.of(repository, peers.getFirst(), peers.getLast());
+  }
+
+  private String listStoredObjects() throws IOException {
+    return client.runScript(
+        "git -C %s/../.. cat-file --batch-all-objects --batch-check"
+            .formatted(DurableFiles.getParent(findLargestPack(repository))));
+  }
+
+  private void assertRebuildReplacesNothing() throws IOException {
+    Path directory = DurableFiles.getParent(findLargestPack(repository));
+    List<Path> expected = MoreFiles.listFiles(directory);
+
+    assertThatThrownBy(this::rebuildFromPeers).isInstanceOf(CorruptCopyException.class);
+
+    assertThat(MoreFiles.listFiles(directory)).hasSameElementsAs(expected);
+    assertThat(getSavedDirectory()).doesNotExist();
   }
 
   private void assertRebuildSucceeds() throws IOException {
     patchFromPeers();
+    assertRebuildAloneSucceeds();
+  }
+
+  private void assertRebuildAloneSucceeds() throws IOException {
     assertThatThrownBy(() -> repository.store.verify(true))
         .isInstanceOf(CorruptCopyException.class);
     rebuildFromPeers();

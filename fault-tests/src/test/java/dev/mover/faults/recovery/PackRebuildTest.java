@@ -9,7 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A pack that is damaged on every member, together with the index rows that a patch needs. */
 final class PackRebuildTest extends RecoveryTestBase {
@@ -21,8 +22,9 @@ final class PackRebuildTest extends RecoveryTestBase {
     return super.createSettings().with("scrub.interval", "1s");
   }
 
-  @Test
-  void packIsRebuiltFromTheIntactObjectsOfAllMembers() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void packIsRebuiltFromTheIntactObjectsOfAllMembers(boolean deletesIndexes) throws IOException {
     TestResource repository = createResource(Kind.REPOSITORY, source, 2 * MEBIBYTE);
     awaitCompleteReplicas(repository, source);
     List<Path> packs = new ArrayList<>();
@@ -38,6 +40,9 @@ final class PackRebuildTest extends RecoveryTestBase {
       assertThat(Files.size(index)).isEqualTo(CHECKSUM_TABLE_OFFSET + 3 * 8 + 40);
       for (int position = 0; position < 3; position++) {
         TestResource.invertByte(index, CHECKSUM_TABLE_OFFSET + position * Integer.BYTES);
+      }
+      if (deletesIndexes) {
+        Files.delete(index);
       }
     }
 

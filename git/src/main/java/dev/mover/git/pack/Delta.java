@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Delta {
   /** The two sizes that start a delta fit in this many bytes. */
-  static final int MAX_HEADER_BYTES = 16;
+  public static final int MAX_HEADER_BYTES = 16;
 
   private static final int MIN_DELTA_BYTES = 4;
   private static final int MAX_INSTRUCTION_BYTES = 128;

@@ -287,7 +287,7 @@ public final class ObjectReader implements AutoCloseable {
 
   /** Decodes an entry. If {@code pack} is thin, its bases come from this reader's packs. */
   public GitObject readEntry(PackData pack, long entryOffset) throws IOException {
-    long sourceId = pack.getData().getId();
+    long sourceId = pack.getCacheKey();
     List<EntryHeader> deltas = new ArrayList<>();
     long offset = entryOffset;
     long startBytes = decodedBytes;

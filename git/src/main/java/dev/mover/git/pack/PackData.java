@@ -12,6 +12,11 @@ public interface PackData {
 
   ByteSource getData();
 
+  /** Returns the key under which a reader caches this pack's decoded entries. */
+  default long getCacheKey() {
+    return getData().getId();
+  }
+
   /** Returns the offset of the entry for {@code id}, or -1. */
   long findOffset(AnyObjectId id, ByteCursor indexCursor) throws IOException;
 }

@@ -19,6 +19,7 @@ import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.runtime.time.Deadline;
+import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SnapshotSource;
 import java.io.IOException;
@@ -149,25 +150,50 @@ final class Flusher {
       throws IOException {
     // A view that is opened later retains all of these.
     List<StoredPack> localPacks = flushed.packs();
-    try (AppliedState.View _ = applied.openView()) {
+    try (AppliedState.View view = applied.openView();
+        UnindexedPacks unindexed = new UnindexedPacks(packs, target.spaceCheck())) {
       PackRebuilder rebuilder = new PackRebuilder(packs, localPacks, peers);
       List<StoredPack> damaged = rebuilder.getDamagedPacks();
       if (damaged.isEmpty()) {
         return;
       }
       target.spaceCheck().checkSpace(damaged.stream().mapToLong(StoredPack::getSizeBytes).sum());
-      String packId = RandomIds.generateId();
       PackMerge merge;
       try {
-        merge = new PackMerge(List.of(rebuilder.writePack(packId, account)), damaged, 0);
-        checkConnectivity(merge);
-        rebuilder.saveDamagedPacks(target.directory());
-      } catch (IOException | RuntimeException e) {
-        packs.deletePack(packs.openPack(PackRecord.newBuilder().setId(packId).build()));
-        throw e;
+        merge = writeRebuiltPack(rebuilder, view.state(), unindexed, target);
+      } catch (CorruptCopyException e) {
+        rebuilder.copyUnindexedPacks(unindexed);
+        if (unindexed.getCopies().isEmpty()) {
+          throw e;
+        }
+        // A peer's pack may also hold the objects of the intact packs.
+        target
+            .spaceCheck()
+            .checkSpace(localPacks.stream().mapToLong(StoredPack::getSizeBytes).sum());
+        merge = writeRebuiltPack(rebuilder, view.state(), unindexed, target);
       }
       commitMerge(merge);
       LOG.warn("Rebuilt {} packs, and saved their files in {}", damaged.size(), target.directory());
+    }
+  }
+
+  /** Leaves no file of the new pack if it throws. */
+  private PackMerge writeRebuiltPack(
+      PackRebuilder rebuilder,
+      RepositoryState state,
+      UnindexedPacks unindexed,
+      SavedDataTarget target)
+      throws IOException {
+    String packId = RandomIds.generateId();
+    try {
+      StoredPack pack = rebuilder.writePack(packId, state, unindexed.getCopies(), account);
+      PackMerge merge = new PackMerge(List.of(pack), rebuilder.getDamagedPacks(), 0);
+      checkConnectivity(merge);
+      rebuilder.saveDamagedPacks(target.directory());
+      return merge;
+    } catch (IOException | RuntimeException e) {
+      packs.deletePack(packs.openPack(PackRecord.newBuilder().setId(packId).build()));
+      throw e;
     }
   }
 

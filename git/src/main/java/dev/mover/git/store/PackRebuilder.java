@@ -1,24 +1,26 @@
 package dev.mover.git.store;
 
-import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
+import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.Pack;
 import dev.mover.git.pack.io.ByteCursor;
+import dev.mover.git.pack.io.ByteSource;
 import dev.mover.git.pack.receive.IndexRebuilder;
 import dev.mover.git.pack.verify.EntryCollector;
 import dev.mover.git.pack.verify.EntryPatcher;
+import dev.mover.git.pack.verify.RebuiltPack;
 import dev.mover.git.pack.verify.StoredEntry;
+import dev.mover.git.pack.verify.UnindexedEntries;
 import dev.mover.git.proto.PackRecord;
 import dev.mover.git.proto.SnapshotHeader;
 import dev.mover.git.proto.SnapshotRequest;
+import dev.mover.git.refs.Ref;
 import dev.mover.git.store.ChunkedFile.Chunk;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.memory.MemoryAccount;
-import dev.mover.runtime.memory.MemoryReservation;
-import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.SnapshotSource;
 import java.io.BufferedInputStream;
@@ -26,12 +28,13 @@ import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.slf4j.Logger;
@@ -39,8 +42,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Builds one pack to replace those that {@link PackPatcher} cannot repair. It holds every object
- * that some member lists and has intact, unless an intact local pack has it. Only a connectivity
- * check shows whether that is complete.
+ * that some member lists and has intact, unless an intact local pack has it, and every intact
+ * object of the {@link UnindexedPacks} that it is given. Only a connectivity check shows whether
+ * that is complete.
  */
 final class PackRebuilder {
   private static final Logger LOG = LoggerFactory.getLogger(PackRebuilder.class);
@@ -48,14 +52,14 @@ final class PackRebuilder {
   /** The header and the fan-out table of git's idx format, version 2. */
   private static final int ID_TABLE_OFFSET = 8 + 256 * Integer.BYTES;
 
-  /** An id, and its entries in three sets and the map of deltas. */
+  /** An id, its entries in two sets, and its object in a {@link RebuiltPack}. */
   private static final int BYTES_PER_OBJECT = 320;
 
   private final PackDirectory packs;
   private final List<StoredPack> localPacks;
   private final List<StoredPack> damagedPacks = new ArrayList<>();
   private final List<SnapshotSource> peers;
-  private final Multiset<ObjectId> ids = LinkedHashMultiset.create();
+  private final Set<ObjectId> ids = new LinkedHashSet<>();
   private final List<Pack> intactPacks = new ArrayList<>();
   private final ByteCursor cursor = new ByteCursor();
 
@@ -80,22 +84,37 @@ final class PackRebuilder {
     return damagedPacks;
   }
 
-  /** Writes the pack {@code packId}. The caller deletes it after a failure. */
-  StoredPack writePack(String packId, MemoryAccount account) throws IOException {
-    List<EntryPatcher.Peer> sources = new ArrayList<>(Lists.transform(peers, EntryExchange::new));
-    sources.addFirst(new LocalSource(Lists.transform(localPacks, StoredPack::pack)));
+  /** Adds every member's packs to {@code unindexed}, which copies those with a damaged index. */
+  void copyUnindexedPacks(UnindexedPacks unindexed) throws IOException {
+    for (StoredPack pack : damagedPacks) {
+      unindexed.copyIfIndexIsDamaged(pack, Chunk::copyRange);
+    }
+    for (SnapshotSource peer : peers) {
+      for (PackRecord record : listPacks(peer)) {
+        StoredPack pack = packs.openPack(record);
+        unindexed.copyIfIndexIsDamaged(
+            pack,
+            (chunk, offsetBytes, lengthBytes, output) -> {
+              try (InputStream response = fetchRange(peer, pack, chunk, offsetBytes, lengthBytes)) {
+                response.transferTo(output);
+              }
+            });
+      }
+    }
+  }
+
+  /** Writes the pack {@code packId} for {@code state}. The caller deletes it after a failure. */
+  StoredPack writePack(
+      String packId, RepositoryState state, List<ByteSource> unindexedPacks, MemoryAccount account)
+      throws IOException {
     Path dataFile = packs.getDirectory().resolve(StoredPack.getDataFileName(packId));
     Path indexFile = packs.getDirectory().resolve(StoredPack.getIndexFileName(packId));
+    List<Pack> otherPacks = new ArrayList<>(intactPacks);
+    otherPacks.addAll(state.listMemoryPacks());
+    Iterable<ObjectId> roots = Iterables.transform(state.refState().refs(), Ref::getId);
     int objectCount;
-    long idBytes =
-        BYTES_PER_OBJECT
-            * damagedPacks.stream().mapToLong(pack -> pack.record().getObjectCount()).sum();
-    try (MemoryReservation _ =
-            account.reserve(Math.min(idBytes, account.getMaxReservationBytes()), Deadline.NONE);
-        RandomAccessFile file = new RandomAccessFile(dataFile.toFile(), "rw")) {
-      collectIds();
-      objectCount = new EntryCollector(file, sources).writePack(ids);
-      ids.clear();
+    try (ObjectReader reader = new ObjectReader(otherPacks, List.of(), account)) {
+      objectCount = reader.runRestartable(() -> writeData(dataFile, unindexedPacks, roots, reader));
     }
     if (objectCount == 0) {
       throw new CorruptCopyException("no member has an object of the damaged packs");
@@ -126,7 +145,35 @@ final class PackRebuilder {
     DurableFiles.syncDirectory(directory);
   }
 
-  /** Counts the rows of each id. A damaged row adds a wrong one. */
+  /** Returns the number of objects. */
+  private int writeData(
+      Path dataFile, List<ByteSource> unindexedPacks, Iterable<ObjectId> roots, ObjectReader reader)
+      throws IOException {
+    List<EntryPatcher.Peer> sources = new ArrayList<>(Lists.transform(peers, EntryExchange::new));
+    sources.addFirst(new LocalSource(Lists.transform(localPacks, StoredPack::pack)));
+    long idBytes =
+        BYTES_PER_OBJECT
+            * damagedPacks.stream().mapToLong(pack -> pack.record().getObjectCount()).sum();
+    // The other half remains for decoded objects.
+    long maxIdBytes = reader.getMemory().getAccount().getMaxReservationBytes() / 2;
+    reader.getMemory().reserveBytes(Math.min(idBytes, maxIdBytes));
+    try (RebuiltPack output = new RebuiltPack(dataFile, reader)) {
+      collectIds();
+      EntryCollector collector = new EntryCollector(output, sources);
+      collector.addObjects(ids);
+      if (!unindexedPacks.isEmpty()) {
+        new UnindexedEntries(output, reader).addEntries(unindexedPacks, roots);
+        // The scan may have found the base of a listed delta.
+        collector.addObjects(ids);
+      }
+      output.finishFile();
+      return output.getObjectCount();
+    } finally {
+      ids.clear();
+    }
+  }
+
+  /** A damaged row adds a wrong id. */
   private void collectIds() {
     for (StoredPack pack : damagedPacks) {
       try {
@@ -179,10 +226,7 @@ final class PackRebuilder {
         continue;
       }
       byte[] content = new byte[end - start];
-      try (InputStream response =
-          peer.fetch(
-              RepositorySnapshot.encodeRangeRequest(
-                  pack.computeContentId(index), chunk, start, content.length))) {
+      try (InputStream response = fetchRange(peer, pack, chunk, start, content.length)) {
         ByteStreams.readFully(response, content);
         ByteStreams.exhaust(response);
       }
@@ -192,6 +236,14 @@ final class PackRebuilder {
         }
       }
     }
+  }
+
+  private static InputStream fetchRange(
+      SnapshotSource peer, StoredPack pack, Chunk chunk, int offsetBytes, int lengthBytes)
+      throws IOException {
+    return peer.fetch(
+        RepositorySnapshot.encodeRangeRequest(
+            pack.computeContentId(chunk.file()), chunk, offsetBytes, lengthBytes));
   }
 
   private void addId(ObjectId id) throws IOException {

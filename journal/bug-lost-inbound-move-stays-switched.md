@@ -7,7 +7,12 @@ Each sweep keeps the old copy: `the directory lists it as moved, but its namespa
 
 **Cause.** `SweepPlanner` never takes a missing record as a reason to delete, and no command lets an operator give up such a copy.
 
-**Not fixed, and not attempted.** `RecordDeleted` alone is not enough: an inspection reports MISSING for a copy without a record and does not look at the disk, so it could release the name
-while files remain. `Discard` would delete such files without a comparison with the sealed digest. A fix needs a report of each member's directory first.
+**Fix.** A member without a replica now reports whether its disk has an entry at the copy's path. If none has, and the current copy passes the usual check, the sweep sends `RecordDeleted`.
+It deletes no file and writes no tombstone. Otherwise it keeps the copy listed and names the members; a member of 0.2.0 counts as having files.
 
-**Test.** `LostInboundMoveTest` is expected to fail.
+**What remains.** If the survivor has the `Stage` of the first move but not its `Activate`, the record is STAGING and the move still stays SWITCHED. `Discard` would delete its files
+without a comparison with the sealed digest, which was lost; keeping them as DIVERGED needs a new transition, and was not tried.
+
+**Test.** `LostInboundMoveTest` fails without the fix. `SweepProcedureTest.endsAMoveWhoseSourceHasLostItsActivation` is expected to fail.
+
+**Cost.** One new field in a replica's report.

@@ -6,6 +6,10 @@
 
 **Cause.** `ReclaimRules.isKeptReplicaAbsent` takes any earlier `Resolve` as the resolution, also one that a later edit made void.
 
-**Open; no fix was tried.** Without that condition, a sweep could no longer complete an interrupted `move resolve`. The alternative is to record kept replicas in the directory.
+**Fix.** The record of a `Resolve` names each node that had files. A move completes by itself only if all of them are still members, and so confirm the unlink.
+Otherwise it stays DIVERGED: `move diff` names the node, `--save` is refused, and `--discard` completes it. No state machine or format changes.
 
-**Test.** `RemovedKeptReplicaTest.moveStaysDivergedIfTheMemberIsReplacedAfterARefusedResolve` is expected to fail.
+**Test.** `RemovedKeptReplicaTest.moveStaysDivergedIfTheMemberIsReplacedAfterARefusedResolve` fails without the fix. `ReclaimRulesTest` covers the rule.
+
+**Cost.** If a member is replaced after an interrupted `move resolve`, the move needs a `--discard`, even if that member had unlinked its replica.
+A member whose disk is erased under the same node id still counts as having unlinked it.

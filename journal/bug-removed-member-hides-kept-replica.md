@@ -7,10 +7,13 @@
 **Cause.** The log records such a copy as DELETED, and only the member's own reports make it DIVERGED. The sweep took their absence for a `Resolve`.
 
 **Fix.** Partial. A move that the directory lists as DIVERGED stays so until the record shows a `Resolve`. `move diff` names the node, `--save` is refused, and `--discard` completes the move.
+`node replace` and `node remove` first list the namespace's kept replicas, and mark the moves of the leaving node's as DIVERGED. [A member that leaves after a `Resolve`](bug-refused-resolve-hides-kept-replica.md) is covered too.
 
-**What remains.** If the member leaves before a sweep has seen its replica, nothing records the edit. Nor is it reported if it first appears after the move became DIVERGED, or after an earlier `Resolve` of the same copy.
-The group cannot know what a stopped member holds. For a running one, `node replace` and `node remove` could ask it first; that was not tried. Both keep the node's files, as they keep its `saved/`, which no sweep lists afterwards.
+**What remains.** If the member is stopped, or the listing takes over 10 s, and no sweep has seen its replica, nothing records the edit. Nor is it named if it first appears after the move became DIVERGED.
+The group cannot distinguish a stopped member with an edit from one without. Marking every move DIVERGED whose member leaves between its report and its unlink would report unmodified copies,
+and was not tried. Both commands keep the node's files, as they keep its `saved/`, which no sweep lists afterwards.
 
-**Test.** `RemovedKeptReplicaTest`. Its `moveDivergesIfTheMemberIsReplacedBeforeTheNextSweep` is expected to fail.
+**Test.** `RemovedKeptReplicaTest`. Its `moveDivergesIfAStoppedMemberIsReplacedBeforeTheNextSweep` is expected to fail.
 
 **Cost.** If an operator deletes a kept replica by hand, or version 0.1.0 crashed during a `move resolve`, the move needs a `--discard`.
+A removal starts up to 10 s later if a member hangs, and needs the directory if the node has a kept replica.

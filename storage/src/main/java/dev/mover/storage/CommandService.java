@@ -114,6 +114,7 @@ final class CommandService {
           APPEND,
           FAST_FORWARD,
           HOLD_CLIENTS,
+          MARK_CLOSED_BEFORE_RECOVERY,
           RECORD_SEAL_CHECK,
           OPERATION_NOT_SET ->
           checkValid(false, "only the leader proposes " + request.getOperationCase());

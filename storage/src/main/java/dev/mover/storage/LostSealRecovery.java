@@ -119,6 +119,9 @@ final class LostSealRecovery {
     int term = Math.toIntExact(group.getStatus().term());
     // An earlier leader's holds must be applied, or this pass would not end them.
     group.getLog().awaitReadIndex();
+    if (state.isAwaitingSealCheck()) {
+      markClosedCopies();
+    }
     boolean needsSealCheck =
         canLogHolds
             && (state.isAwaitingSealCheck()
@@ -142,6 +145,20 @@ final class LostSealRecovery {
     if (isComplete || (addsHolds && compareCopies(/* addsHolds= */ false))) {
       checkedHistoryId = historyId.getAsLong();
       checkedWithHolds = canLogHolds;
+    }
+  }
+
+  /** No client is served before the SealCheck, so each marked close precedes the recovery. */
+  private void markClosedCopies() throws IOException {
+    for (CopyRecord copy : state.getRecords().getRecords()) {
+      if (Copies.needsRecoveryMark(copy)) {
+        var _ =
+            group.propose(
+                NamespaceCommand.newBuilder()
+                    .setCopy(copy.getId())
+                    .setMarkClosedBeforeRecovery(
+                        NamespaceCommand.MarkClosedBeforeRecovery.getDefaultInstance()));
+      }
     }
   }
 

@@ -117,6 +117,7 @@ final class FailpointCatalog {
             EnumSet.of(
                 NamespaceCommand.OperationCase.FAST_FORWARD,
                 NamespaceCommand.OperationCase.HOLD_CLIENTS,
+                NamespaceCommand.OperationCase.MARK_CLOSED_BEFORE_RECOVERY,
                 NamespaceCommand.OperationCase.RECORD_SEAL_CHECK,
                 NamespaceCommand.OperationCase.RESOLVE,
                 NamespaceCommand.OperationCase.OPERATION_NOT_SET))

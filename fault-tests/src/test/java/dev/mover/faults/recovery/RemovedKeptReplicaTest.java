@@ -78,12 +78,21 @@ final class RemovedKeptReplicaTest extends RecoveryTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "removed-member-hides-kept-replica",
-      withExceptions = UnreportedEditException.class)
   void moveDivergesIfTheMemberIsReplacedBeforeTheNextSweep() throws IOException {
     String nodeId = source.awaitFollower();
     String movePath = keepModifiedReplica(nodeId);
+
+    assertSaveIsRefusedAfterReplacement(movePath, nodeId);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "removed-member-hides-kept-replica",
+      withExceptions = UnreportedEditException.class)
+  void moveDivergesIfAStoppedMemberIsReplacedBeforeTheNextSweep() throws IOException {
+    String nodeId = source.awaitFollower();
+    String movePath = keepModifiedReplica(nodeId);
+    cluster.killNode(nodeId);
 
     tryMover("node", "replace", nodeId).assertSuccess();
 
@@ -101,9 +110,6 @@ final class RemovedKeptReplicaTest extends RecoveryTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "refused-resolve-hides-kept-replica",
-      withExceptions = UnreportedEditException.class)
   void moveStaysDivergedIfTheMemberIsReplacedAfterARefusedResolve() throws IOException {
     String nodeId = source.awaitFollower();
     String movePath = keepModifiedReplica(nodeId);
@@ -127,16 +133,7 @@ final class RemovedKeptReplicaTest extends RecoveryTestBase {
     }
     gateway.postJson("/sweeps", Map.of());
 
-    if (tryMover("node", "replace", nodeId).exitStatus() != 0) {
-      throw new IOException("cannot replace node " + nodeId);
-    }
-    source.startMembers();
-    gateway.postJson("/sweeps", Map.of());
-
-    if (gateway.getJson(movePath).get("state").asText().equals("COMPLETED")) {
-      throw new UnreportedEditException();
-    }
-    assertMoveState(movePath, "DIVERGED");
+    assertSaveIsRefusedAfterReplacement(movePath, nodeId);
   }
 
   /** Returns the API path of a move whose old copy {@code nodeId} has kept since the last sweep. */

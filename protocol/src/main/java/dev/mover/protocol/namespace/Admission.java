@@ -190,16 +190,24 @@ public final class Admission {
                   .build()
               : current;
       case REOPEN ->
-          current.toBuilder().clearClosed().clearClosedAtMillis().clearCloseUnconfirmed().build();
+          current.toBuilder()
+              .clearClosed()
+              .clearClosedAtMillis()
+              .clearCloseUnconfirmed()
+              .clearClosedBeforeRecovery()
+              .build();
       case CLOSE -> {
         Attributes detached =
             copy.getSpec().getKind() == ResourceKind.VOLUME ? detachClient(current) : current;
-        yield current.getClosed() && !current.getCloseUnconfirmed()
+        yield current.getClosed()
+                && !current.getCloseUnconfirmed()
+                && !current.getClosedBeforeRecovery()
             ? current
             : detached.toBuilder()
                 .setClosed(true)
                 .setClosedAtMillis(nowMillis)
                 .clearCloseUnconfirmed()
+                .clearClosedBeforeRecovery()
                 .build();
       }
     };

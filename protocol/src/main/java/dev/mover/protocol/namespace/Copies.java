@@ -49,6 +49,16 @@ public final class Copies {
         && copy.getAttributes().getName().isEmpty();
   }
 
+  /**
+   * Returns whether a log that has lost entries may lack a reopening of {@code copy}, and the copy
+   * does not record that yet. A STAGING copy may lack its Activate too.
+   */
+  public static boolean needsRecoveryMark(CopyRecord copy) {
+    return (isCurrent(copy) || copy.getState() == CopyState.STAGING)
+        && copy.getAttributes().getClosed()
+        && !copy.getAttributes().getClosedBeforeRecovery();
+  }
+
   /** Returns the highest epoch that the record refers to. */
   public static long getHighestEpoch(CopyRecord copy) {
     return Math.max(

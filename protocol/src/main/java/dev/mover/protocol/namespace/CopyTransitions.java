@@ -66,6 +66,7 @@ final class CopyTransitions {
       case RECOVER -> applyRecover(command);
       case FAST_FORWARD -> applyFastForward(command.getFastForward());
       case HOLD_CLIENTS -> applyHoldClients(command.getHoldClients().getMoveEpoch());
+      case MARK_CLOSED_BEFORE_RECOVERY -> applyMarkClosedBeforeRecovery();
       case RETIRE -> applyRetire(command);
       case ABORT -> applyAbort(command.getAbort());
       case DISCARD -> applyDiscard();
@@ -212,6 +213,14 @@ final class CopyTransitions {
         moveEpoch == 0 || (Copies.isCurrent(copy) && !Copies.isAbortedFor(copy, moveEpoch)),
         "HoldClients needs a current copy and a move that is not aborted",
         copy.toBuilder().setUnconfirmedMoveEpoch(moveEpoch));
+  }
+
+  private CommandResult applyMarkClosedBeforeRecovery() {
+    return applyIf(
+        Copies.needsRecoveryMark(copy),
+        "MarkClosedBeforeRecovery needs a closed, unmarked copy that is current or STAGING",
+        copy.toBuilder()
+            .setAttributes(copy.getAttributes().toBuilder().setClosedBeforeRecovery(true)));
   }
 
   private CommandResult applyActivate(NamespaceCommand.Activate activate) {

@@ -114,12 +114,26 @@ public final class ReclaimRules {
 
   /**
    * For a copy that the directory lists as DIVERGED, returns whether the cause was a kept replica
-   * that no member has any longer, although no operator has resolved it.
+   * that no member has any longer, although no operator has resolved it, or a member has left since
+   * the last Resolve.
    */
   public static boolean isKeptReplicaAbsent(CopyRecord copy, List<ReplicaReport> reports) {
     return copy.getState() == CopyState.DELETED
-        && copy.getResolvedReportsCount() == 0
+        && (copy.getResolvedReportsCount() == 0 || !listUnconfirmedUnlinks(copy, reports).isEmpty())
         && isUnlinked(reports);
+  }
+
+  /**
+   * Returns the replicas of the last Resolve whose nodes are not among {@code reports}, which has
+   * one for each member. Such a node may have kept a later modification instead of unlinking it.
+   */
+  public static List<ReplicaReport> listUnconfirmedUnlinks(
+      CopyRecord copy, List<ReplicaReport> reports) {
+    List<String> memberIds = reports.stream().map(ReplicaReport::getNodeId).toList();
+    return copy.getResolvedReportsList().stream()
+        .filter(resolved -> !resolved.getFingerprint().isEmpty())
+        .filter(resolved -> !memberIds.contains(resolved.getNodeId()))
+        .toList();
   }
 
   /** Returns whether an inspection of its content proves that no member can supply {@code copy}. */

@@ -7,7 +7,6 @@ import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryCommand.AbortCreate;
 import dev.mover.protocol.DirectoryCommand.CommitCreate;
 import dev.mover.protocol.DirectoryCommand.RecordDeleted;
-import dev.mover.protocol.DirectoryCommand.RecordDiverged;
 import dev.mover.protocol.DirectoryCommand.SetClosed;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.NamespaceCommand.Purge;
@@ -37,6 +36,7 @@ import java.util.stream.Collectors;
  * ABORTED                 ABSENT or STAGING        Discard, RecordDeleted
  * OLD                     RETIRED                  Inspect the current copy, Quarantine, Reclaim,
  *                                                  RecordDeleted or RecordDiverged
+ * OLD                     ABSENT                   Inspect both copies, RecordDeleted
  * </pre>
  *
  * <p>A deletion needs both columns, so absence from either is never a reason to delete. The
@@ -54,6 +54,8 @@ record SweepPlanner(
     ClusterHealth health,
     boolean dryRun,
     long nowMillis) {
+  static final String LOST_COPY_DETAIL =
+      "old copy that a recovery has lost; unlisted if no member has files of it";
 
   /** Returns Wait if the copy is kept, and Done if it needs no further cleanup. */
   Plan planCopy(Route route) {
@@ -142,7 +144,7 @@ record SweepPlanner(
     if (!closed || !resource.getClosed()) {
       return new Plan.Done();
     }
-    if (copy.getAttributes().getCloseUnconfirmed()) {
+    if (isCloseUnconfirmed(copy)) {
       return new Plan.Wait(
           "recovered as deleted, but its restoration may have been lost; restore it, or delete or close it again to start its retention");
     }
@@ -172,6 +174,15 @@ record SweepPlanner(
         && resource.getClosedVersion() > 0;
   }
 
+  /**
+   * With a {@code closed_epoch}, the directory's hint may derive from the copy itself, so it is no
+   * evidence that a recovery of the copy's group has lost no restoration.
+   */
+  private boolean isCloseUnconfirmed(CopyRecord copy) {
+    return copy.getAttributes().getCloseUnconfirmed()
+        || (copy.getAttributes().getClosedBeforeRecovery() && resource.getClosedEpoch() != 0);
+  }
+
   private Plan planAbortedCopy(CopyAddress address, CopyRecord copy) {
     return switch (copy.getState()) {
       case ABSENT, STAGING -> address.planDiscard();
@@ -187,7 +198,8 @@ record SweepPlanner(
           new ReclaimPreconditions(policy, health, nowMillis).getExpiryMillis(copy));
     }
     return switch (copy.getState()) {
-      case ABSENT, STAGING, ACTIVE, PAUSED, UNRECOGNIZED -> keepUnexplained("as moved", copy);
+      case ABSENT -> planReclaimChecks(address, copy).orElseGet(() -> planLostCopy(address, copy));
+      case STAGING, ACTIVE, PAUSED, UNRECOGNIZED -> keepUnexplained("as moved", copy);
       case SEALED -> new Plan.Wait("its move has not retired it yet");
       case RETIRED ->
           planReclaimChecks(address, copy)
@@ -199,11 +211,25 @@ record SweepPlanner(
       case DIVERGED ->
           Plan.updateDirectory(
               DirectoryCommand.newBuilder()
-                  .setRecordDiverged(
-                      RecordDiverged.newBuilder()
-                          .setCopy(copy.getId())
-                          .setReason(describeDivergence(copy))));
+                  .setRecordDiverged(Divergences.createRecordDiverged(copy)));
     };
+  }
+
+  /** An old copy had a record, so a recovery has lost it. No file is deleted here. */
+  private Plan planLostCopy(CopyAddress address, CopyRecord copy) {
+    InspectResponse inspection = inspections.get(address.getRoute());
+    List<String> nodeIds =
+        inspection == null
+            ? List.of()
+            : inspection.getReportsList().stream()
+                .filter(report -> !report.getHasNoFiles())
+                .map(ReplicaReport::getNodeId)
+                .toList();
+    return nodeIds.isEmpty()
+        ? planRecordDeleted(address, copy, LOST_COPY_DETAIL)
+        : new Plan.Wait(
+            "a recovery has lost its record, and files of it may remain on "
+                + String.join(", ", nodeIds));
   }
 
   private Optional<Plan> planReclaimChecks(CopyAddress address, CopyRecord copy) {

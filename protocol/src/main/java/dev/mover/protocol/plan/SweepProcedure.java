@@ -284,6 +284,11 @@ public final class SweepProcedure {
   }
 
   private String describeEligibility(Route route) {
+    if (getState(route) == CopyState.ABSENT
+        && Resources.listOldCopies(resource, _ -> true).stream()
+            .anyMatch(copy -> copy.getRoute().equals(route))) {
+      return SweepPlanner.LOST_COPY_DETAIL;
+    }
     return switch (getState(route)) {
       case ACTIVE -> "closed for longer than sweep.deletedRetention";
       case ABSENT, STAGING -> "left by an aborted move or an unfinished create";

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.CopyState;
 import dev.mover.protocol.ReplicaReport;
 import java.util.List;
 import java.util.stream.Stream;
@@ -19,6 +20,31 @@ final class ReclaimRulesTest {
   @Test
   void memberOfAnEarlierReleaseReportsNoHash() {
     assertThat(findMismatches("a", "", "")).containsOnly(false);
+  }
+
+  @Test
+  void resolveIsCompleteOnlyIfEachNodeThatHadFilesIsStillAMember() {
+    CopyRecord.Builder copy = CopyRecord.newBuilder().setState(CopyState.DELETED);
+    copy.addResolvedReportsBuilder()
+        .setNodeId("a")
+        .setFingerprint(ByteString.copyFromUtf8("files"));
+    copy.addResolvedReportsBuilder().setNodeId("b");
+
+    assertThat(ReclaimRules.isKeptReplicaAbsent(copy.build(), createMissingReports("a", "c")))
+        .isFalse();
+    assertThat(ReclaimRules.isKeptReplicaAbsent(copy.build(), createMissingReports("b", "c")))
+        .isTrue();
+  }
+
+  private static List<ReplicaReport> createMissingReports(String... nodeIds) {
+    return Stream.of(nodeIds)
+        .map(
+            nodeId ->
+                ReplicaReport.newBuilder()
+                    .setNodeId(nodeId)
+                    .setCondition(ReplicaReport.Condition.MISSING)
+                    .build())
+        .toList();
   }
 
   private static List<Boolean> findMismatches(String... refsHashes) {

@@ -201,6 +201,10 @@ final class ScriptedCluster {
                 .addMembers(NodeAddress.getDefaultInstance()));
   }
 
+  void eraseNamespace(String name) {
+    namespaces.put(name, new NamespaceStateMachine());
+  }
+
   boolean isDirectoryLost() {
     return directory.findLoss().isPresent();
   }

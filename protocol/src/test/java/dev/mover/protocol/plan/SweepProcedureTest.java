@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SweepProcedureTest {
   private static final Duration RETENTION = Duration.ofSeconds(10);
@@ -275,6 +276,39 @@ final class SweepProcedureTest {
 
     assertThat(cluster.getCopy("ns-1", 1).getState()).isNotEqualTo(CopyState.DELETED);
     assertThat(sweep.getKeptCopies().getFirst().getReason()).contains("ns-2 is not intact");
+  }
+
+  @Test
+  void purgesACopyThatWasClosedBeforeARecoveryIfTheDirectoryConfirmsIt() {
+    closeResource();
+    cluster.updateFirstCopy(NamespaceCommand.Builder::getMarkClosedBeforeRecoveryBuilder);
+    expireRetention();
+    assertThat(runSweep().isNameReleased()).isTrue();
+  }
+
+  @Test
+  void keepsALostOldCopyListedIfAMemberDoesNotReportItsDisk() {
+    MoveRecord move = moveTo("ns-2");
+    cluster.eraseNamespace("ns-1");
+    assertThat(runSweep().getKeptCopies().getFirst().getReason()).contains("may remain on ns-1");
+    assertThat(cluster.readMove(move).getState()).isEqualTo(MoveRecord.State.SWITCHED);
+  }
+
+  @Test
+  @ExpectedToFail(value = "lost-inbound-move-stays-switched", withExceptions = AssertionError.class)
+  void endsAMoveWhoseSourceHasLostItsActivation() {
+    MoveRecord inbound = moveTo("ns-2");
+    MoveRecord outbound = moveTo("ns-3");
+    cluster.eraseNamespace("ns-2");
+    NamespaceCommand.Builder stage =
+        NamespaceCommand.newBuilder().setCopy(cluster.getCopy("ns-2", 2).getId());
+    stage.getStageBuilder().setSource(inbound.getSource()).setSpec(inbound.getSpec());
+    cluster.executeStep(new Step.Execute("ns-2", stage.build()));
+    expireRetention();
+
+    runSweep();
+
+    assertThat(cluster.readMove(outbound).getState()).isNotEqualTo(MoveRecord.State.SWITCHED);
   }
 
   private void closeResource() {

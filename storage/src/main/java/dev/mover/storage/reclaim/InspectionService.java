@@ -18,6 +18,7 @@ import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.VersionedDigest;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,6 +43,9 @@ public final class InspectionService {
       return ReplicaReport.newBuilder()
           .setNodeId(nodeId)
           .setCondition(ReplicaReport.Condition.MISSING)
+          .setHasNoFiles(
+              Files.notExists(
+                  replicas.getLayout().locateReplica(request.getCopy()), LinkOption.NOFOLLOW_LINKS))
           .build();
     }
     CopyState state = replica.getRecord().getState();

@@ -20,14 +20,18 @@ import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.NodeAddress;
+import dev.mover.protocol.ReconcileRequest;
+import dev.mover.protocol.ReconcileResponse;
 import dev.mover.protocol.RemoveMemberRequest;
 import dev.mover.protocol.ReplaceMemberRequest;
+import dev.mover.protocol.plan.Divergences;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.GroupClient;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.service.GroupMethods;
 import dev.mover.rpc.service.GroupStatuses;
 import dev.mover.rpc.service.NodeMetrics;
+import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.config.NodeConfig;
 import dev.mover.runtime.config.NodeRole;
@@ -49,6 +53,7 @@ public final class NodeRoutes {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofHours(12);
   private static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration KEPT_REPLICAS_TIMEOUT = Duration.ofSeconds(10);
   private static final int PROBE_CONCURRENCY = 256;
 
   private record Member(NodeAddress node, GroupClient group) {}
@@ -133,6 +138,7 @@ public final class NodeRoutes {
     }
     RemoveMemberRequest removal = RemoveMemberRequest.newBuilder().setNodeId(nodeId).build();
     GroupClient group = findMember(nodeId).group();
+    recordKeptReplicas(request, group);
     audit.runRecorded(
         request,
         AuditRecorder.createEvent("node.remove", nodeId, ""),
@@ -140,6 +146,31 @@ public final class NodeRoutes {
         () -> group.call(GroupMethods.REMOVE_MEMBER, removal, CALL_TIMEOUT));
     awaitRegistration(nodeId, false);
     return Map.of("id", nodeId);
+  }
+
+  /**
+   * Marks a move as DIVERGED if the leaving node has kept a modified replica of its old copy. No
+   * log records such a replica, and no sweep asks a former member. A member that does not answer
+   * must remain replaceable.
+   */
+  private void recordKeptReplicas(ApiRequest request, GroupClient group) throws IOException {
+    String nodeId = request.pathVariable();
+    if (findStorageMember(topology.getNamespaces(), nodeId).isEmpty()) {
+      return;
+    }
+    ReconcileRequest listing = ReconcileRequest.newBuilder().setSkipDeletions(true).build();
+    ReconcileResponse response;
+    try {
+      response = group.call(StorageMethods.RECONCILE, listing, KEPT_REPLICAS_TIMEOUT);
+    } catch (RpcException e) {
+      LOGGER.warn("Cannot list the kept replicas of node {}: {}", nodeId, e.getMessage());
+      return;
+    }
+    for (DirectoryCommand.RecordDiverged diverged :
+        Divergences.createCommands(response.getKeptReplicasList(), nodeId)) {
+      // The directory rejects the command only if it lists no such old copy.
+      var _ = directory.execute(request.createCommand().setRecordDiverged(diverged).build());
+    }
   }
 
   /** Records that a gateway has stopped. Returns false if the node is not a registered gateway. */
@@ -209,6 +240,7 @@ public final class NodeRoutes {
     String nodeId = request.pathVariable();
     NodeAddress newNode = parseNewNode(request.parameters());
     GroupClient group = findGroup(nodeId, newNode);
+    recordKeptReplicas(request, group);
     ReplaceMemberRequest change =
         ReplaceMemberRequest.newBuilder().setOldNodeId(nodeId).setNewNode(newNode).build();
     audit.runRecorded(

@@ -101,11 +101,18 @@ record DivergedCopy(MoveRecord move, InspectResponse inspection, NamespaceLocato
 
   /**
    * The record omits a replica that was kept after Reclaim once no member reports it. Then only the
-   * move's failure reason names its node.
+   * move's failure reason, or the last Resolve, names its node.
    */
   private List<ReplicaReport> listMismatches() {
     CopyRecord record = inspection.getRecord();
     List<ReplicaReport> mismatches = new ArrayList<>(record.getMismatchesList());
+    for (ReplicaReport resolved : ReclaimRules.listUnconfirmedUnlinks(record, getReports())) {
+      mismatches.add(
+          resolved.toBuilder()
+              .setDetail(
+                  "its node has left since the last 'move resolve', and may have kept a later modification")
+              .build());
+    }
     if (record.getState() != CopyState.DIVERGED || record.getResolvedReportsCount() > 0) {
       return mismatches;
     }

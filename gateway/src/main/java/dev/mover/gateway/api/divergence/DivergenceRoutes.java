@@ -59,7 +59,7 @@ public final class DivergenceRoutes {
       throws IOException {
     DiffView.Builder diff = new DiffView.Builder();
     copy.listAbsentMismatches().forEach(diff::addAbsentReplica);
-    if (isKeptReplicaAbsent(copy)) {
+    if (isKeptReplicaAbsent(copy) && copy.listAbsentMismatches().isEmpty()) {
       diff.addAbsentKeptReplica(copy);
     }
     for (ReplicaReport replica : copy.getReports()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Futures;
@@ -312,8 +313,11 @@ final class DiskSpaceLimitTest extends RecoveryTestBase {
               });
       Thread.startVirtualThread(write);
       awaitFailpoint(leaderId, "storage.beforePropose.WRITE");
-      destination.forEachMember(id -> getFileSystem(id).reduceSpace(MEBIBYTE));
-      destination.forEachMember(id -> awaitLogMessage(id, "bytes of disk space are free"));
+      // A leader that is full before its followers hands over, and its successor refuses the write.
+      for (String nodeId : Iterables.concat(destination.getPeerIds(leaderId), List.of(leaderId))) {
+        getFileSystem(nodeId).reduceSpace(MEBIBYTE);
+        awaitLogMessage(nodeId, "bytes of disk space are free");
+      }
       destination.clearFailpoint("storage.beforePropose.WRITE");
       assertThat(Futures.getUnchecked(write)).isTrue();
 

@@ -29,4 +29,4 @@ Each failure of a CI run, or race found by reading, with its cause and its fix.
 | `DamagedLeaderTest.readIsServedByAnotherMemberBeforeTheRepair` | The failure above left a damaged volume, whose repair this test then found in the log | The fix above. [The rebuild of a pack](bug-merged-pack-unrepairable.md) was suspected, withdrawn and restored |
 | `RenameAcceptanceTest` | An export took a directory rebuild for a recovery | In the gateway |
 | `RepairSpaceTest.repairWaitsUntilTheDataThatItSavesFits`, with a deleted state file | [The member freed spare log segments](bug-repair-space-test-race.md) after the test had filled its disk, so the data did fit | The test gives the member a new log first |
-| `DiskSpaceLimitTest.volumeServesACommittedWriteThatNoMemberCanApply`, failed a full run, and 1 of 40 repetitions at a load average of 100 | The test filled three disks at once while a write waited to be proposed. The leader measured its full disk first and handed over, as it should. Its successor, by then full too, refused the write with ENOSPC, and a read showed that it was not applied | The test fills each follower and waits for its measurement before it fills the leader. Its assertions are unchanged |
+| `DiskSpaceLimitTest.volumeServesACommittedWriteThatNoMemberCanApply`, failed a full run, and 1 of 40 repetitions at a load average of 100 | The test filled three disks at once while a write waited to be proposed. The leader measured its full disk first and handed over, as it should. Its successor, by then full too, refused the write with ENOSPC, and a read showed that it was not applied | The test fills each follower and waits for its measurement before it fills the leader. Its assertions are unchanged. It then passed 100 of 100 repetitions; with the leader first, it fails 2 of 2 with that error |

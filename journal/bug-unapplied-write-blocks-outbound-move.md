@@ -17,4 +17,8 @@ In the original case the move is SWITCHED.
 
 **What remains.** With less space, or if some of the writes have left memory, the move still waits, and its detail does not give the reason.
 `FullDiskReadTest.pinnedVolumeHasAHandleForItsSnapshotWithoutFreeSpace` is expected to fail.
-A snapshot at the applied version, with the other changes sent as the remainder, was not tried.
+
+**Attempt, not kept.** A prototype took the snapshot at the applied version and sent the unapplied changes as the remainder. It ran with one write of 64 KiB, and 900 KiB free on every member.
+The copy finished, but `Seal` was refused, because it needs the digest of the source's replica. With that digest taken from the last change instead, the move was SWITCHED and the write was read back (one run).
+The old copy was not deleted within 2 minutes, so no space was freed: the sweep verifies it at the sealed version, which it cannot reach.
+The prototype also sealed a version that no source replica had applied, and still needed every change in memory.

@@ -314,6 +314,15 @@ final class BackupRestoreTest extends ImportTestBase {
   }
 
   @Test
+  void restoresANameThatResemblesTheMirrorOfAHooksDirectory() throws Exception {
+    importRepository(".mover-parent/x");
+    importRepository("y");
+    exportAll("");
+
+    assertThat(restoreBackup(backup.resolve(prefix))).containsExactly(".mover-parent/x", "y");
+  }
+
+  @Test
   void restoresANameOfTheMaximumLength() throws Exception {
     String name = "n".repeat(255);
     Path source = createRepository("work");

@@ -1,6 +1,7 @@
 package dev.mover.cli.importer;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import dev.mover.cli.exporter.ExportDirectory;
 import dev.mover.cli.exporter.ExportFinder;
@@ -171,7 +172,7 @@ public final class RepositoryFinder {
     for (Path child : listChildren(directory)) {
       if (child.equals(dotGit)
           || child.endsWith(ExportDirectory.STATE_DIRECTORY_NAME)
-          || child.endsWith(FenceHooks.PARENT_MIRROR_DIRECTORY)
+          || isMirrorLink(child)
           || excludedDirectories.remove(child)) {
         continue;
       }
@@ -190,6 +191,12 @@ public final class RepositoryFinder {
         }
       }
     }
+  }
+
+  /** Only links are skipped, because a repository's name may contain the name of the mirror. */
+  private boolean isMirrorLink(Path path) {
+    return Iterables.contains(root.relativize(path), Path.of(FenceHooks.PARENT_MIRROR_DIRECTORY))
+        && Files.isSymbolicLink(path);
   }
 
   private void searchChild(Path child, boolean inWorkTree, boolean inBareRepository)

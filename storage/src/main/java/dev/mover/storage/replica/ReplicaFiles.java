@@ -370,6 +370,7 @@ final class ReplicaFiles {
             getPath(),
             replica.getRecord().getSpec(),
             state.getState().isCorrupt(),
+            uncommittedChanges.asList(),
             source,
             getSavedDataTarget());
   }

@@ -1,6 +1,7 @@
 package dev.mover.storage.spi;
 
 import com.google.protobuf.ByteString;
+import dev.mover.protocol.Change;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import java.io.IOException;
@@ -87,6 +88,7 @@ public interface ResourceStore {
    * would overwrite in place.
    *
    * @param isCorrupt otherwise a restore that trusts the files overwrites only outdated data
+   * @param uncommittedChanges as in {@link CopyStore#verifyBeforeRedo}
    * @param source the source of the restore, if known. Data that it has too is not unexpected
    * @throws InsufficientSpaceException if the data does not fit, and then copies none
    */
@@ -94,6 +96,7 @@ public interface ResourceStore {
       Path directory,
       ResourceSpec spec,
       boolean isCorrupt,
+      List<Change> uncommittedChanges,
       @Nullable SnapshotSource source,
       SavedDataTarget target)
       throws IOException {}

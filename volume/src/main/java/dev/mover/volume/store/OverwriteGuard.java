@@ -183,7 +183,7 @@ final class OverwriteGuard {
         || (entry.isExpectationUncertain() && entry.expectedPrefix() == newPrefix);
   }
 
-  private static long getNewPrefix(ChunkRun run, long chunk) {
+  static long getNewPrefix(ChunkRun run, long chunk) {
     return ChunkHashes.readLong(
         run.getHashes(), (int) (chunk - run.getStartChunk()) * ChunkHashes.HASH_BYTES);
   }

@@ -5,6 +5,7 @@ import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.RangeSet;
 import com.google.protobuf.ByteString;
+import dev.mover.protocol.Change;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.storage.replica.DeviceErrors;
 import dev.mover.storage.spi.SavedDataTarget;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -88,20 +90,35 @@ final class SavedImages {
   /**
    * Durably adds the chunks of a closed replica that differ from their hashes and from those of
    * {@code source} if that answers, or none if they do not fit. It omits unreadable groups, and the
-   * chunks that changes were writing at a crash.
+   * chunks that changes were writing at a crash. A power loss can drop a write intent and keep its
+   * write, so it also omits the chunks whose data {@code uncommittedChanges} explain.
    */
-  void saveModifiedChunks(VolumeFiles files, long flushedVersion, @Nullable SnapshotSource source)
+  void saveModifiedChunks(
+      VolumeFiles files,
+      long flushedVersion,
+      List<Change> uncommittedChanges,
+      @Nullable SnapshotSource source)
       throws IOException {
+    List<ChunkRun> loggedRuns = new ArrayList<>();
+    for (Change change : uncommittedChanges) {
+      if (change.getReceipt().getVersion() > flushedVersion && !change.getBody().isEmpty()) {
+        loggedRuns.addAll(VolumeCopyStore.parseChange(change.getBody()).getRunsList());
+      }
+    }
     try {
-      saveUnconfirmedChunks(files, flushedVersion, source);
+      saveUnconfirmedChunks(files, flushedVersion, loggedRuns, source);
     } catch (SourceUnavailableException e) {
       LOG.debug("Every modified chunk of {} is saved", replicaDirectory, e);
-      saveUnconfirmedChunks(files, flushedVersion, null);
+      saveUnconfirmedChunks(files, flushedVersion, loggedRuns, null);
     }
   }
 
   private void saveUnconfirmedChunks(
-      VolumeFiles files, long flushedVersion, @Nullable SnapshotSource source) throws IOException {
+      VolumeFiles files,
+      long flushedVersion,
+      List<ChunkRun> loggedRuns,
+      @Nullable SnapshotSource source)
+      throws IOException {
     RangeSet<Long> tornChunks =
         DirtyMarker.isPresent(replicaDirectory)
             ? new DirtyMarker(replicaDirectory)
@@ -112,7 +129,7 @@ final class SavedImages {
     BulkTasks.runAll(
         files.findOccupiedGroups().stream().iterator(),
         group -> {
-          for (ModifiedRun run : findModifiedRuns(files, group, tornChunks, source)) {
+          for (ModifiedRun run : findModifiedRuns(files, group, tornChunks, loggedRuns, source)) {
             modifiedGroups.add(group);
             unsavedBytes.addAndGet(countUnsavedBytes(run.startChunk(), run.data()));
           }
@@ -121,7 +138,7 @@ final class SavedImages {
     BulkTasks.runAll(
         modifiedGroups.iterator(),
         group -> {
-          for (ModifiedRun run : findModifiedRuns(files, group, tornChunks, source)) {
+          for (ModifiedRun run : findModifiedRuns(files, group, tornChunks, loggedRuns, source)) {
             addChunks(run.startChunk(), run.data());
           }
         });
@@ -144,7 +161,11 @@ final class SavedImages {
 
   /** The source's hashes clear a chunk whose data is intact and whose hash is damaged. */
   private static List<ModifiedRun> findModifiedRuns(
-      VolumeFiles files, int group, RangeSet<Long> tornChunks, @Nullable SnapshotSource source)
+      VolumeFiles files,
+      int group,
+      RangeSet<Long> tornChunks,
+      List<ChunkRun> loggedRuns,
+      @Nullable SnapshotSource source)
       throws IOException {
     ChunkContent content;
     try {
@@ -157,9 +178,11 @@ final class SavedImages {
     }
     ChunkRange range = ChunkRange.ofGroup(group, files.getGeometry());
     byte[] actualHashes = files.getHasher().computeHashes(range.start(), content.getData());
+    BitSet explainedIndexes = findExplainedIndexes(range, actualHashes, loggedRuns);
     IntPredicate isUnexpected =
         index ->
             ChunkHashes.differsAt(actualHashes, content.getHashes(), index)
+                && !explainedIndexes.get(index)
                 && !tornChunks.contains(range.start() + index);
     List<ChunkRange> modifiedRanges = range.selectChunks(isUnexpected);
     if (source != null && !modifiedRanges.isEmpty()) {
@@ -171,6 +194,30 @@ final class SavedImages {
     return modifiedRanges.stream()
         .map(modified -> new ModifiedRun(modified.start(), content.getSlice(modified).getData()))
         .toList();
+  }
+
+  /**
+   * Returns the indexes in {@code range} of the chunks that hold the new or the previous data of
+   * one of {@code runs}. Either a chunk's data or its hash may reach the disk first.
+   */
+  private static BitSet findExplainedIndexes(
+      ChunkRange range, byte[] actualHashes, List<ChunkRun> runs) {
+    ByteString actualPrefixes = ChunkHashes.toPrefixes(actualHashes);
+    BitSet indexes = new BitSet();
+    for (ChunkRun run : runs) {
+      long endChunk = Math.min(range.end(), ChunkRange.ofRun(run).end());
+      for (long chunk = Math.max(range.start(), run.getStartChunk()); chunk < endChunk; chunk++) {
+        int index = (int) (chunk - range.start());
+        long actualPrefix = ChunkHashes.getPrefix(actualPrefixes, index);
+        long previousPrefix =
+            ChunkHashes.getPrefix(run.getPreviousHashes(), (int) (chunk - run.getStartChunk()));
+        if (actualPrefix == OverwriteGuard.getNewPrefix(run, chunk)
+            || (run.hasPreviousHashes() && actualPrefix == previousPrefix)) {
+          indexes.set(index);
+        }
+      }
+    }
+    return indexes;
   }
 
   private static byte[] fetchHashPage(SnapshotSource source, int group)

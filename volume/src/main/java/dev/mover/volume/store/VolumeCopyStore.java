@@ -341,7 +341,7 @@ final class VolumeCopyStore implements CopyStore {
     }
   }
 
-  private static VolumeChange parseChange(ByteString body) throws IOException {
+  static VolumeChange parseChange(ByteString body) throws IOException {
     CodedInputStream input = body.newCodedInput();
     input.enableAliasing(true);
     VolumeChange change = VolumeChange.parseFrom(input);

@@ -1,6 +1,7 @@
 package dev.mover.volume.store;
 
 import com.google.protobuf.ByteString;
+import dev.mover.protocol.Change;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.runtime.failure.Failpoints;
@@ -167,6 +168,7 @@ public final class VolumeResourceStore implements ResourceStore {
       Path directory,
       ResourceSpec spec,
       boolean isCorrupt,
+      List<Change> uncommittedChanges,
       @Nullable SnapshotSource source,
       SavedDataTarget target)
       throws IOException {
@@ -177,7 +179,8 @@ public final class VolumeResourceStore implements ResourceStore {
         VolumeState.readFile(directory, new VolumeGeometry(spec.getVolumeSizeBytes()));
     if (state.isPresent()) {
       try (VolumeFiles files = openFiles(directory, spec, SparseFile.Mode.READ_ONLY)) {
-        new SavedImages(directory, target).saveModifiedChunks(files, state.get().version(), source);
+        new SavedImages(directory, target)
+            .saveModifiedChunks(files, state.get().version(), uncommittedChanges, source);
       }
     }
   }

@@ -7,6 +7,7 @@ import static dev.mover.volume.VolumeGeometry.SECTOR_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Change;
 import dev.mover.runtime.file.DurableFiles;
@@ -246,10 +247,42 @@ class VolumeRestoreTest extends TemporaryDirectoryTest {
         directory.resolve("local"),
         TestVolume.createSpec(SIZE_BYTES),
         false,
+        List.of(),
         null,
         getSavedDataTarget());
 
     assertThat(directory.resolve("saved/data")).hasBinaryContent(createBytes(CHUNK_BYTES, 99));
+  }
+
+  /** A power loss drops the write intent, and either the write's hashes or its data. */
+  @Property
+  void copyOfModifiedDataHasOnlyTheEditOfALoggedWriteWithoutAnIntent(@ForAll boolean losesHashes)
+      throws IOException {
+    VolumeResourceStore store = new VolumeResourceStore();
+    Path lostFile = directory.resolve(losesHashes ? "local/hashes" : "local/data");
+    byte[] flushedContent;
+    Change change;
+    try (TestVolume local = createFilledVolume(store, "local")) {
+      local.getStore().flush();
+      flushedContent = Files.readAllBytes(lostFile);
+      change = local.write(createWrite(CHUNK_BYTES, 2 * MIB, 50));
+    }
+    Files.write(lostFile, flushedContent);
+    Files.write(directory.resolve("local").resolve(DirtyMarker.FILE_NAME), new byte[0]);
+    byte[] edit = createBytes(CHUNK_BYTES, 99);
+    overwriteBytes(directory.resolve("local/data"), CHUNK_BYTES, edit);
+
+    store.saveModifiedData(
+        directory.resolve("local"),
+        TestVolume.createSpec(SIZE_BYTES),
+        false,
+        List.of(change),
+        null,
+        getSavedDataTarget());
+
+    assertThat(directory.resolve("saved/data"))
+        .hasSize(2 * CHUNK_BYTES)
+        .hasBinaryContent(Bytes.concat(new byte[CHUNK_BYTES], edit));
   }
 
   @Example
@@ -269,6 +302,7 @@ class VolumeRestoreTest extends TemporaryDirectoryTest {
           directory.resolve("local"),
           TestVolume.createSpec(SIZE_BYTES),
           true,
+          List.of(),
           new LocalSource(source),
           getSavedDataTarget());
     }
@@ -294,6 +328,7 @@ class VolumeRestoreTest extends TemporaryDirectoryTest {
           directory.resolve("local"),
           TestVolume.createSpec(SIZE_BYTES),
           true,
+          List.of(),
           new LocalSource(source) {
             @Override
             public InputStream fetch(ByteString request) throws IOException {
@@ -336,6 +371,7 @@ class VolumeRestoreTest extends TemporaryDirectoryTest {
                       directory.resolve("local"),
                       TestVolume.createSpec(SIZE_BYTES),
                       true,
+                      List.of(),
                       new LocalSource(source),
                       target);
                 }

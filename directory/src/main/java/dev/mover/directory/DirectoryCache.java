@@ -228,7 +228,7 @@ public final class DirectoryCache implements Closeable {
         || start.getRevision() < position.getRevision()) {
       if (loaded) {
         LOG.warn(
-            "The directory was rebuilt or has lost state: it is {} at revision {}, but was {} at revision {}. Keeping {} cached routes",
+            "The directory was rebuilt or has lost state: it is {} at revision {}, but was {} at revision {}. Keeping {} cached routes during the reload",
             start.getDirectoryId(),
             start.getRevision(),
             position.getDirectoryId(),
@@ -271,6 +271,10 @@ public final class DirectoryCache implements Closeable {
       page.getRoutesList().forEach(routes::applyChange);
       loadCursor = page.getNextCursor().isEmpty() ? null : page.getNextCursor();
       if (loadCursor == null) {
+        int removedCount = routes.removeUnconfirmedRoutes();
+        LOG.info(
+            "Loaded every route of the directory; removed {} cached routes that it lacks",
+            removedCount);
         complete = true;
       }
     }

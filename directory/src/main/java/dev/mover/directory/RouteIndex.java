@@ -13,6 +13,9 @@ import java.util.Optional;
  * <p>The change stream, lookups and forwarding tombstones update it in any order, so updates are
  * merged: a resource's epoch never decreases, a name never returns to an earlier owner, and a route
  * is removed only when the directory says that its resource is purged, never because it is absent.
+ *
+ * <p>The exception is a recovery of the directory, which may have lost creates and moves. Its
+ * routes replace the earlier ones, so that every gateway writes to the copy that it lists.
  */
 @SuppressWarnings("UndefinedEquals") // The strategies of the sets compare array contents.
 final class RouteIndex {
@@ -26,6 +29,9 @@ final class RouteIndex {
 
   private ChangePosition generationStart = ChangePosition.getDefaultInstance();
   private long lastRemovalRevision;
+
+  /** Whether the routes of earlier generations are valid only until this one has been loaded. */
+  private boolean isRecoveredGeneration;
 
   Optional<ResourceRoute> findByName(String name) {
     return PackedRoutes.createNameKey(name)
@@ -47,11 +53,41 @@ final class RouteIndex {
     entriesByName.ensureCapacity(routeCount);
   }
 
-  /** Declares that later revisions belong to a new history of the directory. Keeps every route. */
+  /**
+   * Declares that later revisions belong to a new history of the directory. Keeps every route.
+   *
+   * <p>A recovery keeps the directory id. A directory with another id overrides no route: it was
+   * either rebuilt from the namespaces, or erased and has yet to notice.
+   */
   synchronized void beginGeneration(ChangePosition start) {
+    isRecoveredGeneration = start.getDirectoryId().equals(generationStart.getDirectoryId());
     generation++;
     generationStart = start;
     lastRemovalRevision = 0;
+  }
+
+  /**
+   * Removes the routes that a recovered directory lacks, and returns their count. The thread that
+   * begins generations calls this after a full load. Decodes the entries without blocking readers.
+   */
+  int removeUnconfirmedRoutes() {
+    byte[][] entries;
+    int loadedGeneration;
+    synchronized (this) {
+      if (!isRecoveredGeneration) {
+        return 0;
+      }
+      entries = entriesById.toArray(new byte[0][]);
+      loadedGeneration = generation;
+    }
+    int removedCount = 0;
+    for (byte[] entry : entries) {
+      if (PackedRoutes.decode(entry).generation() < loadedGeneration
+          && removeIfUnconfirmed(entry)) {
+        removedCount++;
+      }
+    }
+    return removedCount;
   }
 
   /** Merges a route from the change stream or a full load, which one thread reads in order. */
@@ -63,8 +99,7 @@ final class RouteIndex {
     lastRemovalRevision = Math.max(lastRemovalRevision, route.getRevision());
     byte[] entry = entriesById.get(PackedRoutes.encode(new CachedRoute(route, generation)));
     if (entry != null) {
-      entriesById.remove(entry);
-      releaseName(entry);
+      removeEntry(entry);
     }
   }
 
@@ -107,7 +142,7 @@ final class RouteIndex {
   private void mergeRoute(ResourceRoute route) {
     CachedRoute known = findCachedRoute(route.getId()).orElse(null);
     ResourceRoute merged = route;
-    if (known != null) {
+    if (known != null && !isUnconfirmed(known)) {
       boolean isOutdated =
           known.generation() == generation && known.route().getRevision() > route.getRevision();
       Route knownRoute = known.route().getRoute();
@@ -121,6 +156,25 @@ final class RouteIndex {
                   .build();
     }
     putRoute(new CachedRoute(merged, generation));
+  }
+
+  private boolean isUnconfirmed(CachedRoute cached) {
+    return isRecoveredGeneration && cached.generation() < generation;
+  }
+
+  /** A lookup may have replaced the entry with the id of {@code key} since the caller read it. */
+  private synchronized boolean removeIfUnconfirmed(byte[] key) {
+    byte[] entry = entriesById.get(key);
+    if (entry == null || !isUnconfirmed(PackedRoutes.decode(entry))) {
+      return false;
+    }
+    removeEntry(entry);
+    return true;
+  }
+
+  private void removeEntry(byte[] entry) {
+    entriesById.remove(entry);
+    releaseName(entry);
   }
 
   /** Removes the name of {@code entry}, unless another resource owns it. */

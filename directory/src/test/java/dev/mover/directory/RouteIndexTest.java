@@ -86,11 +86,68 @@ class RouteIndexTest {
     }
   }
 
+  @Test
+  void recoveredDirectoryOverridesAnEarlierEpochOnce() {
+    table.beginGeneration(createPosition("first", 1));
+    table.applyChange(createRoute(FIRST, 2, 9));
+    table.beginGeneration(createPosition("first", 2));
+
+    table.applyChange(createRoute(FIRST, 1, 1));
+    assertThat(table.findByName("acme/web")).contains(createRoute(FIRST, 1, 1));
+
+    table.advanceRoute(FIRST, createRoute(FIRST, 2, 0).getRoute());
+    table.applyChange(createRoute(FIRST, 1, 1));
+    assertThat(table.removeUnconfirmedRoutes()).isZero();
+    assertThat(table.findByName("acme/web")).contains(createRoute(FIRST, 2, 1));
+  }
+
+  @Test
+  void routeThatARecoveredDirectoryLacksIsServedUntilTheLoadIsComplete() {
+    table.beginGeneration(createPosition("first", 1));
+    table.applyChange(createRoute(FIRST, 1, 9));
+    table.beginGeneration(createPosition("first", 2));
+    assertThat(table.findByName("acme/web")).isPresent();
+
+    assertThat(table.removeUnconfirmedRoutes()).isEqualTo(1);
+    table.applyLookup(createRoute(FIRST, 1, 9), createPosition("first", 1));
+
+    assertThat(table.findByName("acme/web")).isEmpty();
+    assertThat(table.findById(FIRST)).isEmpty();
+  }
+
+  @Test
+  void removalOfALostRouteKeepsTheNewOwnerOfItsName() {
+    table.beginGeneration(createPosition("first", 1));
+    table.applyChange(createRoute(FIRST, 1, 9));
+    table.beginGeneration(createPosition("first", 2));
+    table.applyLookup(createRoute(SECOND, 1, 1), createPosition("first", 2));
+
+    assertThat(table.removeUnconfirmedRoutes()).isEqualTo(1);
+
+    assertThat(table.findByName("acme/web")).contains(createRoute(SECOND, 1, 1));
+  }
+
+  @Test
+  void directoryWithAnotherIdRemovesNoRoute() {
+    table.beginGeneration(createPosition("first", 1));
+    table.applyChange(createRoute(FIRST, 1, 9));
+    table.beginGeneration(createPosition("erased", 2));
+
+    assertThat(table.removeUnconfirmedRoutes()).isZero();
+
+    assertThat(table.findByName("acme/web")).isPresent();
+  }
+
+  private static ChangePosition createPosition(String directoryId, long historyId) {
+    return ChangePosition.newBuilder().setDirectoryId(directoryId).setHistoryId(historyId).build();
+  }
+
   private static ResourceRoute createRoute(String id, long epoch, long revision) {
     return ResourceRoute.newBuilder()
         .setId(id)
         .setName("acme/web")
         .setRoute(Route.newBuilder().setNamespace("ns-1").setEpoch(epoch))
+        .setSpec(ResourceSpec.getDefaultInstance())
         .setRevision(revision)
         .build();
   }

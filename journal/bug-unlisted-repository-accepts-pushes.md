@@ -8,6 +8,8 @@
 
 **Fix.** After it has loaded a new history of the same directory id, a gateway removes the routes that the load lacked. It serves them until then, so an outage during the load costs no availability. A directory with another id removes nothing, because an erased one can [serve as new](bug-erased-directory-serves-as-new.md). So the names that `directory rebuild --lost-namespace` loses still get 503 from a running gateway, not 404, until they are created again.
 
+An import under the lost name fails if a client's push reaches the new repository first, so the runbook now imports under another name and renames.
+
 **Remainder.** [A gateway that cannot reach the directory](bug-cut-off-gateway-keeps-lost-route.md).
 
 **Tests.** `LostRouteTest.gatewayRefusesARepositoryWhoseCreateWasLost`, `RouteIndexTest`.

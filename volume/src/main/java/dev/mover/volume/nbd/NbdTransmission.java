@@ -195,7 +195,8 @@ final class NbdTransmission {
   /** Starts a READ, a BLOCK_STATUS or a FLUSH. */
   private void startRead(NbdRequest request, long arrivalNanos) throws IOException {
     HoldClock.Hold hold = holdClock.startHold(HoldClock.Kind.READ, arrivalNanos);
-    MemoryReservation reservation = memory.reserve(getPayloadBytes(request));
+    MemoryReservation reservation =
+        memory.reserve(PayloadMemory.Direction.READ, getPayloadBytes(request));
     CompletableFuture<NbdReply> result =
         request.command() == CMD_READ
             ? readMerger
@@ -238,7 +239,7 @@ final class NbdTransmission {
   private void readPart(long offset, int length, ReleasedPayload.PartConsumer consumer)
       throws IOException {
     try (HoldClock.Hold hold = holdClock.startHold(HoldClock.Kind.READ, System.nanoTime());
-        MemoryReservation _ = memory.reserve(length)) {
+        MemoryReservation _ = memory.reserve(PayloadMemory.Direction.READ, length)) {
       BlockRead read = new BlockRead(BlockRead.Type.DATA, offset, length);
       ByteString part = reader.readData(List.of(read), hold.computeDeadline()).getFirst();
       hold.recordProgress();

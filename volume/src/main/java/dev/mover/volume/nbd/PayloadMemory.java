@@ -12,6 +12,13 @@ import java.nio.file.Path;
 
 /** Reserves the payloads of one connection, within the shares of its namespace and its volume. */
 final class PayloadMemory {
+  enum Direction {
+    READ,
+    WRITE
+  }
+
+  private static final String WRITES_OWNER = "writes";
+
   private final MemoryBudget budget;
   private final ResourceAccess access;
   private final String resourceId;
@@ -59,16 +66,31 @@ final class PayloadMemory {
   }
 
   /**
+   * A full namespace holds its writes but serves reads. All its writes therefore have one owner,
+   * which leaves a quarter of the namespace's share.
+   */
+  static MemoryAccount getAccount(
+      MemoryBudget budget,
+      Direction direction,
+      String namespace,
+      String resourceId,
+      String connectionId) {
+    return switch (direction) {
+      case READ -> budget.getAccount(MemoryPool.NBD_PAYLOADS, namespace, resourceId, connectionId);
+      case WRITE ->
+          budget.getAccount(
+              MemoryPool.NBD_PAYLOADS, namespace, WRITES_OWNER, resourceId, connectionId);
+    };
+  }
+
+  /**
    * Waits until the memory is granted, or throws once the connection is closed. NBD cannot refuse a
    * request of the advertised length, so on a small heap such a request takes the whole pool.
    */
-  MemoryReservation reserve(long sizeBytes) throws IOException {
+  MemoryReservation reserve(Direction direction, long sizeBytes) throws IOException {
     MemoryAccount account =
-        budget.getAccount(
-            MemoryPool.NBD_PAYLOADS,
-            access.findCachedNamespace(resourceId),
-            resourceId,
-            connectionId);
+        getAccount(
+            budget, direction, access.findCachedNamespace(resourceId), resourceId, connectionId);
     return account.reserve(
         Math.min(sizeBytes, account.getMaxReservationBytes()),
         Deadline.NONE,

@@ -36,7 +36,7 @@ final class PayloadUpload implements AutoCloseable {
   PayloadUpload(PayloadMemory memory, int length) throws IOException {
     this.memory = memory;
     this.length = length;
-    reservation = memory.reserve(length);
+    reservation = memory.reserve(PayloadMemory.Direction.WRITE, length);
   }
 
   /** Returns the memory that the upload holds. Any thread may call this. */
@@ -101,7 +101,7 @@ final class PayloadUpload implements AutoCloseable {
       }
     }
     long startNanos = System.nanoTime();
-    reservation = memory.reserve(length);
+    reservation = memory.reserve(PayloadMemory.Direction.WRITE, length);
     reservationWaitNanos = System.nanoTime() - startNanos;
     isSpooling = false;
     data = new byte[length];

@@ -36,9 +36,12 @@ public final class GroupSpaceMonitor {
     LogStatus status = group.getStatus();
     if (!status.leader() && !diskSpace.isCritical()) {
       diskSpace.setMajorityFull(false);
+      diskSpace.resetFollowerSpace();
       return;
     }
+    long releasedBytes = diskSpace.getWriteCharges().getTotalReleasedBytes();
     List<StorageReport> reports = fetchVoterReports(status);
+    recordFollowerSpace(reports, status, releasedBytes);
     List<StorageReport> reportsWithSpace = selectWithSpace(reports, 0);
     boolean isFull = diskSpace.getFreeBytes() == 0;
     boolean hasMajorityWithSpace = isMajority(reportsWithSpace.size() + (isFull ? 0 : 1), status);
@@ -47,6 +50,19 @@ public final class GroupSpaceMonitor {
     if (status.leader() && isFull && hasMajorityWithSpace) {
       transferLeadership(reportsWithSpace);
     }
+  }
+
+  private void recordFollowerSpace(
+      List<StorageReport> reports, LogStatus status, long releasedBytes) {
+    int requiredCount = status.voterIds().size() / 2;
+    if (requiredCount == 0 || reports.size() < requiredCount) {
+      diskSpace.getWriteCharges().clearFollowerSpace();
+      return;
+    }
+    long[] freeBytes = reports.stream().mapToLong(StorageReport::getFreeBytes).sorted().toArray();
+    diskSpace
+        .getWriteCharges()
+        .setFollowerSpace(freeBytes[freeBytes.length - requiredCount], releasedBytes);
   }
 
   /**

@@ -250,7 +250,25 @@ public final class WriteService {
         !files.isEmpty(),
         Duration.ofMillis(write.getRequest().getOverlapWaitMillis()));
     write.setContent(content);
-    return commitWrite(replica, queue, write);
+    return content.needsSpace() && replica.getRecord().getSpec().getKind() == ResourceKind.VOLUME
+        ? commitChargedWrite(replica, queue, write, content.getMaxBodyBytes())
+        : commitWrite(replica, queue, write);
+  }
+
+  /** Charges are upper bounds, so only a measurement can report the namespace as full. */
+  private AccessResponse commitChargedWrite(
+      Replica replica, WriteQueue queue, PendingWrite write, long bodyBytes)
+      throws IOException, InterruptedException {
+    if (!diskSpace.tryChargeWrite(bodyBytes)) {
+      return diskSpace.acceptsContent()
+          ? createRetry(replica.getRecord(), "writes in flight may use the remaining disk space")
+          : createSpaceRetry(replica.getRecord());
+    }
+    try {
+      return commitWrite(replica, queue, write);
+    } finally {
+      diskSpace.getWriteCharges().releaseWrite(bodyBytes);
+    }
   }
 
   /**

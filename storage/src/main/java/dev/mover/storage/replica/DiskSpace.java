@@ -2,6 +2,7 @@ package dev.mover.storage.replica;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.runtime.file.FileSystemUsage;
+import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.storage.spi.InsufficientSpaceException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,7 +21,8 @@ import org.slf4j.LoggerFactory;
  * below a quarter of that        replica writes and checkpoints wait
  * </pre>
  *
- * <p>For the first level, the space that pending flushes will allocate counts as used.
+ * <p>For the first level, the space that pending flushes will allocate counts as used. {@link
+ * WriteCharges} bounds what the writes in flight take below it.
  *
  * <p>Inodes have the same three levels. Their reserve is one for each 16 KiB of reserved space, and
  * at most a sixteenth of all.
@@ -33,6 +35,7 @@ public final class DiskSpace {
   private static final long MIN_BYTES_AFTER_ENTRY = 1 << 20;
   private static final long MAX_SMALL_SAVED_BYTES = 1 << 20;
   private static final long RESERVED_BYTES_PER_INODE = 16 << 10;
+  private static final long SCARCE_RESERVE_FACTOR = 4;
   static final long INODES_PER_SMALL_REPLICA = 14;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
@@ -46,6 +49,7 @@ public final class DiskSpace {
   private final long reservedInodeCount;
   private final long reservedBytes;
   private final long criticalBytes;
+  private final WriteCharges writeCharges;
   private final AtomicLong unmeasuredBytes = new AtomicLong();
   private final AtomicLong unflushedBytes = new AtomicLong();
   private final AtomicLong unflushedInodeCount = new AtomicLong();
@@ -65,6 +69,7 @@ public final class DiskSpace {
             reservedBytes / RESERVED_BYTES_PER_INODE, source.measureUsage().totalInodeCount() / 16);
     this.reservedBytes = reservedBytes;
     this.criticalBytes = Math.min(reservedBytes / 2, MAX_CRITICAL_BYTES);
+    this.writeCharges = new WriteCharges(MemoryBudget.PROCESS, reservedBytes);
     refresh();
   }
 
@@ -127,6 +132,28 @@ public final class DiskSpace {
   /** Returns whether this member, as the leader, may accept new content. */
   public boolean acceptsContent() {
     return getFreeBytes() > 0 && !isMajorityFull;
+  }
+
+  /** See {@link WriteCharges#tryChargeWrite}. */
+  public boolean tryChargeWrite(long bodyBytes) {
+    return writeCharges.tryChargeWrite(
+        bodyBytes, usableBytes - reservedBytes - unflushedBytes.get());
+  }
+
+  /**
+   * Sets the followers' space that this member assumes as a new leader, until they report. If its
+   * own is scarce, its predecessor has probably handed over for lack of space.
+   */
+  public void resetFollowerSpace() {
+    if (getFreeBytes() / SCARCE_RESERVE_FACTOR < reservedBytes) {
+      writeCharges.setFollowerSpace(0, writeCharges.getTotalReleasedBytes());
+    } else {
+      writeCharges.clearFollowerSpace();
+    }
+  }
+
+  public WriteCharges getWriteCharges() {
+    return writeCharges;
   }
 
   public void setMajorityFull(boolean isFull) {

@@ -41,6 +41,19 @@ final class DiskSpaceTest {
     assertThat(space.isWritable()).isEqualTo(isWritable);
   }
 
+  @ParameterizedTest
+  @CsvSource({"4, false", "6, true"})
+  void newLeaderWithScarceSpaceAwaitsTheReportsOfItsFollowers(long usableGib, boolean isAdmitted)
+      throws IOException {
+    DiskSpace space =
+        new DiskSpace(() -> new FileSystemUsage(usableGib * GIB, 200 * GIB, 0, 0), GIB);
+
+    space.resetFollowerSpace();
+
+    assertThat(space.tryChargeWrite(GIB / 8)).isTrue();
+    assertThat(space.tryChargeWrite(1)).isEqualTo(isAdmitted);
+  }
+
   @Test
   void savedDataFitsAboveTheReserveUnlessItIsSmall() throws IOException {
     DiskSpace ample = new DiskSpace(() -> new FileSystemUsage(3 * GIB, 200 * GIB, 0, 0), GIB);

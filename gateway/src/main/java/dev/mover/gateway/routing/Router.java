@@ -51,6 +51,11 @@ public final class Router implements ResourceAccess {
   /** Storage may compute a large pack without output. Keepalives detect a failed node earlier. */
   private static final Duration READ_INACTIVITY_TIMEOUT = Duration.ofMinutes(30);
 
+  /** Keeps the first 2^27 attachment numbers of a volume exact as JSON numbers, below 2^53. */
+  private static final int FENCE_SKIP_COUNT_BOUND = 1 << 26;
+
+  private static final SecureRandom RANDOM = new SecureRandom();
+
   private final RoutedRequest.Context context;
   private final WriteCredentials credentials;
   private final Duration holdTimeout;
@@ -72,9 +77,8 @@ public final class Router implements ResourceAccess {
     this.writeObserver = writeObserver;
     deadline = Deadline.NONE;
     knownVersions = new KnownVersions();
-    SecureRandom random = new SecureRandom();
-    requestIdPrefix = random.nextLong();
-    requestIdSuffix = new AtomicLong(random.nextLong());
+    requestIdPrefix = RANDOM.nextLong();
+    requestIdSuffix = new AtomicLong(RANDOM.nextLong());
   }
 
   private Router(Router original, Deadline deadline) {
@@ -132,9 +136,7 @@ public final class Router implements ResourceAccess {
   public WriterFence openSession(String resourceId, WriterFence expected, Deadline deadline)
       throws IOException {
     WriteRequest.Builder request =
-        WriteRequest.newBuilder()
-            .setOperation(WriteRequest.Operation.OPEN_SESSION)
-            .setExpectedName(ANY_NAME)
+        createFenceRequest(WriteRequest.Operation.OPEN_SESSION)
             .setFence(expected)
             .setChecksSession(true);
     AccessResponse response = withDeadline(deadline).commitWrite(resourceId, request, output -> {});
@@ -234,14 +236,16 @@ public final class Router implements ResourceAccess {
     }
   }
 
+  /** Attaches a volume, which fences its previous attachment. */
+  public Attributes attachVolume(String resourceId) throws IOException {
+    WriteRequest.Builder request = createFenceRequest(WriteRequest.Operation.ATTACH);
+    return Attributes.parseFrom(commitWrite(resourceId, request, output -> {}).getOutcome());
+  }
+
   /** Attaches a volume for an import, which fences a client only if {@code isForced}. */
   public Attributes attachForImport(String resourceId, boolean isForced) throws IOException {
     WriteRequest.Builder request =
-        WriteRequest.newBuilder()
-            .setOperation(WriteRequest.Operation.ATTACH)
-            .setExpectedName(ANY_NAME)
-            .setIsImport(true)
-            .setIsForced(isForced);
+        createFenceRequest(WriteRequest.Operation.ATTACH).setIsImport(true).setIsForced(isForced);
     return Attributes.parseFrom(commitWrite(resourceId, request, output -> {}).getOutcome());
   }
 
@@ -369,6 +373,13 @@ public final class Router implements ResourceAccess {
 
   private RoutedRequest createRead(RequestClass requestClass, String resourceId, HoldTimer timer) {
     return new RoutedRequest(context, requestClass, resourceId, /* isWrite= */ false, 0, timer);
+  }
+
+  private static WriteRequest.Builder createFenceRequest(WriteRequest.Operation operation) {
+    return WriteRequest.newBuilder()
+        .setOperation(operation)
+        .setExpectedName(ANY_NAME)
+        .setFenceSkipCount(RANDOM.nextInt(FENCE_SKIP_COUNT_BOUND));
   }
 
   private AccessResponse commitWrite(

@@ -112,6 +112,12 @@ public final class Admission {
     return attributes.getFence().getAttachment() != attributes.getReleasedAttachment();
   }
 
+  /** Returns the number of writes that have raised the fence, plus what Recover has added. */
+  public static long countFenceChanges(Attributes attributes) {
+    WriterFence fence = attributes.getFence();
+    return fence.getAttachment() + fence.getSession() - attributes.getFenceSkipTotal();
+  }
+
   /** A gateway with a stale cache would otherwise serve the name's next owner from this copy. */
   private static boolean isFormerName(
       Attributes attributes, boolean knowsRenames, String expectedName) {
@@ -166,7 +172,7 @@ public final class Admission {
   private static Attributes computeAttributes(
       CopyRecord copy, WriteRequest request, long nowMillis) {
     Attributes current = copy.getAttributes();
-    WriterFence fence = current.getFence();
+    long skipCount = Integer.toUnsignedLong(request.getFenceSkipCount());
     return switch (request.getOperation()) {
       case UNRECOGNIZED -> current;
       case CONTENT ->
@@ -177,11 +183,11 @@ public final class Admission {
                           .setWriteId(request.getImportCondition().getWriteId()))
                   .build()
               : current;
-      case ATTACH -> request.getIsImport() ? detachClient(current) : raiseAttachment(current);
-      case OPEN_SESSION ->
-          current.toBuilder()
-              .setFence(fence.toBuilder().setSession(fence.getSession() + 1))
-              .build();
+      case ATTACH ->
+          request.getIsImport()
+              ? detachClient(current, skipCount)
+              : raiseAttachment(current, skipCount);
+      case OPEN_SESSION -> raiseSession(current, skipCount);
       case RENAME ->
           request.getNameVersion() > current.getNameVersion()
               ? current.toBuilder()
@@ -198,7 +204,7 @@ public final class Admission {
               .build();
       case CLOSE -> {
         Attributes detached =
-            copy.getSpec().getKind() == ResourceKind.VOLUME ? detachClient(current) : current;
+            copy.getSpec().getKind() == ResourceKind.VOLUME ? detachClient(current, 0) : current;
         yield current.getClosed()
                 && !current.getCloseUnconfirmed()
                 && !current.getClosedBeforeRecovery()
@@ -213,15 +219,24 @@ public final class Admission {
     };
   }
 
-  private static Attributes detachClient(Attributes attributes) {
-    Attributes raised = raiseAttachment(attributes);
+  private static Attributes detachClient(Attributes attributes, long skipCount) {
+    Attributes raised = raiseAttachment(attributes, skipCount);
     return raised.toBuilder().setReleasedAttachment(raised.getFence().getAttachment()).build();
   }
 
-  private static Attributes raiseAttachment(Attributes attributes) {
+  private static Attributes raiseAttachment(Attributes attributes, long skipCount) {
     WriterFence fence = attributes.getFence();
     return attributes.toBuilder()
-        .setFence(fence.toBuilder().setAttachment(fence.getAttachment() + 1))
+        .setFence(fence.toBuilder().setAttachment(fence.getAttachment() + skipCount + 1))
+        .setFenceSkipTotal(attributes.getFenceSkipTotal() + skipCount)
+        .build();
+  }
+
+  private static Attributes raiseSession(Attributes attributes, long skipCount) {
+    WriterFence fence = attributes.getFence();
+    return attributes.toBuilder()
+        .setFence(fence.toBuilder().setSession(fence.getSession() + skipCount + 1))
+        .setFenceSkipTotal(attributes.getFenceSkipTotal() + skipCount)
         .build();
   }
 }

@@ -114,6 +114,21 @@ final class AdmissionTest {
   }
 
   @Test
+  void skippedNumbersRaiseTheFenceAndCountAsOneChange() {
+    copy.expectAccepted(
+        "write { base_version: 1 changes { attributes { fence { attachment: 12 session: 5 } fence_skip_total: 10 } } }");
+    WriteRequest.Builder request = WriteRequest.newBuilder().setFenceSkipCount(100);
+    request.getFenceBuilder().setAttachment(12);
+
+    Attributes attached = computeAttributes(request.setOperation(Operation.ATTACH));
+    Attributes opened = computeAttributes(request.setOperation(Operation.OPEN_SESSION));
+
+    assertThat(attached.getFence().getAttachment()).isEqualTo(113);
+    assertThat(opened.getFence().getSession()).isEqualTo(106);
+    assertThat(List.of(attached, opened)).map(Admission::countFenceChanges).containsOnly(8L);
+  }
+
+  @Test
   void checkedSessionZeroIsNoWildcard() {
     WriteRequest.Builder request =
         WriteRequest.newBuilder()
@@ -136,6 +151,11 @@ final class AdmissionTest {
     assertThat(checkWrite(Operation.REOPEN, 0, 0))
         .isEqualTo(new Admission.Accepted(Attributes.getDefaultInstance()));
     assertThat(Admission.checkRead(copy.getRecord(), 0)).isEqualTo(Status.CLOSED);
+  }
+
+  private Attributes computeAttributes(WriteRequest.Builder request) {
+    return ((Admission.Accepted) checkWrite(request.setRequestId(ByteString.copyFromUtf8("new"))))
+        .attributes();
   }
 
   private Admission.Verdict checkWrite(Operation operation, long attachment, long session) {

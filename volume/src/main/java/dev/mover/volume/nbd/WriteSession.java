@@ -225,7 +225,7 @@ final class WriteSession {
       logger.warn("cannot renew the session of {}: {}", export, e.toString());
     } finally {
       synchronized (this) {
-        if (renewedFence.getSession() == usedFence.getSession() + 1) {
+        if (renewedFence.getSession() > usedFence.getSession()) {
           fence = renewedFence;
         } else {
           ended = true;

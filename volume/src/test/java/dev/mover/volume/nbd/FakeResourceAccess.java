@@ -161,7 +161,8 @@ final class FakeResourceAccess implements ResourceAccess {
 
   private synchronized WriterFence commitSession(WriterFence expected) throws IOException {
     checkFence(expected.equals(current));
-    current = current.toBuilder().setSession(current.getSession() + 1).build();
+    // Session numbers are not consecutive.
+    current = current.toBuilder().setSession(current.getSession() + 100).build();
     return current;
   }
 

@@ -14,7 +14,7 @@ import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.Route;
-import dev.mover.protocol.WriterFence;
+import dev.mover.protocol.namespace.Admission;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.GroupClient;
@@ -137,10 +137,9 @@ final class CopyInspector {
     return records.hasHistoryId() ? Long.toHexString(records.getHistoryId()) : null;
   }
 
-  /** An attach and a new session each raise the version and one number of the fence by 1. */
+  /** An attach and a new session each raise the version by 1. */
   private static long getContentVersion(CopyRecord copy) {
-    WriterFence fence = copy.getAttributes().getFence();
-    return copy.getVersion() - fence.getAttachment() - fence.getSession();
+    return copy.getVersion() - Admission.countFenceChanges(copy.getAttributes());
   }
 
   private InspectResponse inspectCopy(

@@ -19,7 +19,6 @@ import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.ResourceRoute;
-import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.WriterFence;
 import dev.mover.protocol.directory.Resources;
 import dev.mover.protocol.namespace.Admission;
@@ -228,9 +227,7 @@ public final class ResourceWriteRoutes {
 
   private AttachmentView attachVolume(ApiRequest request, ResourceRoute volume) throws IOException {
     String resourceId = volume.getId();
-    Attributes attributes =
-        router.updateAttributes(
-            resourceId, WriteRequest.Operation.ATTACH, WriterFence.getDefaultInstance());
+    Attributes attributes = router.attachVolume(resourceId);
     return createExport(request, resourceId, Scope.WRITE, attributes.getFence().getAttachment());
   }
 
@@ -250,7 +247,7 @@ public final class ResourceWriteRoutes {
               .formatted(volume.getName()));
     }
     long attachment = attributes.getFence().getAttachment();
-    boolean isFirstAttachment = attachment == 1;
+    boolean isFirstAttachment = Admission.countFenceChanges(attributes) == 1;
     if (!isFirstAttachment && !isForced && Admission.hasClient(attributes)) {
       throw HttpError.refused(
           "the namespace of volume '%s' runs an older version, which cannot tell whether it was in use, so it was attached again but nothing was imported; pass --force to replace its data"

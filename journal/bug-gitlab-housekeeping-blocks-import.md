@@ -6,15 +6,17 @@
 
 **Cause.** The check of a source's identity took `refs/heads` and `refs/tags` for directories that are never removed.
 
-**Fix.** A missing one counts only if the source has also lost an imported value below it that `rm` can have taken. The baseline records which refs were loose and which were packed.
-`rm` does not modify `packed-refs`, so git has made any change of a ref that was only packed, or that has lost its packed entry.
-A lost loose value does not count either if `packed-refs` is newer than the baseline and has a new, advanced or formerly loose ref below that directory: git has then packed those refs since the last import.
+**Fix.** A missing one counts only if the source has also lost an imported value below it. Even then it does not count if `packed-refs` is newer than the baseline and has a new or advanced ref below it:
+git has then packed those refs since the last import, so no `rm` can have taken an imported value. That covers a merged branch that was deleted.
 
-**What remains.** If every loose ref of the directory was deleted or rewound, one of them was not packed before, and no ref there is new or has advanced, the source is still refused. The message says to create the directory again.
-No fix is possible for a deletion: deleting a loose ref and packing leaves the same file contents as `rm -r` (`housekeepingAfterADeletionLeavesTheSameFilesAsARemoval`).
-The time of `packed-refs` is no evidence, because deleting any packed ref rewrites it (`refusesARemovalOfLooseRefsAfterGitHasRewrittenPackedRefs`), and so does a copy (`refusesARemovalAfterPackedRefsWasCopied`).
+**What remains.** Without such a ref, the source is still refused, and the message says to create the directory again. Deleting a loose ref and packing leaves the same file contents as `rm -r`
+(`housekeepingAfterADeletionLeavesTheSameFilesAsARemoval`). The time of `packed-refs` alone is no evidence, because deleting any packed ref rewrites it
+(`refusesARemovalOfLooseRefsAfterGitHasRewrittenPackedRefs`).
 
-**Test.** `SourceIdentityTest.mirrorsASourceWhoseEmptyRefDirectoriesWereRemoved`, `mirrorsADeletionThatHousekeepingHasPacked` and `mirrorsADeletionThatPackedRefsProves`. `mirrorsADeletionThatOnlyHousekeepingFollows` is expected to fail.
-The first required the refusal after the deletion of a packed tag; it now deletes a loose one.
+**Failed attempt** (commit `18fcdcd7`, withdrawn). The baseline recorded which refs were packed, and a lost packed entry counted as a deletion by git. An independent test by a model showed that it mirrored a real loss
+(renamed-branch-hides-ref-removal, 2 of 2 runs): git also drops that entry when it renames the branch or creates it again as a loose ref, so after `rm -r refs/heads` the import deleted the branch in mover with exit status 0.
+By reasoning, those steps leave the same ref files as a deletion and housekeeping, so the files cannot decide this case either.
 
-**Cost.** The baseline names each ref once more, or twice if it is both loose and packed.
+**Test.** `SourceIdentityTest.mirrorsASourceWhoseEmptyRefDirectoriesWereRemoved` and `mirrorsADeletionThatHousekeepingHasPacked`. `mirrorsADeletionThatOnlyHousekeepingFollows` is expected to fail.
+
+**Cost.** None.

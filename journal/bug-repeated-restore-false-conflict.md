@@ -9,15 +9,13 @@
 **Fix.** If the source is the destination's own export, and mover stores the export's value of such a ref, the ref is kept with the usual warning. A missing object shows lost writes, and remains a conflict.
 Skipping the comparison for an own export would have hidden those.
 
-Since [restore-hides-lost-merge](bug-restore-hides-lost-merge.md), the export's recorded history must also be intact, and at first only the current copy could show that.
-`GET /repositories/history` now follows the copies' predecessors, which tombstones keep, back to the export's epoch. Each later copy must come from a move, and its group must have its initial history:
-an unchanged export reads a later copy without recording it, so a recovery there may have lost an exported value.
+**Test.** `BackupRestoreTest.repeatedRestoreKeepsRefsThatChangedBeforeAndAfterTheExport`.
 
-**Test.** `BackupRestoreTest.repeatedRestoreKeepsRefsThatChangedBeforeAndAfterTheExport`, and `RolledBackExportTest.repeatedRestoreKeepsLaterPushesAfterAMove`, which moves twice and deletes the old copies.
-`repeatedRestoreReportsAnUpdateThatWasLostBeforeAMove`, `repeatedRestoreReportsALostUpdateThatAnUnchangedExportHasReadAfterAMove` and `CopyInspectorTest` check that real losses remain conflicts.
+**Open.** Since [restore-hides-lost-merge](bug-restore-hides-lost-merge.md), the false conflict remains if the repository has moved since the export's last update, or the export has no history file.
+`RolledBackExportTest.repeatedRestoreKeepsLaterPushesAfterAMove` is expected to fail.
 
-**Open.** The conflict remains without evidence: if 0.2.0 wrote the export, or the repository has since left a namespace that is now removed, or entered one that was ever recovered or rebuilt.
-An export of 0.2.0 has no history, and a `node rebuild-group` of 0.2.0 leaves only a new random group id. The other two need a history that each move stores in the log, which was not tried.
-Accepting a descendant of the exported value would hide a lost force push. `RolledBackExportTest.repeatedRestoreKeepsLaterPushesWithAnExportOfThePreviousRelease` is expected to fail.
+**Failed attempt** (commit `db28c0bf`, withdrawn). A new route followed the copies' predecessors back to the export's epoch, and accepted them if each later group still had its initial history. Plain moves then passed.
+An independent test by a model showed that it hid a real loss (restore-trusts-old-release-rebuild, 2 of 2 runs): `node rebuild-group` of 0.2.0 records no former group id, so a group that was rebuilt during a rolling upgrade counted as intact,
+and a repeated restore kept the older value of a lost tag with exit status 0. That is worse than a false conflict. Trusting only copies that were staged at feature level 3 might work, and was not tried.
 
-**Cost.** Two requests for each such ref. One API route and one field of a group's status; for a repository with a conflict, the gateway sends two requests for each move since the export.
+**Cost.** Two requests for each such ref.

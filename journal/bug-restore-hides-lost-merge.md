@@ -6,9 +6,9 @@
 
 **Cause.** The importer took the presence of the export's object for proof that the export was older. A write of refs alone adds no object.
 
-**Fix.** The conflict also remains unless the export's `mover-export.history` names a history from which the current copy has every write.
+**Fix.** The conflict also remains unless the export's `mover-export.history` names the repository's current copy and history.
 That file must [follow the refs](bug-interrupted-export-hides-lost-ref.md).
 
 **Test.** `RolledBackExportTest.repeatedRestoreReportsALostUpdateThatAddedNoObject`.
 
-**Cost.** One request for a repository with a conflict. The false conflict [remains in some cases](bug-repeated-restore-false-conflict.md).
+**Cost.** One request for a repository with a conflict. The false conflict returns after a move.

@@ -71,25 +71,6 @@ paths:
                 properties:
                   deleted: {type: boolean}
         default: {$ref: '#/components/responses/Error'}
-  /repositories/history:
-    get:
-      operationId: showRepositoryHistory
-      summary: Show the historyId of an earlier copy, if no write was lost after that copy
-      description: Null if a later copy was recovered, if its namespace was ever recovered or rebuilt, or if a namespace since that epoch does not answer.
-      parameters:
-      - {name: id, in: query, required: true, schema: {type: string}}
-      - {name: epoch, in: query, required: true, schema: {type: integer, format: int64}}
-      responses:
-        '200':
-          description: Success
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [historyId]
-                properties:
-                  historyId: {oneOf: [{type: string}, {type: 'null'}]}
-        default: {$ref: '#/components/responses/Error'}
   /repositories/set-head:
     post:
       operationId: setRepositoryHead

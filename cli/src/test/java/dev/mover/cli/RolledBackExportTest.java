@@ -22,10 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/**
- * Exports of a repository whose group has lost a write that added no object. No test rebuilds ns-3
- * or ns-4.
- */
+/** Exports of a repository whose group has lost a write that added no object. */
 final class RolledBackExportTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -43,7 +40,7 @@ final class RolledBackExportTest {
     JGitEnvironment.isolateConfiguration();
     runner = new CommandRunner(clusterDirectory);
     runner.runJson(
-        "cluster up --namespaces 4 --gateways 1 --replicas 1 --set sweep.oldCopyRetention=0s");
+        "cluster up --namespaces 2 --gateways 1 --replicas 1 --set sweep.oldCopyRetention=0s");
   }
 
   @AfterAll
@@ -94,7 +91,11 @@ final class RolledBackExportTest {
   void savesTheRefsIfTheExportedCopyIsDeleted() throws Exception {
     String expectedRefs = exportAndLoseTag("ns-1");
     runner.runJson("move start " + name + " --to ns-2 --wait");
-    deleteOldCopies();
+    Stopwatch sinceMove = Stopwatch.createStarted();
+    while (runner.runJson("repo show " + name).get("copies").size() > 1) {
+      JsonNode sweep = runner.runJson("sweep run");
+      assertThat(sinceMove.elapsed()).as("%s", sweep).isLessThan(TIMEOUT);
+    }
 
     assertThat(exportRepository()).doesNotContain("warning");
 
@@ -190,53 +191,15 @@ final class RolledBackExportTest {
   }
 
   @Test
-  void repeatedRestoreKeepsLaterPushesAfterAMove() throws Exception {
-    String command = importOwnExport();
-    pushBeforeAndAfterAnExport();
-    String expectedRefs = runGit(work, "ls-remote " + url);
-
-    for (String namespace : List.of("ns-3", "ns-4")) {
-      runner.runJson("move start " + name + " --to " + namespace + " --wait");
-      assertThat(runner.runJson(command).at("/0/status").asText()).isEqualTo("UNCHANGED");
-    }
-    deleteOldCopies();
-
-    assertThat(runner.runJson(command).at("/0/status").asText()).isEqualTo("UNCHANGED");
-    assertThat(runGit(work, "ls-remote " + url)).isEqualTo(expectedRefs);
-  }
-
-  @Test
-  void repeatedRestoreReportsAnUpdateThatWasLostBeforeAMove() throws Exception {
-    String command = importOwnExportAndLoseUpdate();
-    runner.runJson("move start " + name + " --to ns-3 --wait");
-    deleteOldCopies();
-
-    runner.assertFailure(command, 1, "refs/tags/lost changed in both");
-  }
-
-  @Test
-  void repeatedRestoreReportsALostUpdateThatAnUnchangedExportHasReadAfterAMove() throws Exception {
-    String command = importOwnExport();
-    runGit(work, "commit --allow-empty -m second");
-    runGit(work, "push " + url + " trunk trunk:refs/tags/lost");
-    assertThat(exportRepository()).doesNotContain("warning");
-    runner.runJson("move start " + name + " --to ns-2 --wait");
-    runGit(work, "push " + url + " +trunk~:refs/tags/lost");
-    exportAndLoseTag("ns-2");
-
-    runner.assertFailure(command, 1, "refs/tags/lost changed in both");
-    runner.runJson("move start " + name + " --to ns-3 --wait");
-    runner.assertFailure(command, 1, "refs/tags/lost changed in both");
-  }
-
-  @Test
   @ExpectedToFail(
       value = "repeated-restore-false-conflict",
       withExceptions = FalseConflictException.class)
-  void repeatedRestoreKeepsLaterPushesWithAnExportOfThePreviousRelease() throws Exception {
+  void repeatedRestoreKeepsLaterPushesAfterAMove() throws Exception {
     String command = importOwnExport();
-    pushBeforeAndAfterAnExport();
-    Files.delete(export.resolve("mover-export.history"));
+    runScript(work, "git commit --allow-empty -m second; git push " + url + " trunk");
+    assertThat(exportRepository()).doesNotContain("warning");
+    runScript(work, "git commit --allow-empty -m third; git push " + url + " trunk");
+    runner.runJson("move start " + name + " --to ns-2 --wait");
 
     if (runner.runCommand(command).exitStatus() != 0) {
       throw new FalseConflictException();
@@ -285,20 +248,6 @@ final class RolledBackExportTest {
     String refs = runGit(export, "show-ref");
     assertThat(refs).contains("refs/tags/lost");
     return refs;
-  }
-
-  private void pushBeforeAndAfterAnExport() throws Exception {
-    runScript(work, "git commit --allow-empty -m second; git push " + url + " trunk");
-    assertThat(exportRepository()).doesNotContain("warning");
-    runScript(work, "git commit --allow-empty -m third; git push " + url + " trunk");
-  }
-
-  private void deleteOldCopies() throws Exception {
-    Stopwatch sinceMove = Stopwatch.createStarted();
-    while (runner.runJson("repo show " + name).get("copies").size() > 1) {
-      JsonNode sweep = runner.runJson("sweep run");
-      assertThat(sinceMove.elapsed()).as("%s", sweep).isLessThan(TIMEOUT);
-    }
   }
 
   private void createAndDeleteBranch() throws Exception {

@@ -77,7 +77,7 @@ final class SourceIdentityTest extends ImportTestBase {
     runScript(source, "git tag v2 trunk; git branch -D topic");
     runner.runJson(command);
 
-    runScript(source, "git tag -d v2; " + housekeeping);
+    runScript(source, "git tag -d v1; " + housekeeping);
 
     runner.assertFailure(command, 1, "create it again");
     runScript(source, "mkdir refs/tags");
@@ -97,39 +97,6 @@ final class SourceIdentityTest extends ImportTestBase {
     runner.runJson(command + " --finalize");
 
     assertReplicaMatches(name, source);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "git pack-refs --all",
-        "git pack-refs --all; git branch -f topic $(git commit-tree -p trunk -m loose 'trunk^{tree}')",
-        "git branch loose trunk"
-      })
-  void mirrorsADeletionThatPackedRefsProves(String changeBeforeImport) throws Exception {
-    runScript(source, changeBeforeImport);
-    runner.runJson(command);
-    runScript(source, "git branch -D topic; git pack-refs --all; rmdir refs/heads");
-
-    runner.runJson(command + " --finalize");
-
-    assertReplicaMatches(name, source);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "true",
-        "git pack-refs --all --no-prune; git branch loose trunk",
-        "git pack-refs --all; git branch -f topic $(git commit-tree -p trunk -m loose 'trunk^{tree}')"
-      })
-  void refusesARemovalAfterPackedRefsWasCopied(String changeBeforeImport) throws Exception {
-    runScript(source, changeBeforeImport);
-    runner.runJson(command);
-    importedRefs = listImportedRefs();
-    runScript(source, "cp packed-refs copy; mv copy packed-refs; rm -r refs/heads");
-
-    assertRefusal("partly deleted");
   }
 
   @Test

@@ -52,7 +52,7 @@ public record CopyHistory(long epoch, String historyId) {
     temporaryFiles.replaceFile(file, (epoch + " " + historyId).getBytes(ISO_8859_1));
   }
 
-  public boolean isKnown() {
+  boolean isKnown() {
     return !equals(UNKNOWN);
   }
 }

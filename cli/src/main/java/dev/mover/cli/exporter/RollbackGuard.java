@@ -92,6 +92,16 @@ public record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
     return CopyHistory.readFrom(directory.resolve(HISTORY_FILE_NAME));
   }
 
+  /**
+   * Returns whether {@code exported} is the copy and history that {@code shown}, a response of
+   * {@code /repositories/show}, reports as current.
+   */
+  public static boolean hasCurrentHistory(CopyHistory exported, JsonNode shown) {
+    return exported.isKnown()
+        && exported.equals(CopyHistory.findCurrent(shown))
+        && getRecoveryEpoch(shown) <= exported.epoch();
+  }
+
   private static long getRecoveryEpoch(JsonNode shown) {
     return shown.path("recoveryEpoch").asLong();
   }

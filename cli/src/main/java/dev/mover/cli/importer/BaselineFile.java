@@ -53,8 +53,6 @@ final class BaselineFile implements Closeable {
       }
       if (fields.path("identity") instanceof ObjectNode identity) {
         identity.putIfAbsent("shadowedValues", MAPPER.createObjectNode());
-        identity.putIfAbsent("looseNames", MAPPER.createArrayNode());
-        identity.putIfAbsent("packedNames", MAPPER.createArrayNode());
       }
       Content content = MAPPER.treeToValue(fields, Content.class);
       if (content == null) {

@@ -7,6 +7,7 @@ import dev.mover.cli.api.ApiException;
 import dev.mover.cli.api.RequestFields;
 import dev.mover.cli.api.UploadPackCommands;
 import dev.mover.cli.exporter.CopyHistory;
+import dev.mover.cli.exporter.RollbackGuard;
 import dev.mover.git.wire.ImportRequest;
 import dev.mover.git.wire.PacketLines;
 import dev.mover.protocol.ImportRecord;
@@ -77,13 +78,9 @@ final class RemoteRepository {
   }
 
   /** Returns false if a recovery may have followed an export of the history {@code exported}. */
-  boolean hasExportedHistory(String resourceId, CopyHistory exported) throws IOException {
-    if (!exported.isKnown()) {
-      return false;
-    }
-    JsonNode history =
-        findResponse("/repositories/history", Map.of("id", resourceId, "epoch", exported.epoch()));
-    return history != null && exported.historyId().equals(history.path("historyId").textValue());
+  boolean hasExportedHistory(CopyHistory exported) throws IOException {
+    JsonNode existing = findResource("/repositories/show");
+    return existing != null && RollbackGuard.hasCurrentHistory(exported, existing);
   }
 
   /** Returns the id of the repository. */
@@ -134,13 +131,8 @@ final class RemoteRepository {
   }
 
   private @Nullable JsonNode findResource(String path) throws IOException {
-    return findResponse(path, Map.of("name", name, "replicas", false));
-  }
-
-  /** Returns null for status 404, which an older gateway also sends for a route that it lacks. */
-  private @Nullable JsonNode findResponse(String path, Map<String, ?> query) throws IOException {
     try {
-      return client.get(path, query);
+      return client.get(path, Map.of("name", name, "replicas", false));
     } catch (ApiException e) {
       if (e.getStatus() != HttpURLConnection.HTTP_NOT_FOUND) {
         throw e;

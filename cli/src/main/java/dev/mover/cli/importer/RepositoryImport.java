@@ -440,7 +440,7 @@ final class RepositoryImport {
         && baseline != null
         && !options.adopt()
         && writer.isSourceOwnExport()
-        && remote.hasExportedHistory(source.identity().id(), source.exportHistory())) {
+        && remote.hasExportedHistory(source.exportHistory())) {
       decision = resolveExportConflicts(source, decision);
     }
     if (!decision.conflictingNames().isEmpty()) {

@@ -1,10 +1,8 @@
 package dev.mover.cli.importer;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.mover.cli.exporter.ExportMarker;
-import dev.mover.git.refs.ForeignRefFiles;
 import dev.mover.protocol.plan.ImportPlanner.Baseline;
 import dev.mover.runtime.RandomIds;
 import dev.mover.runtime.file.DurableFiles;
@@ -16,7 +14,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
@@ -31,20 +28,15 @@ import org.eclipse.jgit.lib.ObjectId;
  * @param creationTimeMillis the git directory's birth time if {@code id} is empty and the file
  *     system has one, or 0
  * @param shadowedValues the packed values that a removal of the loose refs would expose
- * @param looseNames the refs that have a loose file
- * @param packedNames the refs in packed-refs
  */
 record SourceIdentity(
     String id,
     Set<String> permanentPaths,
     long exportTimeMillis,
     long creationTimeMillis,
-    Map<String, String> shadowedValues,
-    Set<String> looseNames,
-    Set<String> packedNames) {
+    Map<String, String> shadowedValues) {
   /** The identity in a baseline of version 0.2.0. */
-  static final SourceIdentity UNKNOWN =
-      new SourceIdentity("", Set.of(), 0, 0, Map.of(), Set.of(), Set.of());
+  static final SourceIdentity UNKNOWN = new SourceIdentity("", Set.of(), 0, 0, Map.of());
 
   private static final String ID_FILE = "mover-source-id";
 
@@ -81,20 +73,11 @@ record SourceIdentity(
         paths,
         ExportMarker.readUpdateTimeMillis(commonDirectory),
         id.isEmpty() ? readCreationTimeMillis(commonDirectory) : 0,
-        Map.of(),
-        Set.of(),
-        Set.of());
+        Map.of());
   }
 
-  SourceIdentity withRefFiles(ForeignRefFiles files) {
-    return new SourceIdentity(
-        id,
-        permanentPaths,
-        exportTimeMillis,
-        creationTimeMillis,
-        new TreeMap<>(Maps.filterKeys(files.packed(), files.loose()::containsKey)),
-        files.loose().keySet(),
-        files.packed().keySet());
+  SourceIdentity withShadowedValues(Map<String, String> values) {
+    return new SourceIdentity(id, permanentPaths, exportTimeMillis, creationTimeMillis, values);
   }
 
   /** Returns 0 for the modification time, which Java reports if there is no birth time. */
@@ -194,12 +177,10 @@ record SourceIdentity(
     return isReplaced ? Optional.of("its git directory was created anew") : Optional.empty();
   }
 
-  /** Returns whether a removal of {@code directory} can explain the loss of an imported value. */
-  private boolean hasDroppedValueBelow(SourceRepository source, Baseline baseline, String directory)
-      throws IOException {
+  private static boolean hasDroppedValueBelow(
+      SourceRepository source, Baseline baseline, String directory) throws IOException {
     for (Map.Entry<String, String> ref : baseline.common().entrySet()) {
       if (ref.getKey().startsWith(directory + "/")
-          && !isPackedStateAuthoritative(source, ref.getKey())
           && source.hasDroppedValue(ref.getKey(), ref.getValue())) {
         return true;
       }
@@ -208,19 +189,9 @@ record SourceIdentity(
   }
 
   /**
-   * Returns whether the ref {@code name} was only in packed-refs, or has lost its entry there. A
-   * removal of loose files does not modify packed-refs, so git has made any such change.
-   */
-  private boolean isPackedStateAuthoritative(SourceRepository source, String name) {
-    return packedNames.contains(name)
-        && !(looseNames.contains(name) && source.identity().packedNames().contains(name));
-  }
-
-  /**
    * Returns whether git has packed the refs of the missing {@code directory} since {@code
-   * baseline}, so that no imported value was left in a file there. A ref that is new, has advanced
-   * or was loose shows it. A rewrite of packed-refs alone does not, because a deletion also causes
-   * one.
+   * baseline}, so that no imported value was left in a file there. A ref that is new or has
+   * advanced shows it. A rewrite of packed-refs alone does not, because a deletion also causes one.
    */
   private boolean wasPackedSince(
       SourceRepository source, Baseline baseline, long baselineTimeMillis, String directory)
@@ -236,7 +207,7 @@ record SourceIdentity(
       String importedValue = baseline.common().get(ref.getKey());
       // A shadowed value may be a descendant of an imported one that a force push had rewound.
       if (ref.getKey().startsWith(directory + "/")
-          && (!ref.getValue().name().equals(importedValue) || looseNames.contains(ref.getKey()))
+          && !ref.getValue().name().equals(importedValue)
           && !ref.getValue().name().equals(shadowedValues.get(ref.getKey()))
           && (importedValue == null || !source.hasDroppedValue(ref.getKey(), importedValue))) {
         return true;

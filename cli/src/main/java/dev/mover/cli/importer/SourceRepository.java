@@ -92,7 +92,7 @@ record SourceRepository(
         refs = new SourceRefs(refs.values(), pendingHeadTarget);
       }
       SourceIdentity identity =
-          SourceIdentity.read(commonDirectory).withRefFiles(stored.getRefFiles());
+          SourceIdentity.read(commonDirectory).withShadowedValues(stored.getShadowedValues());
       if (!identity.includes(initialIdentity)) {
         throw new IOException(
             commonDirectory + " was replaced or partly deleted while it was read");

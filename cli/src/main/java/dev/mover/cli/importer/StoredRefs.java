@@ -2,6 +2,7 @@ package dev.mover.cli.importer;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import dev.mover.git.refs.ForeignRefFiles;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -41,11 +43,13 @@ final class StoredRefs {
 
   private final Set<String> corruptNames;
 
-  private final ForeignRefFiles refFiles;
+  private final Map<String, String> shadowedValues;
 
   private StoredRefs(
-      SortedMap<String, String> contents, Set<String> corruptNames, ForeignRefFiles refFiles) {
-    this.refFiles = refFiles;
+      SortedMap<String, String> contents,
+      Set<String> corruptNames,
+      Map<String, String> shadowedValues) {
+    this.shadowedValues = shadowedValues;
     this.contents = contents;
     this.corruptNames = corruptNames;
   }
@@ -54,17 +58,17 @@ final class StoredRefs {
       Path gitDirectory, Path commonDirectory, boolean usesReftable, Consumer<String> warnings)
       throws IOException {
     Set<String> corruptNames = new HashSet<>();
-    ForeignRefFiles refFiles = new ForeignRefFiles(new TreeMap<>(), new TreeMap<>());
+    Map<String, String> shadowedValues = new TreeMap<>();
     SortedMap<String, String> contents =
-        readDirectory(commonDirectory, usesReftable, corruptNames, refFiles, warnings);
+        readDirectory(commonDirectory, usesReftable, corruptNames, shadowedValues, warnings);
     if (!Files.isSameFile(gitDirectory, commonDirectory)) {
       SortedMap<String, String> own =
-          readDirectory(gitDirectory, usesReftable, corruptNames, refFiles, warnings);
+          readDirectory(gitDirectory, usesReftable, corruptNames, shadowedValues, warnings);
       own.keySet().removeIf(name -> !belongsToWorkTree(name));
       contents.keySet().removeIf(StoredRefs::belongsToWorkTree);
       contents.putAll(own);
     }
-    return new StoredRefs(contents, corruptNames, refFiles);
+    return new StoredRefs(contents, corruptNames, shadowedValues);
   }
 
   /** Returns the refs whose loose file holds neither an id nor a symbolic ref. */
@@ -72,9 +76,9 @@ final class StoredRefs {
     return corruptNames;
   }
 
-  /** Returns the loose and packed refs as they were read. Both are empty with reftables. */
-  ForeignRefFiles getRefFiles() {
-    return refFiles;
+  /** Returns the value in packed-refs of each ref that also has a loose file. */
+  Map<String, String> getShadowedValues() {
+    return shadowedValues;
   }
 
   /** Returns the names below refs/. */
@@ -118,21 +122,23 @@ final class StoredRefs {
       Path directory,
       boolean usesReftable,
       Set<String> corruptNames,
-      ForeignRefFiles refFiles,
+      Map<String, String> shadowedValues,
       Consumer<String> warnings)
       throws IOException {
     return usesReftable
         ? readReftables(directory)
-        : readFiles(directory, corruptNames, refFiles, warnings);
+        : readFiles(directory, corruptNames, shadowedValues, warnings);
   }
 
   private static SortedMap<String, String> readFiles(
-      Path directory, Set<String> corruptNames, ForeignRefFiles refFiles, Consumer<String> warnings)
+      Path directory,
+      Set<String> corruptNames,
+      Map<String, String> shadowedValues,
+      Consumer<String> warnings)
       throws IOException {
     ForeignRefFiles files = ForeignRefFiles.read(directory);
     SortedMap<String, String> contents = new TreeMap<>(files.packed());
-    refFiles.loose().putAll(files.loose());
-    refFiles.packed().putAll(files.packed());
+    shadowedValues.putAll(Maps.filterKeys(files.packed(), files.loose()::containsKey));
     files
         .loose()
         .forEach(

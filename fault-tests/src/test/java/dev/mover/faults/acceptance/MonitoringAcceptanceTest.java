@@ -156,7 +156,6 @@ class MonitoringAcceptanceTest extends ClusterTestBase {
         Map.of(
             "/repositories/show", "?name=acme/web",
             "/repositories/deletion", "?id=unknown",
-            "/repositories/history", "?id=unknown&epoch=1",
             "/volumes/show", "?name=acme/volume");
     description
         .get("paths")

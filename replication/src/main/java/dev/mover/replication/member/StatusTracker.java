@@ -4,7 +4,6 @@ import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.GroupMember;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.NodeAddress;
-import dev.mover.replication.HistoryPosition;
 import dev.mover.replication.LogStatus;
 import dev.mover.replication.apply.Applier;
 import dev.mover.replication.context.MemberContext;
@@ -144,11 +143,7 @@ public final class StatusTracker {
     Endpoint leader = view.leader();
     List<String> awaitedNodeIds = leader == null ? barrier.getAwaitedNodeIds() : List.of();
     Membership membership = getMembership();
-    GroupStatus.Builder status = GroupStatus.newBuilder();
-    if (store.getState().getFormerGroupIdsCount() == 0) {
-      status.setInitialHistoryId(HistoryPosition.computeHistoryId(context.getGroupId(), 0));
-    }
-    return status
+    return GroupStatus.newBuilder()
         .setPhase(getPhase(!barrier.isPassed() || !awaitedNodeIds.isEmpty()))
         .setNode(context.options().localNode())
         .setDiskId(context.getDiskId())

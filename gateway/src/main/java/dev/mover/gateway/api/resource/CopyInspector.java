@@ -1,6 +1,5 @@
 package dev.mover.gateway.api.resource;
 
-import com.google.protobuf.Empty;
 import dev.mover.gateway.api.resource.ResourceView.CopyView;
 import dev.mover.gateway.api.resource.ResourceView.ReplicaView;
 import dev.mover.protocol.CopyId;
@@ -9,7 +8,6 @@ import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyRecords;
 import dev.mover.protocol.CopyState;
-import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.ResourceRecord;
@@ -18,13 +16,11 @@ import dev.mover.protocol.namespace.Admission;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.GroupClient;
-import dev.mover.rpc.service.GroupMethods;
 import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.service.StorageMethods;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Describes a resource's copies as their namespaces record them. */
 final class CopyInspector {
@@ -54,7 +50,13 @@ final class CopyInspector {
       CopyRecords records;
       InspectResponse response;
       try {
-        records = readRecord(route.getNamespace(), id);
+        records =
+            namespaces
+                .getClient(route.getNamespace())
+                .call(
+                    StorageMethods.GET_COPIES,
+                    CopyIds.newBuilder().addIds(id).build(),
+                    RECORD_TIMEOUT);
         response = inspectCopy(id, records.getRecords(0), location, includeReplicas);
       } catch (RpcException e) {
         copies.add(
@@ -83,58 +85,11 @@ final class CopyInspector {
                 copy.getState().name(),
                 copy.getVersion(),
                 getContentVersion(copy),
-                formatHistoryId(records),
+                records.hasHistoryId() ? Long.toHexString(records.getHistoryId()) : null,
                 replicas));
       }
     }
     return ResourceView.from(resource, closed, recoveryEpoch, copies.reversed());
-  }
-
-  /**
-   * Returns the history id of the copy with {@code epoch}, if the current copy is that one, or has
-   * followed it by moves to namespaces that have never lost a write. Returns null otherwise, and if
-   * one of the namespaces does not answer.
-   */
-  @Nullable String findInheritedHistoryId(ResourceRecord resource, long epoch) {
-    Route route = resource.getRoute();
-    try {
-      while (route.getEpoch() >= epoch) {
-        CopyRecords records =
-            readRecord(route.getNamespace(), Copies.createId(resource.getId(), route.getEpoch()));
-        CopyRecord copy = records.getRecords(0);
-        if (route.equals(resource.getRoute()) && !Copies.isCurrent(copy)) {
-          return null;
-        }
-        if (route.getEpoch() == epoch) {
-          return formatHistoryId(records);
-        }
-        if (copy.getRecovered() || !hasInitialHistory(route.getNamespace(), records)) {
-          return null;
-        }
-        route = copy.getPredecessor(); // Its epoch is lower, and 0 if there is none.
-      }
-      return null;
-    } catch (RpcException e) {
-      return null;
-    }
-  }
-
-  private boolean hasInitialHistory(String namespace, CopyRecords records) throws RpcException {
-    GroupStatus status =
-        namespaces
-            .getClient(namespace)
-            .call(GroupMethods.GET_STATUS, Empty.getDefaultInstance(), RECORD_TIMEOUT);
-    return status.hasInitialHistoryId() && status.getInitialHistoryId() == records.getHistoryId();
-  }
-
-  private CopyRecords readRecord(String namespace, CopyId id) throws RpcException {
-    return namespaces
-        .getClient(namespace)
-        .call(StorageMethods.GET_COPIES, CopyIds.newBuilder().addIds(id).build(), RECORD_TIMEOUT);
-  }
-
-  private static @Nullable String formatHistoryId(CopyRecords records) {
-    return records.hasHistoryId() ? Long.toHexString(records.getHistoryId()) : null;
   }
 
   /** An attach and a new session each raise the version by 1. */

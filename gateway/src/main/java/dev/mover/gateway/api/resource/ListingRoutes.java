@@ -13,15 +13,11 @@ import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceRecord;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Listing and inspection of repositories and volumes. */
 public final class ListingRoutes {
   record DeletionView(boolean deleted) {}
-
-  record HistoryView(@Nullable String historyId) {}
 
   private final DirectoryClient directory;
   private final Topology topology;
@@ -37,32 +33,19 @@ public final class ListingRoutes {
     return Stream.of(
             createRoutes("/repositories", ResourceKind.REPOSITORY),
             createRoutes("/volumes", ResourceKind.VOLUME),
-            Stream.of(
-                ApiRoute.forGet("/repositories/deletion", this::showDeletion, "id"),
-                ApiRoute.forGet("/repositories/history", this::showHistory, "id", "epoch")))
+            Stream.of(ApiRoute.forGet("/repositories/deletion", this::showDeletion, "id")))
         .flatMap(routes -> routes)
         .toList();
   }
 
   /** A purged resource's record keeps {@code closed}, which the loss of a namespace never sets. */
   private DeletionView showDeletion(ApiRequest request) throws IOException {
-    return new DeletionView(findRepository(request).filter(ResourceRecord::getClosed).isPresent());
-  }
-
-  private HistoryView showHistory(ApiRequest request) throws IOException {
-    long epoch = request.parameters().getLong("epoch", 1, Long.MAX_VALUE);
-    return new HistoryView(
-        findRepository(request)
-            .map(resource -> inspector.findInheritedHistoryId(resource, epoch))
-            .orElse(null));
-  }
-
-  private Optional<ResourceRecord> findRepository(ApiRequest request) throws IOException {
     DirectoryQuery.Builder query = DirectoryQuery.newBuilder();
     query.getResourceIdsBuilder().addIds(request.parameters().getString("id"));
-    return directory.query(query.build()).getResourcesList().stream()
-        .filter(resource -> resource.getSpec().getKind() == ResourceKind.REPOSITORY)
-        .findFirst();
+    return new DeletionView(
+        directory.query(query.build()).getResourcesList().stream()
+            .filter(resource -> resource.getSpec().getKind() == ResourceKind.REPOSITORY)
+            .anyMatch(ResourceRecord::getClosed));
   }
 
   private Stream<ApiRoute> createRoutes(String path, ResourceKind kind) {

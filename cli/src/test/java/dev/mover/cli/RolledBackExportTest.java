@@ -13,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -176,6 +178,19 @@ final class RolledBackExportTest {
   }
 
   @Test
+  void archivesALostUpdateWhoseExportWasInterruptedBeforeItsHistory() throws Exception {
+    assertThat(exportRepository()).doesNotContain("warning");
+    runner.runJson("move start " + name + " --to ns-2 --wait");
+    exportAndLoseTag("ns-2", this::exportWithoutHistory);
+
+    String warnings = exportRepository();
+
+    assertThat(listArchive()).hasSize(1);
+    assertThat(warnings).contains(listArchive().getFirst().getFileName().toString());
+    assertThat(runGit(listArchive().getFirst(), "show-ref")).contains("refs/tags/lost");
+  }
+
+  @Test
   void repeatedRestoreReportsALostUpdateDuringAnExport() throws Exception {
     String command = importOwnExportAndLoseUpdate();
     LocalCluster cluster = LocalCluster.open(clusterDirectory);
@@ -231,6 +246,11 @@ final class RolledBackExportTest {
 
   /** Rebuilds the group from a disk that lacks an exported tag, and returns the exported refs. */
   private String exportAndLoseTag(String namespace) throws Exception {
+    return exportAndLoseTag(namespace, this::exportRepository);
+  }
+
+  /** {@code exporter} returns the standard error. */
+  private String exportAndLoseTag(String namespace, Callable<String> exporter) throws Exception {
     LocalCluster cluster = LocalCluster.open(clusterDirectory);
     String nodeId = cluster.getNamespaceNodes(namespace).getFirst().getId();
     Path dataDirectory = cluster.getNode(nodeId).getConfig().dataDirectory();
@@ -238,7 +258,7 @@ final class RolledBackExportTest {
     runScript(directory, "cp -a %s saved".formatted(dataDirectory));
     cluster.startNode(nodeId);
     runGit(work, "push " + url + " +trunk:refs/tags/lost");
-    assertThat(exportRepository()).doesNotContain("warning");
+    assertThat(exporter.call()).doesNotContain("warning");
     cluster.killNode(nodeId);
     runScript(directory, "rm -rf %1$s; mv saved %1$s".formatted(dataDirectory));
     runner.runJson("node rebuild-group " + nodeId + " --accept-data-loss");
@@ -262,6 +282,30 @@ final class RolledBackExportTest {
     CommandRunner.Result result = runner.runCommand("repo export " + name + " --to " + backup);
     assertThat(result.exitStatus()).as(result.standardError()).isZero();
     return result.standardError();
+  }
+
+  /**
+   * The update fails at its history file, after it has written the refs. Its retry changes nothing.
+   */
+  private String exportWithoutHistory() throws Exception {
+    LocalCluster cluster = LocalCluster.open(clusterDirectory);
+    try (ImportProxy proxy = new ImportProxy(cluster.getGatewayUrls().getFirst().toString())) {
+      // The first request resolves the name, and the second follows the read of that file.
+      AtomicInteger requestCount = new AtomicInteger();
+      proxy.runBeforeResponses(
+          "/api/v1/repositories/show",
+          () -> {
+            if (requestCount.incrementAndGet() == 2) {
+              runScript(export, "mv mover-export.history history; mkdir mover-export.history");
+            }
+            return true;
+          });
+      CommandRunner.Result result =
+          runner.runCommand(
+              "repo export %s --to %s --url %s".formatted(name, backup, proxy.getUrl()));
+      runScript(export, "rmdir mover-export.history; mv history mover-export.history");
+      return result.standardError();
+    }
   }
 
   private List<Path> listArchive() throws IOException {

@@ -28,6 +28,9 @@ public record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
   /** Holds the {@link CopyHistory} of the export's last update. */
   private static final String HISTORY_FILE_NAME = "mover-export.history";
 
+  /** Holds that of an unfinished update, which may have written its refs. */
+  private static final String PENDING_HISTORY_FILE_NAME = "mover-export.pending-history";
+
   private static final long FIRST_EPOCH = 1;
 
   /**
@@ -56,10 +59,11 @@ public record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
       next = source.listRefs();
       shown = source.checkIdentity();
     }
-    CopyHistory reported = CopyHistory.findAtEpoch(shown, exported.epoch());
+    Path pendingFile = directory.resolve(PENDING_HISTORY_FILE_NAME);
     boolean isRecovered =
         getRecoveryEpoch(shown) > exportedEpoch
-            || (reported.isKnown() && !reported.equals(exported));
+            || hasNewHistory(exported, shown)
+            || hasNewHistory(CopyHistory.readFrom(pendingFile), shown);
     if (!previous.equals(RefSnapshot.ABSENT)
         && ((isRecovered && !next.includes(previous))
             || !source.hasObjects(Sets.difference(previous.collectIds(), next.collectIds())))) {
@@ -74,12 +78,16 @@ public record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
       // history.
       output.preserveRefs(directory, previous);
     }
+    if (!current.equals(exported)) {
+      current.writeTo(pendingFile, output.getTemporaryFiles());
+    }
     if (!next.equals(previous)) {
       output.openTarget(directory).updateSnapshot(previous, next, source);
     }
     if (!current.equals(exported)) {
       current.writeTo(directory.resolve(HISTORY_FILE_NAME), output.getTemporaryFiles());
     }
+    Files.deleteIfExists(pendingFile);
     long epoch = shown.path("epoch").asLong();
     if (epoch > exportedEpoch) {
       output.getTemporaryFiles().replaceFile(epochFile, Long.toString(epoch).getBytes(ISO_8859_1));
@@ -100,6 +108,11 @@ public record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
     return exported.isKnown()
         && exported.equals(CopyHistory.findCurrent(shown))
         && getRecoveryEpoch(shown) <= exported.epoch();
+  }
+
+  private static boolean hasNewHistory(CopyHistory exported, JsonNode shown) {
+    CopyHistory reported = CopyHistory.findAtEpoch(shown, exported.epoch());
+    return reported.isKnown() && !reported.equals(exported);
   }
 
   private static long getRecoveryEpoch(JsonNode shown) {

@@ -1,5 +1,6 @@
 package dev.mover.storage;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyIds;
@@ -20,6 +21,7 @@ import dev.mover.rpc.RpcMethod;
 import dev.mover.rpc.client.GroupClient;
 import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.service.StorageMethods;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
@@ -48,6 +50,9 @@ import org.slf4j.LoggerFactory;
 final class LostSealRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(LostSealRecovery.class);
   private static final int PAGE_SIZE = 1_000;
+
+  /** Clients wait for the marks, and concurrent proposals share a commit. */
+  private static final int MAX_CONCURRENT_MARK_COUNT = 512;
 
   private final NamespaceGroup group;
   private final NamespaceState state;
@@ -150,16 +155,18 @@ final class LostSealRecovery {
 
   /** No client is served before the SealCheck, so each marked close precedes the recovery. */
   private void markClosedCopies() throws IOException {
-    for (CopyRecord copy : state.getRecords().getRecords()) {
-      if (Copies.needsRecoveryMark(copy)) {
-        var _ =
-            group.propose(
-                NamespaceCommand.newBuilder()
-                    .setCopy(copy.getId())
-                    .setMarkClosedBeforeRecovery(
-                        NamespaceCommand.MarkClosedBeforeRecovery.getDefaultInstance()));
-      }
-    }
+    ParallelTasks.runAllCalls(
+        ImmutableList.copyOf(
+            Iterables.filter(state.getRecords().getRecords(), Copies::needsRecoveryMark)),
+        MAX_CONCURRENT_MARK_COUNT,
+        copy -> {
+          var _ =
+              group.propose(
+                  NamespaceCommand.newBuilder()
+                      .setCopy(copy.getId())
+                      .setMarkClosedBeforeRecovery(
+                          NamespaceCommand.MarkClosedBeforeRecovery.getDefaultInstance()));
+        });
   }
 
   /**

@@ -38,7 +38,8 @@ public interface ReplicatedLog<R> extends Closeable {
 
   /**
    * Confirms leadership with a majority (ReadIndex), and waits until every command committed before
-   * the call is applied here. Returns that index.
+   * the call is applied here. Returns that index. Fails with NOT_LEADER if this member loses
+   * leadership during a long wait.
    */
   long awaitReadIndex() throws IOException;
 

@@ -17,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -87,6 +88,56 @@ class ReadIndexTest {
     }
   }
 
+  /** The leader neither applies nor receives Raft messages, as when its log waits for space. */
+  @Test
+  void readThatWaitsForApplyFailsOnceAnotherMemberLeads() throws Exception {
+    try (TestGroup group = TestGroup.start(directory, 3, LONG_LEADER_TIMEOUT);
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      TestNode leader = group.waitForLeader();
+      group.waitForNames(List.of());
+      TestNode successor = group.getOtherMembers(leader).getFirst();
+      TestNode follower = group.getOtherMembers(leader).getLast();
+      long previousIndex = leader.getLog().awaitReadIndex();
+      AtomicInteger termQueryCount = new AtomicInteger();
+      successor.setCallGuard(
+          method -> {
+            if (method.equals(PeerTransport.GET_TERM)) {
+              termQueryCount.incrementAndGet();
+            }
+          });
+      synchronized (leader.getState()) {
+        // The commit then proves that the leader has the successor's acknowledgement.
+        follower.partitioned = true;
+        var _ = executor.submit(() -> leader.getLog().propose(encodeCommand("a", 0)));
+        group.waitUntil(
+            "the entry is committed",
+            () -> group.getStatus(leader).getCommitIndex() > previousIndex);
+        termQueryCount.set(0);
+        Future<Long> read = executor.submit(leader.getLog()::awaitReadIndex);
+        group.waitUntil("the read has queried a term", () -> termQueryCount.get() > 0);
+        follower.partitioned = false;
+        assertThat(group.getStatus(leader).getLeaderNodeId()).isEqualTo(leader.id);
+
+        refuseRaftMessages(leader);
+        var _ =
+            executor.submit(
+                () -> {
+                  leader.getLog().transferLeadership(successor.id);
+                  return true;
+                });
+
+        assertThatThrownBy(read::get)
+            .cause()
+            .isInstanceOfSatisfying(
+                RpcException.class,
+                failure ->
+                    assertThat(failure.getStatus()).isEqualTo(RpcException.Status.NOT_LEADER));
+        assertThat(group.getStatus(leader).getLeaderNodeId()).isEmpty();
+      }
+      leader.setCallGuard(_ -> {});
+    }
+  }
+
   @Test
   void memberReportsItsTermOnlyForItsIdentityAndAfterRecovery() throws IOException {
     try (TestGroup group = TestGroup.start(directory, 3, LONG_LEADER_TIMEOUT)) {
@@ -108,6 +159,16 @@ class ReadIndexTest {
       assertThat(group.getStatus(node).getPhase()).isEqualTo(GroupStatus.Phase.RECOVERING);
       assertRefused(group, node, request);
     }
+  }
+
+  private static void refuseRaftMessages(TestNode node) {
+    node.setCallGuard(
+        method -> {
+          if (method.equals(PeerTransport.STREAM)) {
+            throw new RpcException(RpcException.Status.UNAVAILABLE, "injected stream failure");
+          }
+        });
+    node.getInstance().server().closeConnections();
   }
 
   private static void assertRefused(TestGroup group, TestNode node, TermRequest request) {

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -146,12 +147,16 @@ public final class Applier<R> implements Closeable {
 
   public void awaitApplied(long index, Duration timeout) throws IOException {
     if (appliedIndex < index) {
-      CompletableFuture<Long> waiter =
-          waiters.computeIfAbsent(index, _ -> new CompletableFuture<>());
-      completeWaiters();
-      context.lifecycle().checkRunning();
-      Futures.awaitResult(waiter, timeout, "waiting for log index " + index);
+      Futures.awaitResult(registerWaiter(index), timeout, "waiting for log index " + index);
     }
+  }
+
+  /** Returns a future that completes once {@code index} is applied. Callers share it. */
+  public Future<Long> registerWaiter(long index) throws IOException {
+    CompletableFuture<Long> waiter = waiters.computeIfAbsent(index, _ -> new CompletableFuture<>());
+    completeWaiters();
+    context.lifecycle().checkRunning();
+    return waiter;
   }
 
   /** See {@link ReplicatedLog#readAppliedCommands}. Any thread may call it. */

@@ -47,6 +47,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,7 +61,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
   private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
-  private static final Duration SPACE_CHECK_INTERVAL = Duration.ofMillis(500);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
 
   /** The parts that exist once the recovery barrier has been passed. */
@@ -90,7 +91,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
     prober = new Prober(context);
     bootstrap = new GroupBootstrap(context, prober);
     recoveryBarrier = new RecoveryBarrier(context, prober, witness);
-    status = new StatusTracker(context, applier);
+    status = new StatusTracker(context, applier, reads);
     handover = new DataHandover(context);
   }
 
@@ -150,17 +151,24 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
       throw new RpcException(
           RpcException.Status.DISCONNECTED, "the member stopped during the proposal");
     }
+    return awaitWithChecks(
+        result, "the proposal", () -> checkLogSpace(RpcException.Status.DISCONNECTED));
+  }
+
+  /** Waits for {@code result}, unless {@code check}, which runs periodically, throws. */
+  private static <T> T awaitWithChecks(Future<T> result, String operation, Lifecycle.IoAction check)
+      throws IOException {
     long deadlineNanos = System.nanoTime() + REQUEST_TIMEOUT.toNanos();
-    while (!Futures.awaitCompletion(result, SPACE_CHECK_INTERVAL)
+    while (!Futures.awaitCompletion(result, CHECK_INTERVAL)
         && !Thread.currentThread().isInterrupted()) {
-      checkLogSpace(RpcException.Status.DISCONNECTED);
+      check.run();
       if (System.nanoTime() - deadlineNanos >= 0) {
         throw new RpcException(
             RpcException.Status.TIMEOUT,
-            "the proposal timed out after " + REQUEST_TIMEOUT.toMillis() + " ms");
+            operation + " timed out after " + REQUEST_TIMEOUT.toMillis() + " ms");
       }
     }
-    return Futures.awaitResult(result, REQUEST_TIMEOUT, "the proposal");
+    return Futures.awaitResult(result, REQUEST_TIMEOUT, operation);
   }
 
   /** The Raft executor may be waiting too, and then cannot report that another member leads. */
@@ -175,8 +183,36 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
   public long awaitReadIndex() throws IOException {
     var _ = getRunning();
     long index = reads.awaitReadIndex(REQUEST_TIMEOUT);
-    applier.awaitApplied(index, REQUEST_TIMEOUT);
-    return index;
+    if (applier.getAppliedIndex() >= index) {
+      return index;
+    }
+    return awaitWithChecks(
+        applier.registerWaiter(index), "waiting for log index " + index, this::checkLeadership);
+  }
+
+  /**
+   * Throws NOT_LEADER if this member has lost leadership. It asks the voters, because the Raft
+   * executor may wait for the disk, as the apply thread does.
+   */
+  private void checkLeadership() throws IOException {
+    try {
+      var _ = reads.awaitReadIndex(CHECK_INTERVAL);
+    } catch (RpcException e) {
+      if (e.getStatus() != RpcException.Status.TIMEOUT) {
+        throw e;
+      }
+    }
+  }
+
+  /** Corrects the status of a leader whose log waits for space, also if no request reaches it. */
+  private void detectSuccessor() {
+    if (status.getView().leading() && context.store().isAwaitingSpace()) {
+      try {
+        checkLeadership();
+      } catch (IOException e) {
+        LOG.debug("{} cannot confirm its leadership", context.getNodeId(), e);
+      }
+    }
   }
 
   @Override
@@ -355,6 +391,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
             "raft-membership",
             MAINTENANCE_INTERVAL,
             () -> {
+              detectSuccessor();
               joiner.joinIfNeeded();
               features.raiseLevelIfSupported();
               if (applier.getStateMachine().isDamaged()) {

@@ -85,6 +85,7 @@ public final class ReadQueue {
   private final Map<String, Condition> queryThreadsByDiskId = new HashMap<>();
   private volatile Leadership leadership =
       new Leadership(0, null, false, false, Membership.getDefaultInstance());
+  private volatile int highestVoterTerm;
   private @Nullable Member preferredVoter;
   private @Nullable Round waitingRound;
   private @Nullable Round runningRound;
@@ -138,6 +139,11 @@ public final class ReadQueue {
             restartRound();
           });
     }
+  }
+
+  /** Returns the highest term that another voter has reported in any round. */
+  int getHighestVoterTerm() {
+    return highestVoterTerm;
   }
 
   /** Fails every reader and ends the query threads. Called after the member has stopped. */
@@ -268,6 +274,7 @@ public final class ReadQueue {
   }
 
   private void recordTerm(Round round, Member voter, int term) {
+    highestVoterTerm = Math.max(highestVoterTerm, term);
     if (!round.equals(runningRound)) {
       return;
     }

@@ -40,6 +40,7 @@ public final class StatusTracker {
 
   private final MemberContext context;
   private final Applier<?> applier;
+  private final ReadQueue reads;
   private volatile RaftView view = RaftView.INITIAL;
   private volatile MemberList memberList;
   private volatile String incarnationId = "";
@@ -48,9 +49,10 @@ public final class StatusTracker {
   /** The first commit index that a leader announced. Confined to the Raft executor. */
   private OptionalLong announcedCommitIndex = OptionalLong.empty();
 
-  public StatusTracker(MemberContext context, Applier<?> applier) {
+  public StatusTracker(MemberContext context, Applier<?> applier, ReadQueue reads) {
     this.context = context;
     this.applier = applier;
+    this.reads = reads;
     memberList = createMemberList(context, context.store().getCommittedMembership());
   }
 
@@ -140,7 +142,10 @@ public final class StatusTracker {
 
   public GroupStatus describeGroup(RecoveryBarrier barrier) {
     LogStore store = context.store();
-    Endpoint leader = view.leader();
+    RaftView currentView = view;
+    Endpoint leader = currentView.leader();
+    // A Raft executor that waits for the disk cannot publish a later term.
+    boolean isDeposed = currentView.leading() && currentView.term() < reads.getHighestVoterTerm();
     List<String> awaitedNodeIds = leader == null ? barrier.getAwaitedNodeIds() : List.of();
     Membership membership = getMembership();
     return GroupStatus.newBuilder()
@@ -149,7 +154,7 @@ public final class StatusTracker {
         .setDiskId(context.getDiskId())
         .setGroupId(context.getGroupId())
         .setTerm(store.getState().getTerm())
-        .setLeaderNodeId(leader == null ? "" : leader.getId())
+        .setLeaderNodeId(leader == null || isDeposed ? "" : leader.getId())
         .addAllMembers(
             Memberships.streamMembers(membership)
                 .map(member -> describeMember(membership, member))

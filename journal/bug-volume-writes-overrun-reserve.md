@@ -12,6 +12,6 @@
 
 **What remains.** The original case passes, but in both runs one member ended with 2 MiB free and did not complete a deletion. By reading, a follower with much less space than the others appends down to 1 MiB once a majority is below the reserve. A successor with over four reserves free also has no limit for its followers for a second.
 
-**Tests.** `ConcurrentWriteSpaceTest`, `WriteChargesTest` and `DiskSpaceTest.newLeaderWithScarceSpaceAwaitsTheReportsOfItsFollowers`.
+**Tests.** `ConcurrentWriteSpaceTest`, `WriteChargesTest` and `DiskSpaceTest.newLeaderWithScarceSpaceAwaitsTheReportsOfItsFollowers`. `followerKeepsSpaceForCheckpointsWhileTheOthersAreJustBelowTheReserve` is expected to fail.
 
 **Cost.** Near the reserve, volume writes are repeated, and each second they get half of the followers' remaining space plus an eighth of the reserve, even if they only overwrite.

@@ -89,6 +89,16 @@ final class DiskSpaceTest {
     assertThat(space.acceptsEntry(4 << 20)).isTrue();
   }
 
+  /** The monitor sets the same flag whether or not the others can still append the entry. */
+  @Test
+  @ExpectedToFail(value = "volume-writes-overrun-reserve", withExceptions = AssertionError.class)
+  void followerKeepsSpaceForCheckpointsWhileTheOthersAreJustBelowTheReserve() throws IOException {
+    DiskSpace space = new DiskSpace(() -> new FileSystemUsage(66 << 20, 200 * GIB, 0, 0), GIB);
+    space.setMajorityFull(true);
+
+    assertThat(space.acceptsEntry(4 << 20)).isFalse();
+  }
+
   @Test
   @ExpectedToFail(
       value = "uncommitted-write-blocks-full-namespace",

@@ -20,7 +20,6 @@ import java.util.Objects;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every member's disk fills between the admission of a volume write and its commit. */
 final class UnappliedWriteSpaceTest extends RecoveryTestBase {
@@ -35,7 +34,6 @@ final class UnappliedWriteSpaceTest extends RecoveryTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class, value = "full-namespace-answers-eio")
   void writeAfterOneThatNoMemberCanApplyFailsWithEnospc(@TempDir Path mountPoint)
       throws IOException {
     assumeTrue(SmallFileSystem.isSupported(mountPoint), "requires root and Linux 6.6 or later");

@@ -123,7 +123,13 @@ public final class WriteService {
     } catch (InvalidRequestException e) {
       deadline.respond(
           AccessResponses.create(AccessResponse.Status.INVALID, record, e.getMessage()));
-    } catch (ReplicaUnavailableException | CorruptCopyException | RetryableException e) {
+    } catch (ReplicaUnavailableException e) {
+      // A replica that has no space to apply a committed change throws before the space check.
+      boolean isOutOfSpace =
+          request.getOperation() == WriteRequest.Operation.CONTENT && !diskSpace.isWritable();
+      deadline.respond(
+          createRetry(record, e.getMessage()).toBuilder().setIsOutOfSpace(isOutOfSpace).build());
+    } catch (CorruptCopyException | RetryableException e) {
       deadline.respond(createRetry(record, e.getMessage()));
     }
   }

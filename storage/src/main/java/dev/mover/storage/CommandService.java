@@ -106,6 +106,10 @@ final class CommandService {
       }
       case PIN, PAUSE, RESUME, RETIRE, DISCARD -> {}
       case QUARANTINE, PURGE -> {
+        if (request.getPurge().getRequiresNoRecoveryMark()) {
+          // Every mark precedes the SealCheck in the log.
+          state.requireSealCheck();
+        }
         return endRetention(command);
       }
       case WRITE,

@@ -265,7 +265,7 @@ abstract class RecoveryTestBase {
     }
   }
 
-  private void rebuildSurvivor(TestGroup group, String survivorId) throws IOException {
+  void rebuildSurvivor(TestGroup group, String survivorId) throws IOException {
     for (String lostId : group.getPeerIds(survivorId)) {
       cluster.killNode(lostId);
       cluster.getDisk(lostId).wipeData();

@@ -349,6 +349,10 @@ final class CopyTransitions {
   }
 
   private CommandResult applyPurge(NamespaceCommand.Purge purge, long timeMillis) {
+    if (purge.getRequiresNoRecoveryMark() && copy.getAttributes().getClosedBeforeRecovery()) {
+      return applyIf(
+          false, "Purge needs a copy that was closed after the last recovery", copy.toBuilder());
+    }
     return applyIf(
         hasState(ACTIVE)
             && copy.getAttributes().getClosed()

@@ -151,7 +151,10 @@ record SweepPlanner(
     // The later of two clocks, so that one that is behind does not shorten the retention.
     long closedAtMillis =
         Math.max(copy.getAttributes().getClosedAtMillis(), resource.getClosedAtMillis());
-    Purge.Builder purge = Purge.newBuilder().setVersion(copy.getVersion());
+    Purge.Builder purge =
+        Purge.newBuilder()
+            .setVersion(copy.getVersion())
+            .setRequiresNoRecoveryMark(isHintPossiblyDerived());
     if (!policy.deletedRetention().isZero()) {
       long retentionMillis = policy.deletedRetention().toMillis();
       purge
@@ -174,13 +177,17 @@ record SweepPlanner(
         && resource.getClosedVersion() > 0;
   }
 
+  private boolean isCloseUnconfirmed(CopyRecord copy) {
+    return copy.getAttributes().getCloseUnconfirmed()
+        || (copy.getAttributes().getClosedBeforeRecovery() && isHintPossiblyDerived());
+  }
+
   /**
    * With a {@code closed_epoch}, the directory's hint may derive from the copy itself, so it is no
    * evidence that a recovery of the copy's group has lost no restoration.
    */
-  private boolean isCloseUnconfirmed(CopyRecord copy) {
-    return copy.getAttributes().getCloseUnconfirmed()
-        || (copy.getAttributes().getClosedBeforeRecovery() && resource.getClosedEpoch() != 0);
+  private boolean isHintPossiblyDerived() {
+    return resource.getClosedEpoch() != 0;
   }
 
   private Plan planAbortedCopy(CopyAddress address, CopyRecord copy) {

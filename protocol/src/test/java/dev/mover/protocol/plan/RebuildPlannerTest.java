@@ -77,6 +77,20 @@ final class RebuildPlannerTest {
   }
 
   @Test
+  void purgeLosesToARecoveryMarkThatFollowsItsDecision() {
+    cluster.writeFirstCopy(true);
+    rebuildDirectory();
+    SweepProcedure sweep = new SweepProcedure(cluster.getResource(), Map.of(), NO_RETENTION, false);
+    assertThat(cluster.runSweep(sweep, 2)).containsExactly("READ", "SET_CLOSED");
+
+    cluster.updateFirstCopy(NamespaceCommand.Builder::getMarkClosedBeforeRecoveryBuilder);
+
+    assertThat(cluster.runSweep(sweep)).containsExactly("PURGE");
+    assertThat(cluster.getCopy("ns-1", 1).getState()).isEqualTo(CopyState.ACTIVE);
+    assertThat(sweep.getKeptCopies().getFirst().getReason()).contains("may have been lost");
+  }
+
+  @Test
   void heldMoveAndMoveOfUnknownOriginWaitForARelease() {
     for (int featureLevel : List.of(FeatureLevel.CURRENT, FeatureLevel.BASELINE)) {
       cluster = ScriptedCluster.createWithResource();

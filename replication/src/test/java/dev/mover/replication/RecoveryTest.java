@@ -290,6 +290,38 @@ class RecoveryTest {
   }
 
   @Test
+  void erasedLearnerRefusesAForcedRecovery() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      List<String> expected = group.proposeNames("payload", 5);
+      group.waitForNames(expected);
+      TestNode survivor = group.waitForLeader();
+      TestNode erased = group.getOtherMembers(survivor).getFirst();
+      TestNode stopped = group.getOtherMembers(survivor).getLast();
+      erased.crash();
+      erased.wipeDisk();
+      // Without the payloads, the learner cannot catch up and is not promoted.
+      erased.start(state -> state.payloadsPresent = false);
+      group.waitUntil(
+          "the barrier is passed", () -> !group.getStatus(erased).getLeaderNodeId().isEmpty());
+      String diskId = group.getStatus(erased).getDiskId();
+      group.waitUntil(
+          "the new disk is a learner",
+          () ->
+              group.getStatus(survivor).getMembersList().stream()
+                  .anyMatch(member -> member.getDiskId().equals(diskId)));
+      erased.crash();
+      stopped.crash();
+      erased.start(state -> state.payloadsPresent = false);
+      group.waitUntil(
+          "the learner waits for the stopped voter",
+          () -> group.getStatus(erased).getAwaitedNodeIdsList().equals(List.of(stopped.id)));
+
+      assertThatThrownBy(() -> group.requestForcedRecovery(erased))
+          .hasMessageContaining("is no member");
+    }
+  }
+
+  @Test
   void onlyAForcedRecoveryStartsANewHistory() throws IOException {
     try (TestGroup group = TestGroup.start(directory)) {
       long historyId = readHistoryId(group);

@@ -465,7 +465,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
         GroupMethods.FORCE_RECOVERY,
         _ -> {
           GroupStatus.Phase phase = describeGroup().getPhase();
-          if (!recoveryBarrier.isListed()) {
+          if (!recoveryBarrier.isForceable()) {
             throw new RpcException(
                 RpcException.Status.INVALID,
                 "the disk of node %s is no member of %s that could be forced: it is new, erased or removed. Start the other members; if only one still has its disk, run `mover node rebuild-group` on that one"

@@ -251,8 +251,21 @@ public final class RecoveryBarrier {
         latest.filter(membership -> membership.getIndex() > committed.getIndex()));
   }
 
+  /**
+   * Returns false for an unlisted disk, and for a learner that replaces this node's erased disk: it
+   * is promoted only if the other voters are a majority. A learner on a new node may wait for a
+   * lost voter while the member that it replaces completes a majority.
+   */
+  public boolean isForceable() {
+    return isVoter()
+        || (isListed()
+            && streamPossibleMemberships()
+                .flatMap(membership -> membership.getVotersList().stream())
+                .noneMatch(voter -> voter.getNodeId().equals(context.getNodeId())));
+  }
+
   /** Returns whether a membership in the local log or in a reply has this disk. */
-  public boolean isListed() {
+  private boolean isListed() {
     return findLocalMember().isPresent();
   }
 

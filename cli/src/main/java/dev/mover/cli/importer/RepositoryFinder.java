@@ -147,8 +147,10 @@ public final class RepositoryFinder {
    */
   private void searchDirectory(Path directory, boolean enclosingWorkTree) throws IOException {
     Path dotGit = directory.resolve(Constants.DOT_GIT);
-    boolean isWorkTree = DurableFiles.exists(dotGit, LinkOption.NOFOLLOW_LINKS);
-    boolean isBare = isGitDirectory(directory);
+    boolean isWorkTree =
+        DurableFiles.exists(dotGit, LinkOption.NOFOLLOW_LINKS) && !isMirrorLink(dotGit);
+    boolean isBare =
+        isGitDirectory(directory) && !isMirrorLink(directory.resolve(Constants.OBJECTS));
     if (isWorkTree) {
       addSource(dotGit);
     }

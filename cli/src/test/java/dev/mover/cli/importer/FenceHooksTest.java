@@ -216,4 +216,19 @@ final class FenceHooksTest {
         .extracting(ImportSource::name)
         .containsExactly("kept");
   }
+
+  @Test
+  void mirrorOfARepositoryIsNoRepository(@TempDir Path root) throws IOException {
+    for (String gitDirectory : List.of("bare.git", "work/.git")) {
+      Files.createDirectories(root.resolve(gitDirectory).resolve("objects"));
+      Files.createFile(root.resolve(gitDirectory).resolve("HEAD"));
+    }
+    for (String parent : List.of("bare.git", "work")) {
+      FenceHooks.mirrorParent(Files.createDirectory(root.resolve(parent).resolve("shared-hooks")));
+    }
+
+    assertThat(RepositoryFinder.findRepositories(root, null, _ -> {}))
+        .extracting(ImportSource::name)
+        .containsExactly("bare", "work");
+  }
 }

@@ -14,3 +14,5 @@ A separate share for reads would avoid that, but one unavailable namespace would
 **Test.** `PayloadMemoryTest`. `heldWritesOfTwoNamespacesLeaveMemoryForReads` is expected to fail.
 
 **Cost.** The writes of one namespace, volume or connection get a quarter less memory.
+All writers of a namespace also share one turn against its readers. Beside readers that filled the share, an independent test by a model measured 65 MiB for each writer instead of 123, and with a heap of 1 GiB 68 instead of 209 (one run each, on a shared machine).
+By reading, one volume's reads and writes together can hold about 89% of the namespace's share, not three quarters.

@@ -12,5 +12,5 @@ The log entry holds the resulting attributes, so no feature level is needed.
 
 **Test.** `LostAttachTest`: an attach, an attach after a move, an import and a session, after a rebuild. `AdmissionTest.skippedNumbersRaiseTheFenceAndCountAsOneChange`. No test covers `force-recover`.
 
-**Cost.** Attachment numbers increase, but are not consecutive, and may exceed 32 bits. They stay below 2^53 for at least 2^27 attaches of one volume.
+**Cost.** Attachment numbers are not consecutive, can decrease after a recovery, and may exceed 32 bits. They stay below 2^53 for at least 2^27 attaches of one volume.
 A new number equals a lost one with a probability of at most 2^-26; so may the one that `declare-lost` sets, which was certain to differ. An older gateway or leader still adds 1.

@@ -15,3 +15,4 @@
 **Tests.** `ConcurrentWriteSpaceTest`, `WriteChargesTest` and `DiskSpaceTest.newLeaderWithScarceSpaceAwaitsTheReportsOfItsFollowers`. `followerKeepsSpaceForCheckpointsWhileTheOthersAreJustBelowTheReserve` is expected to fail.
 
 **Cost.** Near the reserve, volume writes are repeated, and each second they get half of the followers' remaining space plus an eighth of the reserve, even if they only overwrite.
+A silent follower slows that renewal. A few hundred MiB above the reserve, with 64 writers, an independent test by a model measured 4.2 GiB written instead of 14.0, and a slowest write of 23 s instead of 8.5 (one run each, on a shared machine).

@@ -239,7 +239,7 @@ final class LostResourceSettler {
         resource,
         Outcome.LOST,
         Resources.listCopiesIn(resource, namespace).size() == resource.getCopiesCount()
-            ? "no other namespace has a copy"
+            ? "the directory lists no copy in another namespace"
             : "its other copies are incomplete or unreadable, and hold its name until a sweep");
   }
 

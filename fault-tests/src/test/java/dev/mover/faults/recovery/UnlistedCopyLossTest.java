@@ -25,6 +25,6 @@ final class UnlistedCopyLossTest extends RecoveryTestBase {
 
     JsonNode report = runMover("namespace declare-lost ns-1 --dry-run");
 
-    assertThat(report.findValuesAsText("outcome")).as("%s", report).doesNotContain("LOST");
+    assertThat(report.findValuesAsText("outcome")).as("%s", report).containsExactly("INTACT");
   }
 }

@@ -13,8 +13,11 @@ public final class FeatureLevel {
   /** The entries, fields and calls that version 0.3.0 adds. Version 0.2.0 reports level 2. */
   public static final int RELEASE_0_3 = 3;
 
+  /** The entries, fields, guards, calls and transports that version 0.4.0 adds. */
+  public static final int RELEASE_0_4 = 4;
+
   /** The highest level that this build supports. */
-  public static final int CURRENT = RELEASE_0_3;
+  public static final int CURRENT = RELEASE_0_4;
 
   private FeatureLevel() {}
 

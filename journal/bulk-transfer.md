@@ -88,4 +88,4 @@ A third cause failed the test once in about seven full test runs, with 67 MiB. A
 its peers "absent" or relayed from the source. `PieceRelayTest` reproduces it with one receiver that starts 0.5 s late and one that never does: the source sent 89 of 90 pieces
 where 30 were missing. A resumed receiver now says so in its requests. The relay then waits up to 5 s for its own restore, and asks its peers' files too: 30 pieces.
 A review found a fourth, by reading: if both followers are still recovering, the leader fetches the rest alone, and its complete replica then serves nobody. A recovering member now waits up to 3 s before it
-refuses a large copy. Still repeated: pieces of receivers that a leader change has left in different sessions. Volumes [were added later](bug-resumed-volume-copy-resends-chunks.md).
+refuses a large copy. Still repeated: pieces of receivers that a leader change has left in different sessions. Volumes [were added later](bugs/resumed-volume-copy-resends-chunks.md).

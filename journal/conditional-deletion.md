@@ -51,7 +51,7 @@ directory. These options were compared by argument and in the [simulator](simula
 "Every replica of the current copy is intact" is a fact about another namespace that can stop being true. A
 sweeper frozen after its inspection can still delete the old copy, although a replica of the current one has
 been damaged since. The result equals damage just after the deletion, which replica repair handles. The source's leader
-[now repeats the check](bug-late-damage-follows-last-check.md).
+[now repeats the check](bugs/late-damage-follows-last-check.md).
 
 ## The start of the retention
 

@@ -254,4 +254,4 @@ Its steps ran concurrently and beside `bin/test`, at a load average of up to 217
 In the first, REPLACE_NODE stopped one member, and a second later KILL hit the leader, before the membership had changed. The restarted leader waited for the stopped member, which is
 [the recovery barrier's stated limit](recovery-barrier.md), and a directory rebuild then timed out, presumably for lack of that namespace. The run reported no wrong answer, but did not reach its final read-back.
 This was first blamed on the injector, wrongly: it stops a node only after the API has answered 200 or 404. With an erased directory, the API
-[answered 404 for a running voter](bug-k23-erased-directory-denies-member.md). That fits the run, whose logs were not kept. The product is fixed, and the injector is unchanged.
+[answered 404 for a running voter](bugs/k23-erased-directory-denies-member.md). That fits the run, whose logs were not kept. The product is fixed, and the injector is unchanged.

@@ -5,19 +5,19 @@ Each failure of a CI run, or race found by reading, with its cause and its fix.
 | Test | Cause | Fix |
 |---|---|---|
 | `MultiplexedCallTest.requestIsNotResentAfterItsConnectionCloses`, failed once | By reading: the proxy was still iterating its live queue of sockets when the client reconnected, and closed the new connection too | The proxy closes a copy of the queue |
-| `RpcCallTest`, failed once | [A pause was blamed on the peer](bug-pause-blamed-on-peer.md) | In the product |
+| `RpcCallTest`, failed once | [A pause was blamed on the peer](bugs/pause-blamed-on-peer.md) | In the product |
 | `RpcFaultTest`, `MultiplexedCallTest`, by reading | They released an ephemeral port and bound it again, which another process could take | A proxy keeps the address across the restart |
-| `NbdMemoryTest` | [A reader that had yielded was disconnected](bug-yielded-reader-disconnected.md), and the test polled for a passing state | In the product; the test holds the reads until that state |
+| `NbdMemoryTest` | [A reader that had yielded was disconnected](bugs/yielded-reader-disconnected.md), and the test polled for a passing state | In the product; the test holds the reads until that state |
 | `NbdTlsFencingTest.reconnectToSameGatewayWaitsForHeldQueuedAndUnreadWrites`, failed once at a load average of 77 | By reading: each field of 1,000 requests became a TLS record, about 200 KB in all. That exceeds the receive buffer, so the last requests had not reached the gateway, which rightly fenced them | One record for each request |
 | `InterruptedCopyTest`, `BulkTransferTest`, by reading | The copy could finish between the poll that sees it partly sent and the kills | The proxy holds the bytes beyond seven eighths of the copy until the kills are done |
 | `CoordinatorOutageTest`, failed once with 20.12 s | A pause of at most 20 s expired after 19 s, which left 1 s for `Resume` and the held write | In the product: [the expiry no longer waits for a periodic check](gateway-hold-and-replay.md#the-margin-below-20-s). A margin of 2 s was tried and withdrawn: the same test requires the pause to last 19 s, and a margin is no bound |
-| `ReplicaUnlinkTest`, failed once at a load average of 75 | [The test raced a payload's unlink](bug-replica-unlink-test-race.md) | It waits for that unlink |
-| `DirectoryRebuildTest`, by reading | [An election, and a gauge that was read once](bug-directory-rebuild-test-race.md) | In the test |
-| `FeedFaultTest` | [A create was refused after an erased member returned](bug-create-refused-after-erased-member-returns.md) | In the product |
-| `DiskFailureTest`, by reading | [A full disk halted a member](bug-full-disk-halts-member.md) | In the product |
+| `ReplicaUnlinkTest`, failed once at a load average of 75 | [The test raced a payload's unlink](bugs/replica-unlink-test-race.md) | It waits for that unlink |
+| `DirectoryRebuildTest`, by reading | [An election, and a gauge that was read once](bugs/directory-rebuild-test-race.md) | In the test |
+| `FeedFaultTest` | [A create was refused after an erased member returned](bugs/create-refused-after-erased-member-returns.md) | In the product |
+| `DiskFailureTest`, by reading | [A full disk halted a member](bugs/full-disk-halts-member.md) | In the product |
 | `MonitoringAcceptanceTest.responsesMatchTheirSchemas`, failed a full run, and always would | The API description lacked the new `errorCode` of a bulk create | The description has it |
-| `ReplicaConcurrencyTest.handleIsRefusedIfTheDiskFillsBetweenTwoChanges`, failed every run | Its changes were empty, and [an empty change needs no disk space](bug-trim-blocks-reads-of-full-volume.md) | Its changes have content |
-| `MisconfigurationTest.aSweepAgainstAStaleDirectoryDeletesNothing`, failed a full run | It rolls back every directory member, which [now refuse to start](bug-rolled-back-disks-serve-older-data.md) | It accepts the loss with `force-recover`, and keeps its assertions |
+| `ReplicaConcurrencyTest.handleIsRefusedIfTheDiskFillsBetweenTwoChanges`, failed every run | Its changes were empty, and [an empty change needs no disk space](bugs/trim-blocks-reads-of-full-volume.md) | Its changes have content |
+| `MisconfigurationTest.aSweepAgainstAStaleDirectoryDeletesNothing`, failed a full run | It rolls back every directory member, which [now refuse to start](bugs/rolled-back-disks-serve-older-data.md) | It accepts the loss with `force-recover`, and keeps its assertions |
 | `InboundMoveDrainTest` and the fresh-heartbeat case of `PartitionedNamespaceTest`, by reading; neither has failed | A late heartbeat could add a blocker, and a gateway that was cut off could refuse the first request after the partition | None. Waiting for those states was tried and withdrawn, because an independent reading found it less strict |
 | `DiskSpaceLimitTest`, `ModifiedReplicaTest`, by reading | A repeated fill first freed the disk, and a failpoint was set after the start that could open the replica | The fill appends, and the failpoint precedes the start |
 
@@ -25,8 +25,8 @@ Each failure of a CI run, or race found by reading, with its cause and its fix.
 
 | Test | Cause | Fix |
 |---|---|---|
-| `DamagedLeaderTest.volumeIsServedAfterTheLeadersRestoreWasInterrupted` | [A restore did not begin](bug-restore-waits-for-source-hashes.md) while its source's hashes were unavailable | It then saves every modified chunk, if they fit |
-| `DamagedLeaderTest.readIsServedByAnotherMemberBeforeTheRepair` | The failure above left a damaged volume, whose repair this test then found in the log | The fix above. [The rebuild of a pack](bug-merged-pack-unrepairable.md) was suspected, withdrawn and restored |
+| `DamagedLeaderTest.volumeIsServedAfterTheLeadersRestoreWasInterrupted` | [A restore did not begin](bugs/restore-waits-for-source-hashes.md) while its source's hashes were unavailable | It then saves every modified chunk, if they fit |
+| `DamagedLeaderTest.readIsServedByAnotherMemberBeforeTheRepair` | The failure above left a damaged volume, whose repair this test then found in the log | The fix above. [The rebuild of a pack](bugs/merged-pack-unrepairable.md) was suspected, withdrawn and restored |
 | `RenameAcceptanceTest` | An export took a directory rebuild for a recovery | In the gateway |
-| `RepairSpaceTest.repairWaitsUntilTheDataThatItSavesFits`, with a deleted state file | [The member freed spare log segments](bug-repair-space-test-race.md) after the test had filled its disk, so the data did fit | The test gives the member a new log first |
+| `RepairSpaceTest.repairWaitsUntilTheDataThatItSavesFits`, with a deleted state file | [The member freed spare log segments](bugs/repair-space-test-race.md) after the test had filled its disk, so the data did fit | The test gives the member a new log first |
 | `DiskSpaceLimitTest.volumeServesACommittedWriteThatNoMemberCanApply`, failed a full run, and 1 of 40 repetitions at a load average of 100 | The test filled three disks at once while a write waited to be proposed. The leader measured its full disk first and handed over, as it should. Its successor, by then full too, refused the write with ENOSPC, and a read showed that it was not applied | The test fills each follower and waits for its measurement before it fills the leader. Its assertions are unchanged. It then passed 100 of 100 repetitions; with the leader first, it fails 2 of 2 with that error |

@@ -102,7 +102,7 @@ Sixty namespaces ran a 125 GiB host out of memory: each of the 180 storage nodes
 
 The first fix divided half of the host's memory by the node count, which gives 355 MiB. It was wrong. With that limit, importing
 36,500 resources into one namespace failed in three runs of three; in the two whose logs were kept, two members exited with
-`OutOfMemoryError`. A class histogram showed 224 to 232 MB of byte arrays. Their owners were [traced only later](bug-concurrent-pushes-exhaust-heap.md), but the log's bounds (96 MiB of
+`OutOfMemoryError`. A class histogram showed 224 to 232 MB of byte arrays. Their owners were [traced only later](bugs/concurrent-pushes-exhaust-heap.md), but the log's bounds (96 MiB of
 proposals and 32 MiB of cached entries) do not shrink with the heap.
 
 The limit therefore stops at 1 GiB. Below that share the heaps start at 64 MiB and without huge pages, so that only busy nodes

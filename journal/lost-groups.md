@@ -51,7 +51,7 @@ since before a rebuild; an operator who removes one that still runs; and a reque
 An empty group forms only when all of its `peers` answer, and a replaced one never does. Rewriting `peers` in `cluster configure` was rejected: with
 three replacements planned at once, the new nodes would know no old member. `directoryAddresses` already lists the current members, so an empty
 directory forms from those, provided that they are as many as its peers and include the node itself. It still adopts the group of any peer.
-A directory that was left with two members by `node remove` still needs an edit of `peers`. So does a namespace that should form again on erased disks. Both were [fixed later](bug-replaced-member-blocks-lost-namespace.md).
+A directory that was left with two members by `node remove` still needs an edit of `peers`. So does a namespace that should form again on erased disks. Both were [fixed later](bugs/replaced-member-blocks-lost-namespace.md).
 
 ## Recovering from an old copy
 

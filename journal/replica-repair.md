@@ -27,7 +27,7 @@ unit is the pack. A merge never takes a damaged pack, so damage that precedes th
 A rebase cannot repair the same damage on every member to a pack that already mixes old and new objects, and a patch by
 chunks cannot use a member that merged its packs differently. A merge copies each entry's compressed data, though, so
 `EntryPatcher` fetches that data by object id from a member or the old copy, encodes the header again, and writes the entry
-if it passes the CRC-32 in the local index. A damaged index is [rebuilt](bug-merged-pack-unrepairable.md).
+if it passes the CRC-32 in the local index. A damaged index is [rebuilt](bugs/merged-pack-unrepairable.md).
 
 ## A change that cannot be applied
 

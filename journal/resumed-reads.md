@@ -6,7 +6,7 @@ A storage node gives reads 15 s after SIGTERM. A longer clone ended with `early 
 
 ## Options
 
-The last was built first. [Spooling followed](bug-clone-not-resumed.md), and the last now serves the responses that do not fit.
+The last was built first. [Spooling followed](bugs/clone-not-resumed.md), and the last now serves the responses that do not fit.
 
 | Option | Assessment |
 |---|---|

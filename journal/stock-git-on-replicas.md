@@ -28,4 +28,4 @@ The fence now creates the file first.
 `extensions.preciousObjects` does not bind `git multi-pack-index expire`, so each pack has a `.keep` file. A replica
 written by 0.1.0 gets them with its first maintenance.
 
-A race with git's pruning remained, and was [closed later](bug-k10-pack-refs-reverts-branch.md).
+A race with git's pruning remained, and was [closed later](bugs/k10-pack-refs-reverts-branch.md).

@@ -7,5 +7,5 @@ push could point a ref. `RestoreTest.rebaseFailsIfAnUnreachableCommitWouldLoseIt
 `ConnectivityCheck` follows the links of every object in the added packs, not only those from the refs.
 
 **A failed fsync in a later flush lets `AppliedState` delete newer packs.** That needs a node that continues, or a restart that trusts the page cache.
-[Every failed fsync halts the node](bug-merge-fsync-failure-ignored.md), and [an open makes an unmarked record durable](bug-failed-fsync-trusted-after-restart.md) before any pack is deleted.
+[Every failed fsync halts the node](bugs/merge-fsync-failure-ignored.md), and [an open makes an unmarked record durable](bugs/failed-fsync-trusted-after-restart.md) before any pack is deleted.
 After another failure of a commit, `Flusher` deletes no unlisted pack until a later commit has succeeded. This was checked by reading and with `PageCacheRecoveryTest` and `CrashRecoveryTest`; no further disk fault was injected.

@@ -22,7 +22,7 @@ before using it, and the sums are checked against the digest once for each open.
 nothing, and followers hash nothing. The same file is the top level of the comparison in a restore:
 64 KiB for each GiB.
 
-A page of hashes and its sum can also [both revert](bug-reverted-volume-hashes.md) while the replica is open.
+A page of hashes and its sum can also [both revert](bugs/reverted-volume-hashes.md) while the replica is open.
 
 Chunks are 4 KiB because file systems write that unit. With 64 KiB chunks the hashes would take 0.05%
 instead of 0.8%, but each small write would read, hash and log 16 times its size.
@@ -67,7 +67,7 @@ gateway cannot tell it the last number. A session number in the log orders gatew
 Reopening a session after a timeout is unsafe if it is unconditional: an abandoned gateway would take the
 session back and replay its queue over the client's newer data. Renewal is therefore conditional on the
 old number, and a fenced session never resumes. A write with an unknown outcome fails with `EIO` and is not
-sent again, because a second application could overwrite a concurrent write that was acknowledged. It is [now sent again](bug-eio-before-hold-timeout.md).
+sent again, because a second application could overwrite a concurrent write that was acknowledged. It is [now sent again](bugs/eio-before-hold-timeout.md).
 
 ### A reconnect to the same gateway
 

@@ -31,7 +31,7 @@ wherever the chunk is damaged, so the chunk is saved and then written. For the s
 a group of one replica would otherwise stay damaged after the write had repaired it.
 
 Redo can meet the data of a later change. It saves that too, and the later change removes the entry. A chunk torn between
-sectors cannot be told from an edit without its old content, so it [counts as one](bug-old-copy-edit-undetected.md).
+sectors cannot be told from an edit without its old content, so it [counts as one](bugs/old-copy-edit-undetected.md).
 
 ## Cost
 

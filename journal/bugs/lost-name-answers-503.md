@@ -1,0 +1,9 @@
+# A running gateway answers 503 for the names of a lost namespace
+
+**Found by** an independent test by a model.
+
+**Symptom.** After `directory rebuild --lost-namespace`, a request for a name in that namespace is held for 20 s and gets 503, where 404 is documented. Creating the name ends it.
+
+**Cause.** A rebuilt directory has another id, and a gateway [keeps its cached routes](unlisted-repository-accepts-pushes.md) beside such a directory, because an erased one can serve as new.
+
+**Open.** No fix was tried. `LostNamespaceNameTest` is expected to fail.

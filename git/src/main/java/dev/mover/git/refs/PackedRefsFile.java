@@ -47,7 +47,7 @@ final class PackedRefsFile {
         new IncrementalSyncOutput(
             file,
             BackgroundScheduler.MAX_OPERATION_BYTES,
-            BackgroundScheduler.PROCESS::runDiskOperation));
+            BackgroundScheduler.PROCESS::runDiskWrite));
   }
 
   static void writeHeader(OutputStream output) throws IOException {

@@ -114,7 +114,7 @@ final class PackFile implements Closeable {
     byte[] part = new byte[Math.min(length, COPY_BYTES)];
     for (int position = 0; position < length; position += BLOCK_BYTES) {
       long blockOffset = offset + position;
-      runOperation(
+      runWrite(
           Math.min(BLOCK_BYTES, length - position),
           buffer -> {
             while (buffer.hasRemaining()) {
@@ -146,7 +146,7 @@ final class PackFile implements Closeable {
     for (int position = 0; position < length; position += BLOCK_BYTES) {
       long blockOffset = offset + position;
       int blockBytes = Math.min(BLOCK_BYTES, length - position);
-      runOperation(
+      runRead(
           alignLength(blockBytes),
           buffer -> {
             if (PendingReads.runRead(() -> channel.read(buffer, blockOffset)) < blockBytes) {
@@ -157,20 +157,25 @@ final class PackFile implements Closeable {
     }
   }
 
-  private static void runOperation(int lengthBytes, BlockAction action) throws IOException {
+  private static void runRead(int lengthBytes, BlockAction action) throws IOException {
     var _ =
-        BackgroundScheduler.PROCESS.runDiskOperation(
-            lengthBytes,
-            () -> {
-              ByteBuffer idle = IDLE_BUFFERS.poll();
-              ByteBuffer buffer = idle != null ? idle : DirectIo.allocateBuffer(BLOCK_BYTES);
-              try {
-                action.processBlock(buffer.clear().limit(lengthBytes));
-                return lengthBytes;
-              } finally {
-                IDLE_BUFFERS.add(buffer);
-              }
-            });
+        BackgroundScheduler.PROCESS.runDiskRead(lengthBytes, () -> useBuffer(lengthBytes, action));
+  }
+
+  private static void runWrite(int lengthBytes, BlockAction action) throws IOException {
+    var _ =
+        BackgroundScheduler.PROCESS.runDiskWrite(lengthBytes, () -> useBuffer(lengthBytes, action));
+  }
+
+  private static int useBuffer(int lengthBytes, BlockAction action) throws IOException {
+    ByteBuffer idle = IDLE_BUFFERS.poll();
+    ByteBuffer buffer = idle != null ? idle : DirectIo.allocateBuffer(BLOCK_BYTES);
+    try {
+      action.processBlock(buffer.clear().limit(lengthBytes));
+      return lengthBytes;
+    } finally {
+      IDLE_BUFFERS.add(buffer);
+    }
   }
 
   private int alignLength(int length) {

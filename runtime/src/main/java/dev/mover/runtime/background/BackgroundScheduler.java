@@ -20,14 +20,7 @@ public final class BackgroundScheduler {
   /** The largest disk operation. The log's writes wait behind whatever the device has queued. */
   public static final int MAX_OPERATION_BYTES = 1 << 20;
 
-  /**
-   * Creating and syncing a replica's directories and small files costs as much as this transfer.
-   */
-  public static final int REPLICA_CREATION_COST_BYTES = 1 << 20;
-
-  /** The same for opening a replica, and for the small writes and syncs that flush it. */
-  public static final int REPLICA_FLUSH_COST_BYTES = 512 << 10;
-
+  private static final int METADATA_COST_BYTES = 128 << 10;
   private static final int MAX_DISK_OPERATION_COUNT = 4;
   private static final Duration DISK_TARGET_DELAY = Duration.ofMillis(2);
   private static final Duration UPLINK_TARGET_DELAY = Duration.ofMillis(1);
@@ -159,7 +152,52 @@ public final class BackgroundScheduler {
         .computeIfAbsent(group, _ -> new BandwidthCeiling(initialBytesPerSecond, System::nanoTime));
   }
 
-  public <T> T runDiskOperation(long costBytes, DiskOperation<T> operation) throws IOException {
+  /** Runs one read of at most {@link #MAX_OPERATION_BYTES}. */
+  public <T> T runDiskRead(long byteCount, DiskOperation<T> operation) throws IOException {
+    return runDiskOperation(byteCount, operation);
+  }
+
+  /** Runs one write of at most {@link #MAX_OPERATION_BYTES}, or the sync of as many bytes. */
+  public <T> T runDiskWrite(long byteCount, DiskOperation<T> operation) throws IOException {
+    return runDiskOperation(byteCount, operation);
+  }
+
+  /** Runs the lookups, listings and small reads of one small replica, or of a few files. */
+  public <T> T runMetadataRead(DiskOperation<T> operation) throws IOException {
+    awaitMetadataRead();
+    return operation.runOperation();
+  }
+
+  /** Runs the creation, renaming, truncation or unlinking of a few files. */
+  public <T> T runMetadataWrite(DiskOperation<T> operation) throws IOException {
+    awaitMetadataWrite();
+    return operation.runOperation();
+  }
+
+  /** Like {@link #runMetadataRead}, before work that may also wait for something else. */
+  public void awaitMetadataRead() {
+    awaitDisk(METADATA_COST_BYTES, computeDiskPriority(METADATA_COST_BYTES));
+  }
+
+  /** Like {@link #runMetadataWrite}, before work that may also wait for something else. */
+  public void awaitMetadataWrite() {
+    awaitDisk(4 * METADATA_COST_BYTES, computeDiskPriority(METADATA_COST_BYTES));
+  }
+
+  /** Waits before a write or a flush that bounds the log's size, ahead of all other work. */
+  public void awaitLogWrite(long byteCount) {
+    awaitDisk(Math.max(byteCount, METADATA_COST_BYTES), createLogPriority());
+  }
+
+  /** Returns the resource for which work is waiting. */
+  public Bottleneck getBottleneck() {
+    if (uplink.isActive()) {
+      return Bottleneck.UPLINK;
+    }
+    return disk.isActive() ? Bottleneck.DISK : Bottleneck.NONE;
+  }
+
+  private <T> T runDiskOperation(long costBytes, DiskOperation<T> operation) throws IOException {
     disk.beginWork(costBytes, computeDiskPriority(costBytes));
     try {
       return operation.runOperation();
@@ -168,12 +206,7 @@ public final class BackgroundScheduler {
     }
   }
 
-  /** Waits before work that the device performs later, such as that of an unlink. */
-  public void awaitDisk(long costBytes) {
-    awaitDisk(costBytes, computeDiskPriority(costBytes));
-  }
-
-  public void awaitDisk(long costBytes, long priority) {
+  private void awaitDisk(long costBytes, long priority) {
     disk.beginWork(costBytes, priority);
     disk.endWork();
   }
@@ -214,6 +247,14 @@ public final class BackgroundScheduler {
     return syncBase == null || System.nanoTime() - lastSyncNanos > age.toNanos();
   }
 
+  /** Returns how many bytes to send for each {@link #awaitUplink}. */
+  public int getUplinkQuantumBytes() {
+    return Math.clamp(
+        (long) (uplink.getBytesPerSecond() * QUANTUM_SECONDS),
+        MIN_QUANTUM_BYTES,
+        MAX_QUANTUM_BYTES);
+  }
+
   /** Waits before {@code byteCount} bytes are sent at once. */
   public void awaitUplink(long byteCount, long priority) {
     uplink.beginWork(byteCount, priority);
@@ -239,11 +280,7 @@ public final class BackgroundScheduler {
         for (int position = 0; position < length; ) {
           if (creditBytes == 0) {
             socket.flush();
-            creditBytes =
-                Math.clamp(
-                    (long) (uplink.getBytesPerSecond() * QUANTUM_SECONDS),
-                    MIN_QUANTUM_BYTES,
-                    MAX_QUANTUM_BYTES);
+            creditBytes = getUplinkQuantumBytes();
             awaitUplink(creditBytes, priority);
           }
           int partBytes = Math.min(creditBytes, length - position);

@@ -39,10 +39,6 @@ public final class DurableFiles {
   static final int TRUNCATION_STEP_BYTES = 16 << 20;
   private static final int MAX_TRUNCATION_STEP_COUNT = 32;
 
-  // Each occupies a device for about as long as a transfer of this many bytes.
-  private static final int UNLINK_COST_BYTES = 64 << 10;
-  private static final int TRUNCATION_COST_BYTES = 2 << 20;
-
   /** Each grant needs a thread switch, which takes longer than an unlink on a busy host. */
   private static final int UNLINKS_PER_GRANT = 8;
 
@@ -213,7 +209,7 @@ public final class DurableFiles {
 
           private void awaitUnlink() {
             if (unlinkCount++ % UNLINKS_PER_GRANT == 0) {
-              BackgroundScheduler.PROCESS.awaitDisk((long) UNLINKS_PER_GRANT * UNLINK_COST_BYTES);
+              BackgroundScheduler.PROCESS.awaitMetadataWrite();
             }
           }
 
@@ -318,8 +314,8 @@ public final class DurableFiles {
       long stepBytes = Math.max(TRUNCATION_STEP_BYTES, channel.size() / MAX_TRUNCATION_STEP_COUNT);
       while (channel.size() > stepBytes) {
         var _ =
-            BackgroundScheduler.PROCESS.runDiskOperation(
-                TRUNCATION_COST_BYTES, () -> channel.truncate(channel.size() - stepBytes));
+            BackgroundScheduler.PROCESS.runMetadataWrite(
+                () -> channel.truncate(channel.size() - stepBytes));
       }
     }
   }

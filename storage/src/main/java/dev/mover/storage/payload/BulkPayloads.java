@@ -27,7 +27,7 @@ final class BulkPayloads {
         file,
         SYNC_INTERVAL_BYTES,
         (byteCount, sync) -> {
-          BackgroundScheduler.PROCESS.awaitDisk(byteCount, BackgroundScheduler.createLogPriority());
+          BackgroundScheduler.PROCESS.awaitLogWrite(byteCount);
           var _ = sync.runOperation();
         });
   }

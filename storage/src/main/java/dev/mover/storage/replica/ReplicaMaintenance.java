@@ -130,7 +130,7 @@ public final class ReplicaMaintenance {
   private void flushOldCopies() {
     for (Replica replica : replicas.getOpenReplicas()) {
       if (replica.isUnflushedOldCopy() && replica.canDeferFlush()) {
-        BackgroundScheduler.PROCESS.awaitDisk(BackgroundScheduler.REPLICA_FLUSH_COST_BYTES);
+        BackgroundScheduler.PROCESS.awaitMetadataWrite();
         if (replica.isUnflushedOldCopy()) {
           replica.flushOldCopy();
         }

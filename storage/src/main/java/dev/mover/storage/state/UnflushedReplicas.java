@@ -136,8 +136,7 @@ final class UnflushedReplicas {
     synchronized (schedulerLock) {
       if (bufferedBytes.get() <= getMaxBufferedBytes() / 2
           && !budget.isOverLimit(MemoryPool.UNFLUSHED_CHANGES)) {
-        BackgroundScheduler.PROCESS.awaitDisk(
-            BackgroundScheduler.REPLICA_FLUSH_COST_BYTES, BackgroundScheduler.createLogPriority());
+        BackgroundScheduler.PROCESS.awaitLogWrite(0);
       }
     }
   }

@@ -109,7 +109,7 @@ public final class RestoreService {
                 .formatted(group.getNodeId(), diskSpace.getFreeBytes(), request.getSizeBytes()),
             true);
       } else {
-        BackgroundScheduler.PROCESS.awaitDisk(BackgroundScheduler.REPLICA_CREATION_COST_BYTES);
+        BackgroundScheduler.PROCESS.awaitMetadataWrite();
         restoreFromSource(record);
       }
     }

@@ -39,7 +39,7 @@ public final class Scrubber {
     for (Replica replica : candidates) {
       CopyRecord record = replica.getRecord();
       if (group.getStatus().ready() && Copies.isCurrent(record) && record.getVersion() > 0) {
-        BackgroundScheduler.PROCESS.awaitDisk(BackgroundScheduler.REPLICA_FLUSH_COST_BYTES);
+        BackgroundScheduler.PROCESS.awaitMetadataRead();
         verifyReplica(replica);
         discardOverwrittenData(replica);
       }

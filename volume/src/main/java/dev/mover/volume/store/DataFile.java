@@ -9,13 +9,14 @@ import java.io.IOException;
 /** The raw image of a replica, opened with and without the page cache. */
 record DataFile(SparseFile buffered, SparseFile direct) {
   ByteString readRange(ChunkRange range, Caching caching) throws IOException {
+    BackgroundScheduler.DiskOperation<byte[]> read =
+        () ->
+            VolumeFiles.readBytes(
+                getFile(caching), range.getOffsetBytes(), (int) range.getLengthBytes());
     return UnsafeByteOperations.unsafeWrap(
-        runTransfer(
-            range,
-            caching,
-            () ->
-                VolumeFiles.readBytes(
-                    getFile(caching), range.getOffsetBytes(), (int) range.getLengthBytes())));
+        caching == Caching.BULK
+            ? BackgroundScheduler.PROCESS.runDiskRead(range.getLengthBytes(), read)
+            : read.runOperation());
   }
 
   void writeRun(ChunkRun run, Caching caching) throws IOException {
@@ -24,25 +25,18 @@ record DataFile(SparseFile buffered, SparseFile direct) {
       buffered.clearRange(range.getOffsetBytes(), range.getLengthBytes());
       return;
     }
+    BackgroundScheduler.DiskOperation<ChunkRange> write =
+        () -> {
+          getFile(caching).write(range.getOffsetBytes(), run.getData());
+          return range;
+        };
     var _ =
-        runTransfer(
-            range,
-            caching,
-            () -> {
-              getFile(caching).write(range.getOffsetBytes(), run.getData());
-              return range;
-            });
+        caching == Caching.BULK
+            ? BackgroundScheduler.PROCESS.runDiskWrite(range.getLengthBytes(), write)
+            : write.runOperation();
   }
 
   private SparseFile getFile(Caching caching) {
     return caching == Caching.BUFFERED ? buffered : direct;
-  }
-
-  private static <T> T runTransfer(
-      ChunkRange range, Caching caching, BackgroundScheduler.DiskOperation<T> operation)
-      throws IOException {
-    return caching == Caching.BULK
-        ? BackgroundScheduler.PROCESS.runDiskOperation(range.getLengthBytes(), operation)
-        : operation.runOperation();
   }
 }

@@ -1,12 +1,8 @@
 package dev.mover.cli;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.git.wire.ImportRequest;
-import dev.mover.protocol.FeatureLevel;
-import dev.mover.protocol.ImportRecord;
-import dev.mover.protocol.RefSet;
 import dev.mover.protocol.namespace.ClientChangedRefs;
 import java.io.IOException;
 import java.net.http.HttpResponse;
@@ -16,8 +12,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import overwrites no accepted write, wherever its own write is delayed or interrupted. */
@@ -132,36 +126,6 @@ final class ImportRaceTest extends ImportTestBase {
     runner.runCommand(command + "-pushed --adopt");
 
     assertThat(runGit(work, "ls-remote " + pushedUrl)).doesNotContain("left");
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class, value = "no import resolved the change")
-  void mirrorsARefThatWasEqualOnlyThroughAnOldGateway() throws Exception {
-    commitRandomFile(work, "second", 10);
-    runGit(work, "push " + url + " trunk");
-    RefSet changedRefs =
-        RefSet.newBuilder().addNameHashes(ImportRequest.hashRefName("refs/heads/trunk")).build();
-    try (ImportProxy proxy = new ImportProxy(getGatewayUrl())) {
-      // A gateway of version 0.2.0 omits this field.
-      proxy.replaceInResponses(
-          "/" + name + ".git" + ImportRequest.PATH_SUFFIX,
-          ImportRecord.newBuilder()
-              .setClientChangedRefs(changedRefs)
-              .build()
-              .toByteString()
-              .toString(ISO_8859_1),
-          "");
-      CommandRunner.Result result = runner.runCommand(command + " --url " + proxy.getUrl());
-      // An AssertionError would count as the expected failure.
-      if (result.exitStatus() != 0) {
-        throw new IllegalStateException("the proxied import failed: " + result.standardError());
-      }
-    }
-    commitRandomFile(work, "third", 10);
-
-    runner.runCommand(command);
-
-    assertTrunkEquals("trunk");
   }
 
   @Test
@@ -310,21 +274,6 @@ final class ImportRaceTest extends ImportTestBase {
     assertThat(result.exitStatus()).isZero();
     assertThat(directory.resolve("root/late/.git/mover-import/moved")).exists();
     assertReplicaMatches(name + "-batch/late", directory.resolve("root/late"));
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"1", "null"})
-  void createsNoRepositoryThatAnOldLeaderWouldLeaveEmpty(String featureLevel) throws Exception {
-    try (ImportProxy proxy = new ImportProxy(getGatewayUrl())) {
-      proxy.replaceInResponses(
-          "/api/v1/nodes",
-          "\"featureLevel\":" + FeatureLevel.CURRENT,
-          "\"featureLevel\":" + featureLevel);
-
-      runner.assertFailure(command + "-new --url " + proxy.getUrl(), 1, "runs version 0.1.0");
-    }
-
-    assertThat(runner.runJson("repo list --prefix " + name + "-new")).isEmpty();
   }
 
   private void importWithoutResponse(Callable<?> precedingAction) throws Exception {

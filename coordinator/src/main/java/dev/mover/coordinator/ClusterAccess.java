@@ -5,7 +5,6 @@ import dev.mover.directory.Topology;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.ResourceRecord;
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -19,11 +18,9 @@ record ClusterAccess(
     return new WorkOwnership(nodeId, topology.getClusterView().getCoordinatorsList());
   }
 
-  /** Returns the rejection of a command of feature level 3, which is empty if it was accepted. */
+  /** Returns the rejection of {@code command}, which is empty if it was accepted. */
   String executeRepair(DirectoryCommand.Builder command) throws IOException {
-    return topology.getClusterView().getDirectoryFeatureLevel() < FeatureLevel.RELEASE_0_3
-        ? "its repair needs every member of the directory to be upgraded"
-        : directory.execute(command.setActor("sweep").build()).getRejection();
+    return directory.execute(command.setActor("sweep").build()).getRejection();
   }
 
   void forEachResource(DirectoryQuery.Builder query, Consumer<ResourceRecord> consumer)

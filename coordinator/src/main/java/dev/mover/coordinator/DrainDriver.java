@@ -190,7 +190,6 @@ final class DrainDriver {
     return TransferRoundRequest.newBuilder()
         .setBandwidthGroup(drain.getId())
         .setGroupMaxBytesPerSecond(drain.getMaxBytesPerSecond())
-        .setMaxBytesPerSecond(scheduler.getBytesPerSecondPerDestination(drain))
         .build();
   }
 }

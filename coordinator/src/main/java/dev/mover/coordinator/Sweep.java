@@ -5,9 +5,7 @@ import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterrup
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import dev.mover.protocol.CopyRecord;
-import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.ReconcileRequest;
 import dev.mover.protocol.ResourceRecord;
@@ -239,12 +237,6 @@ final class Sweep {
   }
 
   private Reply executeStep(Step step) throws IOException {
-    if (step instanceof Step.UpdateDirectory(DirectoryCommand command)
-        && command.getRecordDeleted().getReplicasRemain()
-        && cluster.topology().getClusterView().getDirectoryFeatureLevel()
-            <= FeatureLevel.BASELINE) {
-      return new Reply.Failure("purged, but not yet unlinked on every member");
-    }
     if (!(step instanceof Step.NamespaceStep request)) {
       Reply reply = cluster.executor().executeStep(step);
       if (reply instanceof Reply.Failure(String message)) {

@@ -2,7 +2,6 @@ package dev.mover.coordinator;
 
 import com.google.common.hash.Hashing;
 import dev.mover.protocol.DrainRecord;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NodeHeartbeat;
 import java.util.Comparator;
@@ -18,16 +17,11 @@ import java.util.stream.Stream;
 record WorkOwnership(String nodeId, List<NodeHeartbeat> liveCoordinators) {
   /** {@code namespaces} are those that the work of {@code key} is known to use. */
   boolean ownsKey(String key, String... namespaces) {
-    Comparator<NodeHeartbeat> priority = Comparator.comparingLong(node -> computeWeight(node, key));
-    // An older coordinator would not take over the share that a newer one gives up.
-    if (liveCoordinators.stream()
-        .allMatch(node -> node.getFeatureLevel() >= FeatureLevel.RELEASE_0_3)) {
-      priority =
-          Comparator.comparingLong((NodeHeartbeat node) -> countUnreachable(node, namespaces))
-              .thenComparingInt(NodeHeartbeat::getUnreachableNamespacesCount)
-              .reversed()
-              .thenComparing(priority);
-    }
+    Comparator<NodeHeartbeat> priority =
+        Comparator.comparingLong((NodeHeartbeat node) -> countUnreachable(node, namespaces))
+            .thenComparingInt(NodeHeartbeat::getUnreachableNamespacesCount)
+            .reversed()
+            .thenComparingLong(node -> computeWeight(node, key));
     NodeHeartbeat.Builder unlisted = NodeHeartbeat.newBuilder();
     unlisted.getNodeBuilder().setNodeId(nodeId);
     NodeHeartbeat self =

@@ -150,7 +150,8 @@ final class CoordinatorNodeTest {
     waitUntil(() -> countLiveMoves() == 4);
     waitUntil(
         () ->
-            destinations.stream().allMatch(namespace -> namespace.requestedBytesPerSecond == 500));
+            destinations.stream()
+                .allMatch(namespace -> namespace.requestedBytesPerSecond == 1_000));
     assertThat(readDrain().getActiveCount()).isEqualTo(4);
 
     destinations.forEach(namespace -> namespace.transfersBlocked = false);

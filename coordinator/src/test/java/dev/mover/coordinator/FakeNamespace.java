@@ -120,7 +120,7 @@ final class FakeNamespace implements Closeable {
   }
 
   private TransferRoundResponse runRound(TransferRoundRequest request) throws InterruptedException {
-    requestedBytesPerSecond = request.getMaxBytesPerSecond();
+    requestedBytesPerSecond = request.getGroupMaxBytesPerSecond();
     TransferRoundResponse.Builder response = TransferRoundResponse.newBuilder();
     if (unreadableResourceIds.contains(request.getCopy().getResourceId())) {
       response.setFailure("no source replica is intact").setFailureIsPermanent(true);

@@ -3,7 +3,6 @@ package dev.mover.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.protocol.DrainRecord;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NodeHeartbeat;
 import java.util.List;
@@ -31,9 +30,7 @@ class WorkOwnershipTest {
 
   private static NodeHeartbeat createHeartbeat(String nodeId, String... unreachableNamespaces) {
     NodeHeartbeat.Builder heartbeat =
-        NodeHeartbeat.newBuilder()
-            .setFeatureLevel(FeatureLevel.CURRENT)
-            .addAllUnreachableNamespaces(List.of(unreachableNamespaces));
+        NodeHeartbeat.newBuilder().addAllUnreachableNamespaces(List.of(unreachableNamespaces));
     heartbeat.getNodeBuilder().setNodeId(nodeId);
     return heartbeat.build();
   }

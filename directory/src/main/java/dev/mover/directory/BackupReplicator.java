@@ -5,7 +5,6 @@ import dev.mover.protocol.BackupReport;
 import dev.mover.protocol.BackupStatus;
 import dev.mover.protocol.DirectoryBackup.Configuration;
 import dev.mover.protocol.DirectoryCommand;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.StorageReport;
 import dev.mover.protocol.TokenRevocation;
@@ -46,10 +45,6 @@ final class BackupReplicator {
         .findFirst();
   }
 
-  static boolean isUpgraded(BackupStatus status) {
-    return status.getFeatureLevel() > FeatureLevel.BASELINE;
-  }
-
   /** Brings every namespace that has a leader up to date. */
   void updateBackups() throws IOException {
     if (!directory.maintainsBackup()) {
@@ -62,7 +57,6 @@ final class BackupReplicator {
             .filter(
                 namespace ->
                     findStatus(namespace)
-                        .filter(status -> isUpgraded(status))
                         .filter(status -> !isCurrent(status, configuration, current))
                         .isPresent())
             .toList();
@@ -73,24 +67,16 @@ final class BackupReplicator {
    * Stores new revocations in the available namespaces. A rebuild reads every namespace, so one is
    * enough; {@link #updateBackups} reaches the others.
    *
-   * @throws RpcException UNAVAILABLE if none stored them, unless no upgraded one is known to exist
+   * @throws RpcException UNAVAILABLE if none stored them, unless no namespace has reported yet
    */
   void storeRevocations(List<String> tokenIds) throws IOException {
     List<NamespaceStatus> namespaces = directory.listNamespaces();
-    List<NamespaceStatus> upgraded =
-        namespaces.stream()
-            .filter(
-                namespace -> findStatus(namespace).filter(status -> isUpgraded(status)).isPresent())
-            .toList();
-    // One upgraded member gives a namespace its incarnation id; only the leader tells its level.
-    boolean needsBackup =
-        !upgraded.isEmpty()
+    List<NamespaceStatus> available =
+        namespaces.stream().filter(namespace -> findStatus(namespace).isPresent()).toList();
+    if (callEach(available, namespace -> namespace.storeRevocations(tokenIds)) == 0
+        && (!available.isEmpty()
             || namespaces.stream()
-                .anyMatch(
-                    namespace ->
-                        !namespace.getRecord().getIncarnationId().isEmpty()
-                            && findStatus(namespace).isEmpty());
-    if (callEach(upgraded, namespace -> namespace.storeRevocations(tokenIds)) == 0 && needsBackup) {
+                .anyMatch(namespace -> !namespace.getRecord().getIncarnationId().isEmpty()))) {
       throw new RpcException(
           RpcException.Status.UNAVAILABLE,
           "the token is revoked, but no namespace is available to store the backup of that; revoke it again once one is");

@@ -2,7 +2,6 @@ package dev.mover.directory;
 
 import dev.mover.protocol.DirectoryBackup.Configuration;
 import dev.mover.protocol.DirectoryConfiguration;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.IncarnationVerdict;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NodeHeartbeat;
@@ -123,7 +122,7 @@ final class BackupSurvey {
     local.getNamespacesList().forEach(namespace -> namespaces.put(namespace.getName(), namespace));
     directory.heartbeats().listNodes(NodeRole.STORAGE).stream()
         .map(NodeHeartbeat::getStorage)
-        .filter(report -> report.getReady() && IncarnationService.isEstablished(report))
+        .filter(report -> report.getReady() && report.getEstablished())
         .filter(report -> report.getVerdict() != IncarnationVerdict.FENCED)
         .forEach(this::mergeReport);
     return namespaces.values().stream()
@@ -187,11 +186,6 @@ final class BackupSurvey {
     List<String> problems = new ArrayList<>();
     for (NamespaceRecord namespace : namespaces.values()) {
       if (LocalDirectory.isInUse(namespace) && failures.containsKey(namespace.getName())) {
-        if (BackupReplicator.findStatus(directory.heartbeats().getStatus(namespace))
-            .filter(status -> !BackupReplicator.isUpgraded(status))
-            .isPresent()) {
-          throw createUpgradeRefusal(namespace.getName());
-        }
         problems.add(failures.get(namespace.getName()));
       }
     }
@@ -200,21 +194,12 @@ final class BackupSurvey {
           String.join("; ", problems)
               + ". A rebuild needs every namespace: start it, run `node rebuild-group` if one member survives, or pass --lost-namespace if its data is permanently lost");
     }
-    for (Map.Entry<String, ReadBackupResponse> entry : responses.entrySet()) {
-      if (entry.getValue().getFeatureLevel() <= FeatureLevel.BASELINE) {
-        throw createUpgradeRefusal(entry.getKey());
-      }
-    }
     if (listConfigurations().isEmpty()) {
       throw new IOException(
           responses.isEmpty()
               ? "no namespace has reported to the directory; start the storage nodes"
               : "no namespace has a backup of the directory, so the revoked tokens are unknown");
     }
-  }
-
-  private static IOException createUpgradeRefusal(String namespace) {
-    return new IOException("upgrade every member of namespace " + namespace + " first");
   }
 
   private List<Configuration> listConfigurations() {

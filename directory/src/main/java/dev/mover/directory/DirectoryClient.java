@@ -174,9 +174,14 @@ public final class DirectoryClient {
 
   /** The namespaces may be incomplete; see {@link #getCompleteClusterView}. */
   public ClusterView getClusterView() throws RpcException {
-    return updateAddresses(
-        group.call(
-            DirectoryMethods.GET_CLUSTER_VIEW, Empty.getDefaultInstance(), getCallTimeout()));
+    ClusterView view =
+        group.call(DirectoryMethods.GET_CLUSTER_VIEW, Empty.getDefaultInstance(), getCallTimeout());
+    if (view.getDirectoryFeatureLevel() < FeatureLevel.MINIMUM) {
+      throw new RpcException(
+          RpcException.Status.UNAVAILABLE,
+          FeatureLevel.describeUnsupportedPeer("the directory", view.getDirectoryFeatureLevel()));
+    }
+    return updateAddresses(view);
   }
 
   /**
@@ -249,11 +254,7 @@ public final class DirectoryClient {
             .setNode(NodeAddress.newBuilder().setNodeId(report.getNodeId()))
             .setStorage(report)
             .build(),
-        response ->
-            listener.accept(
-                response.getFeatureLevel() > FeatureLevel.BASELINE
-                    ? response.getVerdict()
-                    : inferVerdict(report)));
+        response -> listener.accept(response.getVerdict()));
   }
 
   private void broadcastHeartbeat(NodeHeartbeat heartbeat, ResponseListener listener) {
@@ -280,25 +281,6 @@ public final class DirectoryClient {
             }
           });
     }
-  }
-
-  /** A member of feature level 1 gives no verdict. An empty namespace must have no resource. */
-  private IncarnationVerdict inferVerdict(StorageReport report) throws RpcException {
-    if (report.getEstablished() || report.getVerdict() == IncarnationVerdict.CONFIRMED) {
-      return IncarnationVerdict.CONFIRMED;
-    }
-    if (!report.getReady()) {
-      return IncarnationVerdict.UNDECIDED;
-    }
-    DirectoryQuery resources =
-        DirectoryQuery.newBuilder()
-            .setResources(
-                DirectoryQuery.ListResources.newBuilder().setNamespace(report.getNamespace()))
-            .setLimit(1)
-            .build();
-    return withTimeout(HEARTBEAT_TIMEOUT).query(resources).getResourcesCount() == 0
-        ? IncarnationVerdict.CONFIRMED
-        : IncarnationVerdict.REFUSED;
   }
 
   public BackupReport describeBackups() throws RpcException {

@@ -35,7 +35,7 @@ public final class DirectoryMethods {
   public static final RpcMethod<ChangePosition, RouteChanges> WATCH_ROUTES =
       new RpcMethod<>("directory.watchRoutes", ChangePosition.parser(), RouteChanges.parser());
 
-  /** Like {@link #WATCH_ROUTES}, but does not wait. Needs feature level 2. */
+  /** Like {@link #WATCH_ROUTES}, but does not wait. */
   public static final RpcMethod<ListChangedRoutesRequest, ListChangedRoutesResponse>
       LIST_CHANGED_ROUTES =
           new RpcMethod<>(

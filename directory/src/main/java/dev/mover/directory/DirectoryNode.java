@@ -151,7 +151,6 @@ public final class DirectoryNode implements Closeable {
     }
   }
 
-  /** An older member does not tell. */
   private static boolean hasSpace(RpcClient client, NodeAddress peer) {
     try {
       var _ =
@@ -162,7 +161,7 @@ public final class DirectoryNode implements Closeable {
               SPACE_INTERVAL);
       return true;
     } catch (RpcException e) {
-      return e.isUnregisteredMethod();
+      return false;
     }
   }
 

@@ -11,7 +11,6 @@ import dev.mover.protocol.DirectoryCommand.RestoreResource;
 import dev.mover.protocol.DirectoryConfiguration;
 import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.DrainRecord;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.RebuildReport;
@@ -111,9 +110,6 @@ final class DirectoryRebuild {
     if (request.getTokenIdsList().stream().anyMatch(survey.getRevokedTokenIds()::contains)) {
       throw new IOException("the token is revoked");
     }
-    if (directory.log().getStatus().featureLevel() <= FeatureLevel.BASELINE) {
-      throw new IOException("upgrade every member of the directory first");
-    }
     if (!request.getDryRun() && directory.store().read(DirectoryStateMachine::findLoss).isEmpty()) {
       throw new IOException("the directory has not lost its state, so there is nothing to rebuild");
     }
@@ -211,13 +207,12 @@ final class DirectoryRebuild {
   private void flushBatch() throws IOException {
     List<ResourceRecord> resources = batch.stream().map(RestoreResource::getResource).toList();
     if (!request.getDryRun()) {
-      int featureLevel = directory.log().getStatus().featureLevel();
       List<DirectoryCommand> commands =
           batch.stream()
               .map(
                   restore ->
                       createCommand()
-                          .setRestoreResource(adaptToLevel(restore, featureLevel))
+                          .setRestoreResource(restore.toBuilder().setWritesSubstitute(true))
                           .build())
               .toList();
       resources =
@@ -227,20 +222,6 @@ final class DirectoryRebuild {
     batch.forEach(restore -> countMoves(restore.getMovesList()));
     batch.clear();
     batchBytes = 0;
-  }
-
-  /** A member below feature level 3 would store the later fields without their index entries. */
-  private static RestoreResource adaptToLevel(RestoreResource restore, int featureLevel) {
-    RestoreResource.Builder adapted = restore.toBuilder();
-    if (featureLevel >= FeatureLevel.RELEASE_0_3) {
-      return adapted.setWritesSubstitute(true).build();
-    }
-    adapted
-        .getResourceBuilder()
-        .getCopiesBuilderList()
-        .forEach(CopyLocation.Builder::clearReservedNames);
-    adapted.getMovesBuilderList().forEach(MoveRecord.Builder::clearHasOperatorRequest);
-    return adapted.build();
   }
 
   private void countResource(ResourceRecord resource) {

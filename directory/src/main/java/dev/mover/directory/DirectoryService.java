@@ -10,7 +10,6 @@ import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResults;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.GroupPosition;
 import dev.mover.protocol.ListChangedRoutesRequest;
 import dev.mover.protocol.ListChangedRoutesResponse;
@@ -115,7 +114,7 @@ final class DirectoryService implements Closeable {
       incarnations.checkServing();
     }
     validateBatch(batch);
-    checkFeatureLevel(batch);
+    checkRemovals(batch);
     DirectoryResults results = redundancyCheck.executePermitted(batch, this::executeBatch);
     backups.recordBatch(batch, results);
     return results;
@@ -125,16 +124,13 @@ final class DirectoryService implements Closeable {
     DirectoryBatch.Builder entry = batch.toBuilder();
     long timeMillis = clock.millis();
     int featureLevel = log.getStatus().featureLevel();
-    int ruleRevision =
-        featureLevel >= FeatureLevel.RELEASE_0_3 ? DirectoryCommands.RULE_REVISION : 0;
     for (DirectoryCommand.Builder command : entry.getCommandsBuilderList()) {
-      command.setTimeMillis(timeMillis).setFeatureLevel(featureLevel).setRuleRevision(ruleRevision);
+      command.setTimeMillis(timeMillis).setFeatureLevel(featureLevel).setRuleRevision(1);
     }
     assignNamespaces(entry);
     entry.getCommandsBuilderList().stream()
         .filter(DirectoryCommand.Builder::hasStartDrain)
-        .forEach(
-            command -> command.getStartDrainBuilder().setNeedsConfirmation(canConfirmDrains()));
+        .forEach(command -> command.getStartDrainBuilder().setNeedsConfirmation(true));
     reachFailpoints("directory.beforePropose.", batch);
     DirectoryResults results = log.propose(entry.build().toByteString());
     reachFailpoints("directory.afterCommit.", batch);
@@ -144,40 +140,13 @@ final class DirectoryService implements Closeable {
     return results;
   }
 
-  private void checkFeatureLevel(DirectoryBatch batch) throws RpcException {
+  /** Only the logs of version 0.1.0 remove a namespace by this command. */
+  private static void checkRemovals(DirectoryBatch batch) throws RpcException {
     for (DirectoryCommand command : batch.getCommandsList()) {
-      if (!isUpgraded() && !DirectoryCommands.isBaseline(command)) {
-        throw new RpcException(
-            Status.INVALID,
-            command.getOperationCase() + " needs every member of the directory to be upgraded");
-      }
-      if (command.hasSuspendNamespace()
-          && log.getStatus().featureLevel() < FeatureLevel.RELEASE_0_3) {
-        throw new RpcException(
-            Status.INVALID, "declaring a loss needs every member of the directory to be upgraded");
-      }
-      if ((command.hasRotateNames() || command.hasRelistCopy())
-          && log.getStatus().featureLevel() < FeatureLevel.RELEASE_0_3) {
-        throw new RpcException(
-            Status.INVALID,
-            command.getOperationCase() + " needs every member of the directory to be upgraded");
-      }
-      if (isUpgraded()
-          && command.getSetNamespaceState().getState() == NamespaceRecord.State.REMOVED) {
-        throw new RpcException(
-            Status.INVALID, "removing a namespace needs the gateway to be upgraded");
+      if (command.getSetNamespaceState().getState() == NamespaceRecord.State.REMOVED) {
+        throw new RpcException(Status.INVALID, "SetNamespaceState does not accept REMOVED");
       }
     }
-  }
-
-  private boolean isUpgraded() {
-    return log.getStatus().featureLevel() > FeatureLevel.BASELINE;
-  }
-
-  private boolean canConfirmDrains() {
-    return isUpgraded()
-        && heartbeats.listNodes(NodeRole.COORDINATOR).stream()
-            .allMatch(coordinator -> coordinator.getFeatureLevel() > FeatureLevel.BASELINE);
   }
 
   private static void reachFailpoints(String prefix, DirectoryBatch batch) throws IOException {

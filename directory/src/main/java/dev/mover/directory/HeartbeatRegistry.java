@@ -3,7 +3,6 @@ package dev.mover.directory;
 import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.IncarnationVerdict;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
@@ -11,7 +10,6 @@ import dev.mover.protocol.NodeBuild;
 import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.protocol.StorageReport;
 import dev.mover.protocol.directory.Namespaces;
-import dev.mover.runtime.BuildVersion;
 import dev.mover.runtime.config.NodeRole;
 import java.time.Duration;
 import java.util.Comparator;
@@ -77,11 +75,8 @@ final class HeartbeatRegistry {
       builds.put(
           heartbeat.getNode().getNodeId(),
           NodeBuild.newBuilder()
-              .setVersion(
-                  heartbeat.getVersion().isEmpty()
-                      ? BuildVersion.BASELINE_RELEASE
-                      : heartbeat.getVersion())
-              .setFeatureLevel(FeatureLevel.fromField(heartbeat.getFeatureLevel()))
+              .setVersion(heartbeat.getVersion())
+              .setFeatureLevel(heartbeat.getFeatureLevel())
               .build());
     }
     return builds;

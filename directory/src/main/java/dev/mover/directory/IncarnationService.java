@@ -19,7 +19,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Answers heartbeats, and decides whether this directory may answer anything else.
@@ -29,6 +32,8 @@ import java.util.stream.Collectors;
  * previous directory and every configured namespace has reported. Thread-safe.
  */
 final class IncarnationService {
+  private static final Logger LOG = LoggerFactory.getLogger(IncarnationService.class);
+
   /** Every running node sends a heartbeat within this time. */
   private static final Duration FIRST_REGISTRATION_DELAY = Duration.ofMillis(1500);
 
@@ -43,6 +48,7 @@ final class IncarnationService {
   private final HeartbeatRegistry heartbeats;
   private final CommandExecutor executor;
   private final Stopwatch sinceStart = Stopwatch.createStarted();
+  private final Set<String> unsupportedNodeIds = ConcurrentHashMap.newKeySet();
   private volatile boolean hadNamespaces;
 
   IncarnationService(
@@ -92,6 +98,7 @@ final class IncarnationService {
   }
 
   HeartbeatResponse answerHeartbeat(NodeHeartbeat heartbeat) throws IOException {
+    checkFeatureLevel(heartbeat);
     heartbeats.recordHeartbeat(heartbeat);
     HeartbeatResponse.Builder response =
         HeartbeatResponse.newBuilder().setFeatureLevel(FeatureLevel.CURRENT);
@@ -111,11 +118,21 @@ final class IncarnationService {
     return response.build();
   }
 
+  private void checkFeatureLevel(NodeHeartbeat heartbeat) throws RpcException {
+    if (heartbeat.getFeatureLevel() < FeatureLevel.MINIMUM) {
+      String nodeId = heartbeat.getNode().getNodeId();
+      String message =
+          FeatureLevel.describeUnsupportedPeer("node " + nodeId, heartbeat.getFeatureLevel());
+      if (unsupportedNodeIds.add(nodeId)) {
+        LOG.error("Refusing heartbeats: {}", message);
+      }
+      throw new RpcException(RpcException.Status.INVALID, message);
+    }
+  }
+
   /** A declaration of loss must also account for the gateways that are cut off. */
   private void registerGateway(String nodeId) throws IOException {
-    if (log.getStatus().featureLevel() > FeatureLevel.BASELINE
-        && isServing()
-        && !store.read(state -> state.isGatewayRegistered(nodeId))) {
+    if (isServing() && !store.read(state -> state.isGatewayRegistered(nodeId))) {
       executor.executeCommand(DirectoryCommands.createGatewayRegistration(nodeId).toBuilder());
     }
   }
@@ -127,7 +144,7 @@ final class IncarnationService {
             .addAllMembers(report.getMembersList())
             .setMembershipIndex(report.getMembershipIndex())
             .setIncarnationId(report.getIncarnationId())
-            .setEstablished(isEstablished(report))
+            .setEstablished(report.getEstablished())
             .setDirectoryId(report.getDirectoryId())
             .build();
     if (report.getReady()) {
@@ -141,28 +158,18 @@ final class IncarnationService {
   }
 
   private void proposeIfNeeded(RegisterNamespace registration) throws IOException {
-    boolean recordsIncarnations = log.getStatus().featureLevel() > FeatureLevel.BASELINE;
-    RegisterNamespace proposal =
-        recordsIncarnations
-            ? registration
-            : registration.toBuilder()
-                .clearIncarnationId()
-                .clearEstablished()
-                .clearDirectoryId()
-                .build();
-    if (!store.read(state -> state.needsRegistration(proposal))) {
+    if (!store.read(state -> state.needsRegistration(registration))) {
       return;
     }
     boolean isAllowed =
         switch (decideVerdict(registration)) {
           case CONFIRMED -> true;
-          case REFUSED -> recordsIncarnations && !hasReadyMember(registration.getNamespace());
-          case UNDECIDED ->
-              registration.getEstablished() ? recordsIncarnations : mayRegisterNewNamespace();
+          case REFUSED -> !hasReadyMember(registration.getNamespace());
+          case UNDECIDED -> registration.getEstablished() || mayRegisterNewNamespace();
           case FENCED, UNRECOGNIZED -> false;
         };
     if (isAllowed) {
-      executor.executeCommand(DirectoryCommand.newBuilder().setRegisterNamespace(proposal));
+      executor.executeCommand(DirectoryCommand.newBuilder().setRegisterNamespace(registration));
     }
   }
 
@@ -174,7 +181,7 @@ final class IncarnationService {
   private boolean hasReadyMember(String namespace) throws IOException {
     return store.read(state -> state.findNamespace(namespace)).map(heartbeats::getStatus).stream()
         .flatMap(status -> status.getReportsList().stream())
-        .anyMatch(report -> report.getReady() && isEstablished(report));
+        .anyMatch(report -> report.getReady() && report.getEstablished());
   }
 
   private boolean mayRegisterNewNamespace() throws IOException {
@@ -208,7 +215,7 @@ final class IncarnationService {
         .filter(heartbeat -> heartbeat.getStorage().getVerdict() != IncarnationVerdict.FENCED)
         .filter(
             heartbeat ->
-                isEstablished(heartbeat.getStorage()) || !heartbeat.getDirectoryId().isEmpty())
+                heartbeat.getStorage().getEstablished() || !heartbeat.getDirectoryId().isEmpty())
         .map(heartbeat -> heartbeat.getNode().getNodeId())
         .findFirst()
         .or(heartbeats::findDirectoryUser);
@@ -223,10 +230,5 @@ final class IncarnationService {
       hadNamespaces = true;
     }
     return hadNamespaces;
-  }
-
-  /** A node of feature level 1 reports only its copy count. */
-  static boolean isEstablished(StorageReport report) {
-    return report.getEstablished() || report.getCopyCount() > 0;
   }
 }

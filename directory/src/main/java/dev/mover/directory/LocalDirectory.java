@@ -5,7 +5,6 @@ import dev.mover.protocol.DirectoryBatch;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.DirectoryResults;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.directory.DirectoryStateMachine;
@@ -42,13 +41,9 @@ record LocalDirectory(
     return results;
   }
 
-  /**
-   * Returns whether this member leads a directory that has its state. Every member must be
-   * upgraded: a leader of feature level 1 would let the backup miss revocations.
-   */
+  /** Returns whether this member leads a directory that has its state. */
   boolean maintainsBackup() throws IOException {
     return log.getStatus().leader()
-        && log.getStatus().featureLevel() > FeatureLevel.BASELINE
         && store.isInitialized()
         && store.read(DirectoryStateMachine::findLoss).isEmpty();
   }

@@ -38,10 +38,7 @@ final class NameBackfill {
     for (NamespaceStatus namespace : directory.listNamespaces()) {
       String name = namespace.getRecord().getName();
       long unnamedCount =
-          BackupReplicator.findStatus(namespace)
-              .filter(BackupReplicator::isUpgraded)
-              .map(BackupStatus::getUnnamedCopyCount)
-              .orElse(0L);
+          BackupReplicator.findStatus(namespace).map(BackupStatus::getUnnamedCopyCount).orElse(0L);
       if (unnamedCount > 0 && unnamedCount != unknownCountsByNamespace.getOrDefault(name, 0L)) {
         try {
           unknownCountsByNamespace.put(name, nameCopies(directory.connect(namespace.getRecord())));

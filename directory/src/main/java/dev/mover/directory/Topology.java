@@ -88,20 +88,13 @@ public final class Topology implements NamespaceLocator, Closeable {
   }
 
   private void refreshMembers() throws RpcException {
-    try {
-      directory
-          .findChangedMemberships(membershipFingerprint)
-          .ifPresent(
-              latest -> {
-                mergeRecords(latest);
-                membershipFingerprint = MembershipView.computeFingerprint(latest);
-              });
-    } catch (RpcException e) {
-      if (!e.isUnregisteredMethod()) {
-        throw e;
-      }
-      refresh(); // The directory's leader runs version 0.1.0.
-    }
+    directory
+        .findChangedMemberships(membershipFingerprint)
+        .ifPresent(
+            latest -> {
+              mergeRecords(latest);
+              membershipFingerprint = MembershipView.computeFingerprint(latest);
+            });
   }
 
   private synchronized void mergeRecords(ClusterView latest) {

@@ -1,15 +1,12 @@
 package dev.mover.directory;
 
 import com.google.common.collect.Sets;
-import com.google.protobuf.Empty;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.GroupPosition;
 import dev.mover.protocol.WitnessRequest;
 import dev.mover.protocol.WitnessResponse;
 import dev.mover.replication.GroupWitness;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.RpcClient;
-import dev.mover.rpc.service.GroupMethods;
 import dev.mover.runtime.concurrent.PeriodicTask;
 import dev.mover.runtime.config.NodeConfig;
 import java.io.Closeable;
@@ -106,7 +103,8 @@ public final class WitnessClient implements GroupWitness, Closeable {
 
   private void exchangePositions(String address, WitnessRequest request) {
     try {
-      WitnessResponse response = callMember(address, request);
+      WitnessResponse response =
+          client.call(address, DirectoryMethods.EXCHANGE_POSITIONS, request, TIMEOUT);
       store.recordPositions(List.of(response.getDirectoryPosition()));
       if (response.getMemberAddressesCount() > 0) {
         memberAddresses = Set.copyOf(response.getMemberAddressesList());
@@ -117,22 +115,6 @@ public final class WitnessClient implements GroupWitness, Closeable {
       LOG.debug("The exchange of positions with {} failed: {}", address, e.getMessage());
     } finally {
       busyAddresses.remove(address);
-    }
-  }
-
-  /** A member that is starting lacks the method too, but only an older one has nothing to tell. */
-  private WitnessResponse callMember(String address, WitnessRequest request) throws RpcException {
-    try {
-      return client.call(address, DirectoryMethods.EXCHANGE_POSITIONS, request, TIMEOUT);
-    } catch (RpcException e) {
-      if (e.isUnregisteredMethod()
-          && client
-                  .call(address, GroupMethods.GET_STATUS, Empty.getDefaultInstance(), TIMEOUT)
-                  .getSupportedFeatureLevel()
-              < FeatureLevel.RELEASE_0_3) {
-        return WitnessResponse.getDefaultInstance();
-      }
-      throw e;
     }
   }
 }

@@ -128,19 +128,6 @@ final class BackupServiceTest {
   }
 
   @Test
-  void revocationSucceedsWhileNoNamespaceIsCompletelyUpgraded() throws IOException {
-    for (SyntheticNamespace namespace : namespaces) {
-      namespace.featureLevel = FeatureLevel.BASELINE;
-    }
-    waitUntil(
-        () ->
-            describeBackups().getNamespacesList().stream()
-                .allMatch(entry -> entry.getStatus().getFeatureLevel() == FeatureLevel.BASELINE));
-
-    assertThat(client.execute(BackupReplicator.createRevocation("a")).getRejection()).isEmpty();
-  }
-
-  @Test
   void revocationIsNotAcknowledgedWithoutABackup() throws IOException {
     while (!namespaces.isEmpty()) {
       namespaces.removeLast().close();

@@ -30,7 +30,6 @@ final class SyntheticNamespace implements Closeable {
   private final NamespaceStateMachine state = new NamespaceStateMachine();
   private final RpcServer server;
   private final PeriodicTask reporter;
-  volatile int featureLevel = FeatureLevel.CURRENT;
   volatile boolean refusesBackups;
 
   SyntheticNamespace(String name, DirectoryCluster cluster) throws IOException {
@@ -115,7 +114,7 @@ final class SyntheticNamespace implements Closeable {
         .setIncarnationId("incarnation-" + name)
         .setEstablished(!directoryId.isEmpty())
         .setDirectoryId(directoryId)
-        .setBackup(state.describeBackup(featureLevel))
+        .setBackup(state.describeBackup(FeatureLevel.CURRENT))
         .build();
   }
 }

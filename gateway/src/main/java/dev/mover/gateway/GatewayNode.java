@@ -23,7 +23,6 @@ import dev.mover.gateway.routing.Router;
 import dev.mover.gateway.smarthttp.GitService;
 import dev.mover.gateway.smarthttp.PushHandler;
 import dev.mover.gateway.smarthttp.SpoolFactory;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.protocol.directory.DirectoryCommands;
@@ -183,23 +182,18 @@ public final class GatewayNode implements Closeable {
         PeriodicTask.start("suspension-refresh", SUSPENSION_INTERVAL, locator::refreshIfSuspended));
     RepositoryRenamer renamer = new RepositoryRenamer(directory, topology, router);
     PeriodicTask renames =
-        PeriodicTask.start(
-            "pending-renames",
-            RENAME_INTERVAL,
-            () -> renamer.finishPendingRenames(topology.getClusterView()));
+        PeriodicTask.start("pending-renames", RENAME_INTERVAL, renamer::finishPendingRenames);
     // A rename survives an interruption, so a shutdown does not wait for one.
     components.register(() -> Thread.startVirtualThread(renames::close));
   }
 
   /**
    * Precedes the first client request, so a declaration of loss either waits for this gateway or is
-   * in its topology. A directory of feature level 1 registers it from a heartbeat, once upgraded.
+   * in its topology.
    */
   private void registerGateway(DirectoryClient directory, SuspendingLocator locator)
       throws IOException {
-    if (directory.getClusterView().getDirectoryFeatureLevel() > FeatureLevel.BASELINE) {
-      directory.execute(DirectoryCommands.createGatewayRegistration(config.id()));
-    }
+    directory.execute(DirectoryCommands.createGatewayRegistration(config.id()));
     locator.refreshSuspensions();
   }
 

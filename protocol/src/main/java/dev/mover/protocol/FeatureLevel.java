@@ -16,6 +16,12 @@ public final class FeatureLevel {
   /** The entries, fields, guards, calls and transports that version 0.4.0 adds. */
   public static final int RELEASE_0_4 = 4;
 
+  /**
+   * The lowest level of a process that this build cooperates with, and of a running group. Stored
+   * data and log entries may have any level.
+   */
+  public static final int MINIMUM = RELEASE_0_3;
+
   /** The highest level that this build supports. */
   public static final int CURRENT = RELEASE_0_4;
 
@@ -24,6 +30,14 @@ public final class FeatureLevel {
   /** Returns the level that a stored or received field stands for; 0 means that it is unset. */
   public static int fromField(int value) {
     return Math.max(value, BASELINE);
+  }
+
+  /**
+   * Returns the error message about {@code peer}, whose {@code level} is below {@link #MINIMUM}.
+   */
+  public static String describeUnsupportedPeer(String peer, int level) {
+    return "%s is at feature level %d, but this version requires %d: upgrade every node to 0.3.0 first, or stop all nodes and then upgrade them"
+        .formatted(peer, fromField(level), MINIMUM);
   }
 
   /** Returns the level that a group can use, given one supported level for each of its members. */

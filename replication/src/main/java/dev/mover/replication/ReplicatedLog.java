@@ -43,10 +43,7 @@ public interface ReplicatedLog<R> extends Closeable {
    */
   long awaitReadIndex() throws IOException;
 
-  /**
-   * Like {@link #awaitReadIndex}, for an index that a client keeps. Fails at feature level 1, at
-   * which a member may be forced to recover without starting a new history.
-   */
+  /** Like {@link #awaitReadIndex}, for an index that a client keeps. */
   HistoryPosition awaitHistoryPosition() throws IOException;
 
   /** Waits until this member has applied {@code index}. Works on any member. */

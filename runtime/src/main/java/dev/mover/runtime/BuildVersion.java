@@ -8,9 +8,6 @@ import java.util.Objects;
 
 /** Identifies the running build. */
 public final class BuildVersion {
-  /** The only release whose nodes report no version. */
-  public static final String BASELINE_RELEASE = "0.1.0";
-
   /** The release, then "+" and the fingerprint of the sources if bin/mover has built the jars. */
   public static final String CURRENT = readVersion();
 

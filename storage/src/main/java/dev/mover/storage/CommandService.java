@@ -6,7 +6,6 @@ import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.Digest;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.NamespaceCommand;
@@ -64,8 +63,8 @@ final class CommandService {
         request.hasStoreBackup() || ReplicaLayout.parseName(Copies.formatId(id)).isPresent(),
         "malformed copy id " + Copies.formatId(id));
     group.checkLeader();
-    int featureLevel = group.getStatus().featureLevel();
-    NamespaceCommand.Builder command = request.toBuilder().setFeatureLevel(featureLevel);
+    NamespaceCommand.Builder command =
+        request.toBuilder().setFeatureLevel(group.getStatus().featureLevel());
     switch (request.getOperationCase()) {
       case CREATE -> checkSpec(request.getCreate().getSpec());
       case STAGE -> checkSpec(request.getStage().getSpec());
@@ -73,7 +72,7 @@ final class CommandService {
           command
               .getSealBuilder()
               .setSourceDigest(findDigest(id, request.getSeal().getVersion()))
-              .setRequiresNoHold(featureLevel >= FeatureLevel.RELEASE_0_3);
+              .setRequiresNoHold(true);
       case ACTIVATE -> {
         return activateCopy(command);
       }
@@ -86,25 +85,14 @@ final class CommandService {
               .clearCurrentReports()
               .addAllCurrentReports(inspectCopy(id).getReportsList());
       case RECOVER -> {
-        checkFeatureLevel(command, FeatureLevel.BASELINE + 1);
         return recoverCopy(command);
       }
-      case SET_NAME, STORE_BACKUP -> checkFeatureLevel(command, FeatureLevel.BASELINE + 1);
       case ABORT -> {
         if (!request.getAbort().getLacksDestination()) {
           state.requireSealCheck();
-          if (state.getLocalHolds().hasHold(id)) {
-            CopyRecord record = state.getRecords().getRecord(id);
-            if (Copies.isCurrent(record)) {
-              return CommandResult.newBuilder()
-                  .setRecord(record)
-                  .setRejection("Abort waits for the end of the hold on the source")
-                  .build();
-            }
-          }
         }
       }
-      case PIN, PAUSE, RESUME, RETIRE, DISCARD -> {}
+      case PIN, PAUSE, RESUME, RETIRE, DISCARD, SET_NAME, STORE_BACKUP -> {}
       case QUARANTINE, PURGE -> {
         if (request.getPurge().getRequiresNoRecoveryMark()) {
           // Every mark precedes the SealCheck in the log.
@@ -152,11 +140,7 @@ final class CommandService {
     if (command.hasQuarantine()) {
       return command.getQuarantine().getNotBeforeMillis() - copy.getRetiredAtMillis();
     }
-    NamespaceCommand.Purge purge = command.getPurge();
-    // A coordinator of version 0.2.0 sends only not_before_millis.
-    return purge.getRetentionMillis() > 0
-        ? purge.getRetentionMillis()
-        : purge.getNotBeforeMillis() - copy.getAttributes().getClosedAtMillis();
+    return command.getPurge().getRetentionMillis();
   }
 
   /** Lets the writes that wait for the copy share the commit of Activate, or use the next one. */
@@ -198,10 +182,8 @@ final class CommandService {
         RecoveryRules.planCatchUp(record, inspection.getReportsList());
     String rejection = obstacle.get();
     if (fastForward.isPresent()) {
-      checkFeatureLevel(command, FeatureLevel.RELEASE_0_3);
       record = group.propose(command.setFastForward(fastForward.get())).getRecord();
     } else if (catchUp.isPresent()) {
-      checkFeatureLevel(command, FeatureLevel.RELEASE_0_3);
       rejection = pollCatchUp(record.getId(), catchUp.get());
     }
     return CommandResult.newBuilder().setRecord(record).setRejection(rejection).build();
@@ -304,13 +286,6 @@ final class CommandService {
       VersionedDigest state = handle.getStore().getVersionedDigest();
       return state.version() == version ? state.digest().toBytes() : ByteString.EMPTY;
     }
-  }
-
-  private static void checkFeatureLevel(NamespaceCommand.Builder command, int requiredLevel)
-      throws RpcException {
-    checkValid(
-        command.getFeatureLevel() >= requiredLevel,
-        command.getOperationCase() + " needs every member of the namespace to be upgraded");
   }
 
   private static void checkSpec(ResourceSpec spec) throws RpcException {

@@ -112,13 +112,9 @@ final class IncarnationCheck {
     }
   }
 
-  /** Takes over the verdict of another member. One at feature level 1 serves without any. */
+  /** Takes over the verdict of another member. */
   void acceptPeerReport(StorageReport peer, String incarnationId) {
-    if (peer.getIncarnationId().isEmpty()) {
-      if (peer.getReady() && isEstablished.getAsBoolean()) {
-        acceptVerdict(IncarnationVerdict.CONFIRMED);
-      }
-    } else if (peer.getIncarnationId().equals(incarnationId)) {
+    if (!incarnationId.isEmpty() && peer.getIncarnationId().equals(incarnationId)) {
       acceptVerdict(peer.getVerdict());
     }
   }

@@ -6,7 +6,6 @@ import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyIds;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryQuery;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.GroupPosition;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceCommand;
@@ -42,7 +41,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The survivor of a rebuild serves no client until then; its start needs the directory anyway.
  * The source of an open move also waits for its destination, under a hold in the log that binds
- * later leaders too. Below feature level 3, the hold is local until the level rises.
+ * later leaders too.
  *
  * <p>Any other leader waits until the log has a SealCheck. It must serve during an outage of the
  * directory, so after one failed query it holds only its pinned copies.
@@ -61,7 +60,6 @@ final class LostSealRecovery {
   private final LostWriteRecovery lostWrites;
   private volatile boolean holdsClients;
   private long checkedHistoryId;
-  private boolean checkedWithHolds;
 
   /** The log has started. */
   LostSealRecovery(
@@ -116,9 +114,7 @@ final class LostSealRecovery {
 
   private void compareWithDirectory() throws IOException {
     OptionalLong historyId = findLossyHistoryId(group);
-    boolean canLogHolds = canLogHolds();
-    if (historyId.isEmpty()
-        || (historyId.getAsLong() == checkedHistoryId && canLogHolds == checkedWithHolds)) {
+    if (historyId.isEmpty() || historyId.getAsLong() == checkedHistoryId) {
       return;
     }
     int term = Math.toIntExact(group.getStatus().term());
@@ -128,9 +124,7 @@ final class LostSealRecovery {
       markClosedCopies();
     }
     boolean needsSealCheck =
-        canLogHolds
-            && (state.isAwaitingSealCheck()
-                || !state.getRecords().getSealCheck().getHasReadDirectory());
+        state.isAwaitingSealCheck() || !state.getRecords().getSealCheck().getHasReadDirectory();
     boolean addsHolds = needsSealCheck || holdsClients;
     boolean isComplete;
     try {
@@ -149,7 +143,6 @@ final class LostSealRecovery {
     }
     if (isComplete || (addsHolds && compareCopies(/* addsHolds= */ false))) {
       checkedHistoryId = historyId.getAsLong();
-      checkedWithHolds = canLogHolds;
     }
   }
 
@@ -226,7 +219,7 @@ final class LostSealRecovery {
         return false;
       }
       if (isHeld(listed.getId())) {
-        // The feature level may have risen since a local hold began.
+        // The hold may be for an earlier move.
         setHold(listed.getId(), route.getEpoch());
       }
       // The hold refuses a Seal, so the destination is not needed unless it was activated. A sender
@@ -280,7 +273,6 @@ final class LostSealRecovery {
         return false;
       }
     }
-    state.getLocalHolds().setHold(copy.getId(), 0);
     return true;
   }
 
@@ -370,22 +362,16 @@ final class LostSealRecovery {
   }
 
   private boolean isHeld(CopyId id) {
-    return state.getLocalHolds().hasHold(id) || Admission.isHeld(state.getRecords().getRecord(id));
+    return Admission.isHeld(state.getRecords().getRecord(id));
   }
 
-  /** Logs the hold, and otherwise keeps it in this process. A {@code moveEpoch} of 0 ends it. */
+  /** A {@code moveEpoch} of 0 ends the hold. */
   private void setHold(CopyId id, long moveEpoch) throws IOException {
-    boolean isLogged = state.getRecords().getRecord(id).getUnconfirmedMoveEpoch() == moveEpoch;
-    if (!isLogged && canLogHolds()) {
+    if (state.getRecords().getRecord(id).getUnconfirmedMoveEpoch() != moveEpoch) {
       NamespaceCommand.Builder command = NamespaceCommand.newBuilder().setCopy(id);
       command.getHoldClientsBuilder().setMoveEpoch(moveEpoch);
-      isLogged = group.propose(command).getRejection().isEmpty();
+      var _ = group.propose(command);
     }
-    state.getLocalHolds().setHold(id, isLogged ? 0 : moveEpoch);
-  }
-
-  private boolean canLogHolds() {
-    return group.getStatus().featureLevel() >= FeatureLevel.RELEASE_0_3;
   }
 
   private int getRebuildCount() {

@@ -1,7 +1,6 @@
 package dev.mover.storage;
 
 import dev.mover.protocol.CopyRecord;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.storage.peer.NamespaceGroup;
@@ -37,7 +36,7 @@ final class LostWriteRecovery {
   /** Called periodically. A replica that is unavailable is checked again by the next call. */
   void advanceRecords() throws IOException {
     long historyId = LostSealRecovery.findLossyHistoryId(group).orElse(0);
-    if (historyId == 0 || group.getStatus().featureLevel() < FeatureLevel.RELEASE_0_3) {
+    if (historyId == 0) {
       return;
     }
     if (historyId != listedHistoryId) {

@@ -266,7 +266,7 @@ public final class StorageNode implements Closeable {
     new ChangeFeed(group, state, replicas, throttle).registerMethods(server);
     server.register(
         PeerMethods.RESTORE_REPLICA,
-        new RestoreService(group, replicas, relays, namespaces, diskSpace)::handleRestore);
+        new RestoreService(group, replicas, relays, diskSpace)::handleRestore);
     server.register(PeerMethods.INSPECT_REPLICAS, inspections::inspectReplicas);
     server.register(PeerMethods.RECONCILE_MEMBER, reconciliation::reconcileMember);
 

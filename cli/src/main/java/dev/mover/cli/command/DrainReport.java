@@ -16,8 +16,7 @@ final class DrainReport {
   private DrainReport() {}
 
   static void printDrain(Output output, JsonNode drain) throws IOException {
-    // A gateway of version 0.1.0 sends no status.
-    if (output.isJson() || !drain.has("verdict")) {
+    if (output.isJson()) {
       output.printDetails(drain);
       return;
     }

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.mover.cli.Converters.SizeConverter;
 import dev.mover.cli.UsageException;
-import dev.mover.cli.api.ApiException;
 import dev.mover.cli.api.RequestFields;
 import dev.mover.cli.output.ErrorMessages;
 import dev.mover.cli.output.ProgressBar;
@@ -12,7 +11,6 @@ import dev.mover.runtime.text.Sizes;
 import dev.mover.volume.nbd.ImageFormats;
 import dev.mover.volume.nbd.RawImages;
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Map;
@@ -125,7 +123,7 @@ final class VolumeCommands extends ResourceCommands {
       dataBytes =
           RawImages.importImage(
               image,
-              existingUri != null ? existingUri : getNbdUri(requestFirstImport(name)),
+              existingUri != null ? existingUri : getNbdUri(requestImport(name, false)),
               connect().getTrust(),
               bytes -> progress.update(bytes, sizeBytes, Sizes.format(bytes)));
     } catch (IOException e) {
@@ -220,18 +218,6 @@ final class VolumeCommands extends ResourceCommands {
 
   private JsonNode requestImport(String name, boolean force) throws IOException {
     return connect().post("/volumes/attach-for-import", Map.of("name", name, "force", force));
-  }
-
-  /** A gateway of version 0.1.0 lacks the route for imports. */
-  private JsonNode requestFirstImport(String name) throws IOException {
-    try {
-      return requestImport(name, false);
-    } catch (ApiException e) {
-      if (e.getStatus() != HttpURLConnection.HTTP_NOT_FOUND) {
-        throw e;
-      }
-      return requestAttachment(name);
-    }
   }
 
   private static URI getNbdUri(JsonNode attachment) {

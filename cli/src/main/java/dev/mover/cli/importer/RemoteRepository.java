@@ -84,11 +84,7 @@ final class RemoteRepository {
   }
 
   /** Returns the id of the repository. */
-  String createIfAbsent(@Nullable String namespace, LeaderVersionCheck versionCheck)
-      throws IOException {
-    if (findResource("/repositories/show") == null) {
-      versionCheck.requireUpgradedLeaders(namespace);
-    }
+  String createIfAbsent(@Nullable String namespace) throws IOException {
     try {
       return client
           .post(
@@ -153,7 +149,7 @@ final class RemoteRepository {
   private ImportRecord readImportRecord(HttpURLConnection connection) throws IOException {
     if (connection.getResponseCode() == HttpURLConnection.HTTP_NOT_FOUND) {
       throw new IOException(
-          "the gateway has no import endpoint for repository %s: it was renamed or deleted, or the gateway runs version 0.1.0 and must be upgraded first"
+          "the gateway has no import endpoint for repository %s: it was renamed or deleted"
               .formatted(name));
     }
     try (InputStream response = ApiClient.openSuccessfulBody(connection)) {

@@ -35,7 +35,6 @@ final class RepositoryImport {
   private final String name;
   private final Path gitDirectory;
   private final RepositoryNames names;
-  private final LeaderVersionCheck versionCheck;
   private final ImportOptions options;
   private final LongConsumer progress;
   private final Consumer<String> warnings;
@@ -46,7 +45,6 @@ final class RepositoryImport {
       ImportSource source,
       ApiClient client,
       RepositoryNames names,
-      LeaderVersionCheck versionCheck,
       ImportOptions options,
       LongConsumer progress,
       Consumer<String> warnings) {
@@ -54,7 +52,6 @@ final class RepositoryImport {
     this.gitDirectory = source.gitDirectory();
     this.remote = new RemoteRepository(client, name);
     this.names = names;
-    this.versionCheck = versionCheck;
     this.options = options;
     this.progress = progress;
     this.warnings = warnings;
@@ -89,8 +86,7 @@ final class RepositoryImport {
       return new Outcome(Status.FINALIZED, deleted.resourceId());
     }
     String movedId = findMovedId(finalization);
-    String resourceId =
-        movedId != null ? movedId : remote.createIfAbsent(options.namespace(), versionCheck);
+    String resourceId = movedId != null ? movedId : remote.createIfAbsent(options.namespace());
     try (ImportWriter writer = openWriter(resourceId)) {
       writer.recoverBaseline();
       if (options.adopt() || !writer.requiresSourceId()) {

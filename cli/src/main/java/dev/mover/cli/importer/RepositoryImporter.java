@@ -71,7 +71,6 @@ final class RepositoryImporter {
       ProgressListener listener)
       throws IOException {
     RepositoryNames names = new RepositoryNames(client);
-    LeaderVersionCheck versionCheck = new LeaderVersionCheck(client);
     AtomicLong finishedCount = new AtomicLong();
     AtomicLong totalSentBytes = new AtomicLong();
     LongConsumer progress =
@@ -80,7 +79,7 @@ final class RepositoryImporter {
         inspection -> {
           ImportResult result =
               inspection.status() == Status.IMPORTABLE
-                  ? importSource(inspection, client, names, versionCheck, options, progress)
+                  ? importSource(inspection, client, names, options, progress)
                   : inspection;
           listener.updateProgress(finishedCount.incrementAndGet(), totalSentBytes.get());
           return result;
@@ -124,13 +123,7 @@ final class RepositoryImporter {
             if (client == null
                 || names == null
                 || new RepositoryImport(
-                        inspection.toSource(),
-                        client,
-                        names,
-                        new LeaderVersionCheck(client),
-                        options,
-                        _ -> {},
-                        _ -> {})
+                        inspection.toSource(), client, names, options, _ -> {}, _ -> {})
                     .checkPendingUpdates(repository)) {
               new RepositoryTransfer(repository, options.stageBytes()).runDryRun();
             }
@@ -165,7 +158,6 @@ final class RepositoryImporter {
       ImportResult inspection,
       ApiClient client,
       RepositoryNames names,
-      LeaderVersionCheck versionCheck,
       ImportOptions options,
       LongConsumer progress) {
     LongAdder sentBytes = new LongAdder();
@@ -177,7 +169,6 @@ final class RepositoryImporter {
                   inspection.toSource(),
                   client,
                   names,
-                  versionCheck,
                   options,
                   progress.andThen(sentBytes::add),
                   warnings::add),

@@ -9,7 +9,6 @@ import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NodeAddress;
-import dev.mover.protocol.directory.DirectoryCommands;
 import dev.mover.protocol.directory.DirectoryStateMachine;
 import dev.mover.protocol.directory.InMemoryKeyValueStore;
 import dev.mover.protocol.namespace.Copies;
@@ -169,7 +168,6 @@ final class SimulatedCluster {
             command.toBuilder()
                 .setTimeMillis(directoryClock.getTimeMillis())
                 .setFeatureLevel(featureLevel)
-                .setRuleRevision(DirectoryCommands.RULE_REVISION)
                 .build());
     String suffix = result.getRejection().isEmpty() ? "" : " rejected";
     loop.recordEvent(DIRECTORY, command.getOperationCase().name() + suffix, command);

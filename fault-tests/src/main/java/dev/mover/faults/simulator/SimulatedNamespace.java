@@ -8,7 +8,6 @@ import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.NamespaceCommand;
@@ -133,11 +132,8 @@ final class SimulatedNamespace {
         .forEach(cluster::sendActivation);
   }
 
-  /** Returns the leader's rejection of {@code reclaim}. Older leaders make no such check. */
+  /** Returns the leader's rejection of {@code reclaim}. */
   private Optional<String> checkCurrentCopy(NamespaceCommand reclaim) {
-    if (cluster.getFeatureLevel() < FeatureLevel.RELEASE_0_3) {
-      return Optional.empty();
-    }
     String resourceId = reclaim.getCopy().getResourceId();
     return CurrentCopyCheck.findRejection(
         reclaim.getReclaim(),

@@ -38,7 +38,7 @@ final class Simulation {
     Trace trace = new Trace();
     int baselineEventCount = 0;
     try {
-      new Simulation(new EventLoop(seed, trace), FeatureLevel.BASELINE).runPhases();
+      new Simulation(new EventLoop(seed, trace), FeatureLevel.MINIMUM).runPhases();
       baselineEventCount = trace.getEventCount();
       new Simulation(new EventLoop(seed, trace), FeatureLevel.CURRENT).runPhases();
       new ReplicaSimulation(new EventLoop(seed, trace)).runPhases();

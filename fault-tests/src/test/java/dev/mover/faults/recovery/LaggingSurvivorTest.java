@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.faults.injection.FaultCluster;
-import dev.mover.faults.injection.NodeFailpoints.Action;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.util.List;
@@ -89,35 +88,6 @@ final class LaggingSurvivorTest extends RecoveryTestBase {
     other.completeWrite();
     assertThat(moved.tryWrite()).as("the next leader acknowledges a write").isFalse();
     network.healAllLinks();
-    awaitMove(movePath, "SWITCHED");
-    moved.completeWrite();
-    moved.assertContent();
-  }
-
-  @Test
-  void survivorBelowFeatureLevel3HoldsOnlyTheSourceAndLogsThatLater() throws IOException {
-    TestResource other = createResource(TestResource.Kind.REPOSITORY, source, 4096);
-    TestResource moved = createResource(TestResource.Kind.REPOSITORY, source, 4096);
-    String movePath = holdMove(moved);
-    String survivorId = stopCurrentFollower(source);
-    activateWithoutCommit(movePath);
-    rebuildBelowFeatureLevel3(source, survivorId);
-    network.partitionNodes(source.getMemberIds(), destination.getMemberIds());
-    String failpoint = "storage.afterCommit.HOLD_CLIENTS";
-    cluster.getFailpoints(survivorId).setAction(failpoint, Action.BLOCK);
-
-    cluster.startNode(survivorId);
-
-    other.completeWrite();
-    assertThat(moved.tryWrite()).as("the survivor acknowledges a write").isFalse();
-    assertThat(cluster.getFailpoints(survivorId).isReached(failpoint)).isFalse();
-    source.startMembers();
-    awaitFailpoint(survivorId, failpoint);
-    cluster.killNode(survivorId);
-    other.completeWrite();
-    assertThat(moved.tryWrite()).as("the next leader acknowledges a write").isFalse();
-    network.healAllLinks();
-    cluster.startNode(COORDINATOR_ID);
     awaitMove(movePath, "SWITCHED");
     moved.completeWrite();
     moved.assertContent();

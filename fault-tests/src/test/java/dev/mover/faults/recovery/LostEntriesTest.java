@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Entries that a rebuild from a survivor has lost do not affect later operations. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -74,7 +73,6 @@ final class LostEntriesTest extends RecoveryTestBase {
 
   @Test
   @Order(Integer.MAX_VALUE - 1)
-  @ExpectedToFail(withExceptions = AssertionError.class, value = "cutover-undoes-attach")
   void attachAfterARecoveryBelowFeatureLevel3OutlastsTheMove() throws IOException {
     TestVolume volume = (TestVolume) createResource(Kind.VOLUME, source, 4096);
     String movePath = holdMove(volume);
@@ -94,7 +92,6 @@ final class LostEntriesTest extends RecoveryTestBase {
   /** Runs last, because it leaves two current copies and an unfinished move. */
   @Test
   @Order(Integer.MAX_VALUE)
-  @ExpectedToFail(withExceptions = AssertionError.class, value = "late-activate-after-lost-seal")
   void activateThatFollowsALostSealBelowFeatureLevel3IsRejected() throws IOException {
     TestResource resource = createResource(Kind.REPOSITORY, source, 4096);
     JsonNode created = gateway.getJson("/repositories/show?name=" + resource.getName());

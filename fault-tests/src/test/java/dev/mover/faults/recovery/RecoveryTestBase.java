@@ -256,7 +256,7 @@ abstract class RecoveryTestBase {
     group.startMembers();
   }
 
-  /** Leaves every member stopped. The level does not rise while the lost members are down. */
+  /** Leaves every member stopped. The survivor's disk has the level of version 0.2.0. */
   void rebuildBelowFeatureLevel3(TestGroup group, String survivorId) throws IOException {
     rebuildSurvivor(group, survivorId);
     try (LogStore store = LogStore.open(getDataDirectory(survivorId).resolve("log"))) {

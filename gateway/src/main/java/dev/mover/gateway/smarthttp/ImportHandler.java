@@ -73,10 +73,6 @@ record ImportHandler(Router router, SpoolFactory spools, PushHandler pushes) {
         throw HttpError.refused(
             "another import has written to the repository, or a client has changed one of the refs; repeat the command");
       }
-      if (String.valueOf(e.getMessage()).contains(GitRequests.UNKNOWN_WRITE_MESSAGE)) {
-        throw HttpError.refused(
-            "the leader of the repository's namespace runs version 0.1.0; finish the upgrade first");
-      }
       throw e;
     }
   }

@@ -141,8 +141,7 @@ final class GitCopyStore implements BufferingCopyStore, RebuildableCopyStore {
             PreparedImport.combine(
                 header.getImportPush(), PreparedPush.receive(input, view, payloads, listener));
         case HEAD_TARGET -> PreparedHeadUpdate.parse(header, view.state().refState().refs());
-        case OPERATION_NOT_SET ->
-            throw new InvalidRequestException(GitRequests.UNKNOWN_WRITE_MESSAGE);
+        case OPERATION_NOT_SET -> throw new InvalidRequestException("unknown write operation");
       };
     } catch (UncheckedIOException e) {
       throw e.getCause();

@@ -5,7 +5,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.mover.git.store.ChunkedFile.Chunk;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.PieceWindow;
@@ -43,15 +42,10 @@ final class PackDownload {
 
   private final PackDirectory packs;
   private final SnapshotSource source;
-  private final int pieceBytes;
 
   PackDownload(PackDirectory packs, SnapshotSource source) {
     this.packs = packs;
     this.source = source;
-    pieceBytes =
-        source.getFeatureLevel() > FeatureLevel.BASELINE
-            ? SnapshotSource.PIECE_BYTES
-            : ChunkedFile.CHUNK_BYTES;
   }
 
   /** The directory may hold parts of the packs in {@code heldPackIds}. */
@@ -125,7 +119,7 @@ final class PackDownload {
       needsCheck = mayBeStored;
       this.chunk = chunk;
       this.contentId = contentId;
-      checksums = new int[Math.ceilDiv(chunk.getSizeBytes(), pieceBytes)];
+      checksums = new int[Math.ceilDiv(chunk.getSizeBytes(), SnapshotSource.PIECE_BYTES)];
       pendingPieces = new CountDownLatch(checksums.length);
     }
 
@@ -142,7 +136,7 @@ final class PackDownload {
     Piece createPiece(int index) {
       return new Piece(
           RepositorySnapshot.encodeRangeRequest(
-              contentId, chunk, index * pieceBytes, getPieceLength(index)),
+              contentId, chunk, index * SnapshotSource.PIECE_BYTES, getPieceLength(index)),
           0,
           chunk.file().getSizeBytes() < MIN_STRIPED_FILE_BYTES ? ByteString.EMPTY : contentId);
     }
@@ -171,7 +165,7 @@ final class PackDownload {
     }
 
     private void fetchPiece(SnapshotSource sender, int index) throws IOException {
-      int position = index * pieceBytes;
+      int position = index * SnapshotSource.PIECE_BYTES;
       int length = getPieceLength(index);
       long fileBytes = chunk.file().getSizeBytes();
       sender.receivePiece(
@@ -192,7 +186,8 @@ final class PackDownload {
     }
 
     private int getPieceLength(int index) {
-      return Math.min(pieceBytes, chunk.getSizeBytes() - index * pieceBytes);
+      return Math.min(
+          SnapshotSource.PIECE_BYTES, chunk.getSizeBytes() - index * SnapshotSource.PIECE_BYTES);
     }
   }
 }

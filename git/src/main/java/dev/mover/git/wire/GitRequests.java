@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * upload-pack read is the complete smart HTTP response body, including any "# service" line.
  */
 public final class GitRequests {
-  /** Every version refuses a write of a later one with this message. */
-  public static final String UNKNOWN_WRITE_MESSAGE = "unknown write operation";
-
   private static final int MAX_HEADER_BYTES = 1 << 20;
   private static final ByteString PUSH_HEADER =
       encodeDelimited(WriteHeader.newBuilder().setPush(true).build());

@@ -7,18 +7,15 @@ import dev.mover.protocol.FeatureLevel;
 public final class DirectoryCommands {
   public static final int MAX_BATCH_SIZE = 10_000;
 
-  /**
-   * An entry without this revision is applied by the rules that were in force when it was written:
-   * it reserves no former name, marks no move for the backup, and may begin a move out of a lost
-   * namespace.
-   */
-  public static final int RULE_REVISION = 1;
-
   private DirectoryCommands() {}
 
+  /**
+   * An entry of an earlier level is applied by the rules that were in force when it was written: it
+   * reserves no former name, marks no move for the backup, and may begin a move out of a lost
+   * namespace.
+   */
   static boolean hasRevisedRules(DirectoryCommand command) {
-    return command.getFeatureLevel() >= FeatureLevel.RELEASE_0_3
-        && command.getRuleRevision() >= RULE_REVISION;
+    return command.getFeatureLevel() >= FeatureLevel.RELEASE_0_3;
   }
 
   /**
@@ -75,11 +72,6 @@ public final class DirectoryCommands {
     return DirectoryCommand.newBuilder()
         .setRegisterGateway(DirectoryCommand.Gateway.newBuilder().setNodeId(nodeId))
         .build();
-  }
-
-  /** Returns whether a member of feature level 1 can apply {@code command}. */
-  public static boolean isBaseline(DirectoryCommand command) {
-    return command.getOperationCase().getNumber() <= DirectoryCommand.INITIALIZE_FIELD_NUMBER;
   }
 
   /** Returns whether {@code command} is an operator's request that a coordinator must act on. */

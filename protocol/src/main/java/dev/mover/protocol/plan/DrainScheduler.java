@@ -162,16 +162,6 @@ public final class DrainScheduler {
     return Optional.empty();
   }
 
-  /** Returns one destination's share of the drain's bandwidth limit, or 0 if there is no limit. */
-  public long getBytesPerSecondPerDestination(DrainRecord drain) {
-    if (drain.getMaxBytesPerSecond() == 0) {
-      return 0;
-    }
-    long destinationCount =
-        assignmentsByMoveId.values().stream().map(Assignment::destination).distinct().count();
-    return Math.max(1, drain.getMaxBytesPerSecond() / Math.max(1, destinationCount));
-  }
-
   private List<Candidate> listMoving() {
     return assignmentsByMoveId.values().stream().map(Assignment::candidate).toList();
   }

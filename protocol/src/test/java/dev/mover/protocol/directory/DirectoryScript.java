@@ -121,9 +121,7 @@ final class DirectoryScript {
 
   /** Sets the fields that a current leader sets. */
   static DirectoryCommand.Builder reviseRules(DirectoryCommand.Builder command) {
-    return command
-        .setFeatureLevel(FeatureLevel.CURRENT)
-        .setRuleRevision(DirectoryCommands.RULE_REVISION);
+    return command.setFeatureLevel(FeatureLevel.CURRENT);
   }
 
   static String formatId(int number) {

@@ -119,7 +119,6 @@ final class DrainSchedulerTest {
                 createStatus("ns-3", 10_000, 0)))
         .extracting(BeginMove::getDestination)
         .containsExactly("ns-2", "ns-2", "ns-2", "ns-3");
-    assertThat(scheduler.getBytesPerSecondPerDestination(DRAIN)).isEqualTo(500);
   }
 
   @Test

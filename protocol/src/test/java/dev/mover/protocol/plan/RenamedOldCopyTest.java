@@ -4,7 +4,6 @@ import static dev.mover.protocol.plan.ScriptedCluster.RESOURCE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.protocol.DirectoryCommand;
-import dev.mover.protocol.directory.DirectoryCommands;
 import org.junit.jupiter.api.Test;
 
 class RenamedOldCopyTest {
@@ -15,7 +14,6 @@ class RenamedOldCopyTest {
     cluster.updateDirectory(
         command ->
             command
-                .setRuleRevision(DirectoryCommands.RULE_REVISION)
                 .getBeginRenameBuilder()
                 .setResourceId(RESOURCE_ID)
                 .setExpectedName("acme/web")

@@ -24,7 +24,6 @@ import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.Route;
 import dev.mover.protocol.TransferRoundResponse;
-import dev.mover.protocol.directory.DirectoryCommands;
 import dev.mover.protocol.directory.DirectoryStateMachine;
 import dev.mover.protocol.directory.InMemoryKeyValueStore;
 import dev.mover.protocol.namespace.Copies;
@@ -165,10 +164,7 @@ final class ScriptedCluster {
 
   DirectoryResult updateDirectory(Consumer<DirectoryCommand.Builder> operation) {
     DirectoryCommand.Builder command =
-        DirectoryCommand.newBuilder()
-            .setTimeMillis(nowMillis)
-            .setFeatureLevel(featureLevel)
-            .setRuleRevision(DirectoryCommands.RULE_REVISION);
+        DirectoryCommand.newBuilder().setTimeMillis(nowMillis).setFeatureLevel(featureLevel);
     operation.accept(command);
     DirectoryResult result = directory.apply(command.build());
     assertThat(result.getRejection()).isEmpty();
@@ -237,7 +233,6 @@ final class ScriptedCluster {
                   command.toBuilder()
                       .setTimeMillis(nowMillis)
                       .setFeatureLevel(featureLevel)
-                      .setRuleRevision(DirectoryCommands.RULE_REVISION)
                       .build()));
     };
   }

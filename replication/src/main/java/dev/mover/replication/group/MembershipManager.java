@@ -150,10 +150,7 @@ final class MembershipManager {
       removeMember(
           target,
           voters.contains(target) && fetchStatus(target).isPresent()
-              ? voters.stream()
-                  .filter(voter -> !voter.equals(target))
-                  .filter(this::listsMissingData)
-                  .toList()
+              ? voters.stream().filter(voter -> !voter.equals(target)).toList()
               : List.of());
     }
   }
@@ -179,25 +176,23 @@ final class MembershipManager {
       if (target.isEmpty() && isFull) {
         continue;
       }
-      boolean awaitsData = listsMissingData(candidate);
       // A voter that is removed may hold the last intact part of an item that is complete nowhere.
       // The former disk of an erased member holds nothing.
       Set<String> lostItems =
-          awaitsData
-                  && target.stream().allMatch(old -> old.getNodeId().equals(candidate.getNodeId()))
+          target.stream().allMatch(old -> old.getNodeId().equals(candidate.getNodeId()))
               ? handover.findLostItems(
                   membership.getVotersList().stream()
                       .filter(voter -> !voter.getNodeId().equals(candidate.getNodeId()))
                       .toList())
               : Set.of();
-      if (awaitsData && !handover.isNearlyComplete(candidate, lostItems)) {
+      if (!handover.isNearlyComplete(candidate, lostItems)) {
         continue;
       }
       if (target.isPresent()) {
         prepareRemoval(target.get());
       }
       handover.commitChange(
-          awaitsData ? List.of(candidate) : List.of(),
+          List.of(candidate),
           lostItems,
           () -> {
             if (target.isPresent()) {
@@ -396,14 +391,6 @@ final class MembershipManager {
     checkRequest(
         FeatureLevel.fromField(supportedLevel) >= context.getFeatureLevel(),
         "node %s runs an older version than its group; upgrade it first".formatted(nodeId));
-  }
-
-  /** Returns false for a member that is known to run a build without that call. */
-  private boolean listsMissingData(Member target) {
-    return context.getFeatureLevel() > FeatureLevel.BASELINE
-        || fetchStatus(target)
-            .map(reply -> reply.getSupportedFeatureLevel() > FeatureLevel.BASELINE)
-            .orElse(true);
   }
 
   private boolean isCaughtUp(Member candidate) {

@@ -219,11 +219,6 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
   public HistoryPosition awaitHistoryPosition() throws IOException {
     long historyId = getHistoryId();
     long index = awaitReadIndex();
-    if (context.getFeatureLevel() <= FeatureLevel.BASELINE) {
-      throw new RpcException(
-          RpcException.Status.UNAVAILABLE,
-          "a member of " + context.options().groupName() + " has not been upgraded");
-    }
     if (historyId != getHistoryId()) {
       throw new RpcException(
           RpcException.Status.UNAVAILABLE, "the log's history changed during the read");

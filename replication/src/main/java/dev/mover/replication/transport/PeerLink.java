@@ -53,6 +53,7 @@ final class PeerLink implements Closeable {
 
   private final MemberContext context;
   private final Member target;
+  private final PeerVersionCheck versionCheck;
   private final BlockingQueue<Outbound> queue = new ArrayBlockingQueue<>(MAX_QUEUED_MESSAGES);
   private final AtomicBoolean reconnectRequested = new AtomicBoolean();
   private @Nullable Thread thread;
@@ -67,7 +68,8 @@ final class PeerLink implements Closeable {
   private volatile long idleDeadlineNanos;
   private volatile boolean failureLogged;
 
-  PeerLink(MemberContext context, Member target) {
+  PeerLink(MemberContext context, Member target, PeerVersionCheck versionCheck) {
+    this.versionCheck = versionCheck;
     this.context = context;
     this.target = target;
   }
@@ -218,6 +220,7 @@ final class PeerLink implements Closeable {
     }
     RpcCall<Empty> current = call;
     if (current == null) {
+      versionCheck.checkPeer(target);
       StreamHeader header =
           StreamHeader.newBuilder()
               .setGroupId(context.getGroupId())

@@ -50,12 +50,14 @@ public final class PeerTransport implements Closeable {
   private record StreamKey(String senderDiskId, String targetDiskId) {}
 
   private final MemberContext context;
+  private final PeerVersionCheck versionCheck;
   private final Map<String, PeerLink> linksByDiskId = new ConcurrentHashMap<>();
   private final Map<StreamKey, RpcExchange<Empty>> inboundStreams = new ConcurrentHashMap<>();
   private volatile @Nullable Receiver receiver;
 
   public PeerTransport(MemberContext context) {
     this.context = context;
+    versionCheck = new PeerVersionCheck(context);
   }
 
   /** Until this is called, every inbound message is dropped. */
@@ -67,7 +69,7 @@ public final class PeerTransport implements Closeable {
   public void send(Member target, Envelope.Builder envelope, List<StoredEntry> entries) {
     if (!context.lifecycle().isStopped()) {
       linksByDiskId
-          .computeIfAbsent(target.getDiskId(), _ -> new PeerLink(context, target))
+          .computeIfAbsent(target.getDiskId(), _ -> new PeerLink(context, target, versionCheck))
           .sendMessage(envelope, entries);
     }
   }
@@ -112,6 +114,7 @@ public final class PeerTransport implements Closeable {
 
   public void serveStream(StreamHeader header, RpcExchange<Empty> exchange) throws IOException {
     Member sender = header.getSender();
+    versionCheck.checkPeer(sender);
     exchange.setInactivityTimeout(RECEIVE_TIMEOUT);
     StreamKey key = new StreamKey(sender.getDiskId(), header.getTargetDiskId());
     inboundStreams.put(key, exchange);

@@ -1,8 +1,8 @@
 package dev.mover.replication.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.replication.MemberRegistry;
 import dev.mover.replication.RaftOptions;
@@ -21,6 +21,7 @@ import dev.mover.runtime.config.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,14 +31,27 @@ final class FeatureNegotiatorTest {
 
   /** The peer's group is at level 2, and the local membership has index 0. */
   @ParameterizedTest
-  @CsvSource({
-    "true, 0, true, true",
-    "true, 0, false, false",
-    "false, 0, true, false",
-    "true, 9, true, false"
-  })
-  void levelRisesOnlyIfEveryCurrentMemberSupportsIt(
-      boolean isListed, long peerMembershipIndex, boolean isPeerUpgraded, boolean expectsRise)
+  @CsvSource({"true, 0, 4, 4", "true, 0, 3, 3", "false, 0, 4, 3", "true, 9, 4, 3"})
+  void levelExceedsTheMinimumOnlyIfEveryCurrentMemberSupportsIt(
+      boolean isListed, long peerMembershipIndex, int supportedLevel, int expectedLevel)
+      throws IOException {
+    assertThat(negotiateLevel(isListed, peerMembershipIndex, supportedLevel))
+        .isEqualTo(expectedLevel);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "2, 2"})
+  void memberDoesNotStartBesideAnUnsupportedOne(int supportedLevel, int reportedLevel)
+      throws IOException {
+    assertThatThrownBy(() -> negotiateLevel(true, 0, supportedLevel))
+        .hasMessageStartingWith("node peer is at feature level " + reportedLevel)
+        .hasMessageContaining("upgrade every node to 0.3.0 first");
+    try (LogStore store = LogStore.open(directory)) {
+      assertThat(store.getState().getFeatureLevel()).isZero();
+    }
+  }
+
+  private int negotiateLevel(boolean isListed, long peerMembershipIndex, int supportedLevel)
       throws IOException {
     ClusterSecret secret = ClusterSecret.generate();
     try (RpcServer server = RpcServer.start("127.0.0.1:0", secret);
@@ -52,8 +66,8 @@ final class FeatureNegotiatorTest {
                   .setGroupName("test")
                   .setMember(peer)
                   .setLatestMembership(Membership.newBuilder().setIndex(peerMembershipIndex))
-                  .setFeatureLevel(2)
-                  .setSupportedFeatureLevel(isPeerUpgraded ? FeatureLevel.CURRENT : 2)
+                  .setFeatureLevel(Math.min(2, supportedLevel))
+                  .setSupportedFeatureLevel(supportedLevel)
                   .build());
       NodeAddress local = NodeAddress.newBuilder().setNodeId("local").build();
       String diskId = isListed ? store.getState().getDiskId() : "erased";
@@ -76,16 +90,11 @@ final class FeatureNegotiatorTest {
               (_, _) -> {});
       MemberContext context =
           new MemberContext(options, store, new Lifecycle(options.haltHandler()), client);
-      FeatureNegotiator negotiator = new FeatureNegotiator(context, new Prober(context));
-
-      // A probe that times out leaves the level unchanged.
-      for (int attempt = 0;
-          attempt < 20 && context.getFeatureLevel() == FeatureLevel.BASELINE;
-          attempt++) {
-        negotiator.raiseLevelIfSupported();
-      }
-
-      assertThat(context.getFeatureLevel()).isEqualTo(expectsRise ? FeatureLevel.CURRENT : 2);
+      // A probe that times out would look like an absent member, so the connection is opened first.
+      Prober prober = new Prober(context);
+      var _ = prober.probeRunningNodes(Stream.of(Memberships.toNodeAddress(peer)));
+      new FeatureNegotiator(context, prober).raiseLevelIfSupported();
+      return context.getFeatureLevel();
     }
   }
 }

@@ -25,7 +25,7 @@ public final class GroupMethods {
   public static final RpcMethod<ReplaceMemberRequest, GroupStatus> REPLACE_MEMBER =
       new RpcMethod<>("group.replaceMember", ReplaceMemberRequest.parser(), GroupStatus.parser());
 
-  /** Sent to any member at feature level 2, which first applies the log up to the given index. */
+  /** Sent to any member, which first applies the log up to the given index. */
   public static final RpcMethod<Int64Value, MissingData> LIST_MISSING_DATA =
       new RpcMethod<>("group.listMissingData", Int64Value.parser(), MissingData.parser());
 

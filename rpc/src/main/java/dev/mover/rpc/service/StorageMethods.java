@@ -41,7 +41,7 @@ public final class StorageMethods {
       new RpcMethod<>(
           "storage.listCopies", ListCopiesRequest.parser(), ListCopiesResponse.parser());
 
-  /** Linearizable. Needs feature level 2. */
+  /** Linearizable. */
   public static final RpcMethod<ListChangedCopiesRequest, ListChangedCopiesResponse>
       LIST_CHANGED_COPIES =
           new RpcMethod<>(

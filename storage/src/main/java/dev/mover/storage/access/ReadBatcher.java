@@ -134,7 +134,7 @@ public final class ReadBatcher implements Closeable {
   }
 
   private boolean tryServeFromMemory(QueuedRead read, Replica replica) {
-    CopyRecord record = reads.applyLocalHold(replica.getRecord());
+    CopyRecord record = replica.getRecord();
     if (Admission.checkReadRequest(record, read.request()) != AccessResponse.Status.OK) {
       return false;
     }

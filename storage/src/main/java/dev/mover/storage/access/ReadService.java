@@ -111,15 +111,10 @@ public final class ReadService {
     group.checkReady();
   }
 
-  CopyRecord applyLocalHold(CopyRecord record) {
-    return state.getLocalHolds().applyHold(record);
-  }
-
   /** Requires a call of {@link #awaitReadIndex} that started after {@code request} arrived. */
   void serveAfterReadIndex(ReadRequest request, RpcExchange<AccessResponse> exchange)
       throws IOException, InterruptedException {
-    CopyRecord record =
-        applyLocalHold(CopyLookup.awaitActivation(state, replicas, request.getCopy()));
+    CopyRecord record = CopyLookup.awaitActivation(state, replicas, request.getCopy());
     AccessResponse response =
         AccessResponses.create(Admission.checkReadRequest(record, request), record, "");
     if (response.getStatus() == AccessResponse.Status.OK && !request.getOmitsContent()) {

@@ -7,7 +7,6 @@ import dev.mover.protocol.Change;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.namespace.Admission;
@@ -57,8 +56,7 @@ final class WriteBatch {
       completeWithRetry();
       return;
     }
-    if (baseRecord.getAttributes().hasLastImport()
-        && group.getStatus().featureLevel() >= FeatureLevel.RELEASE_0_3) {
+    if (baseRecord.getAttributes().hasLastImport()) {
       updateClientChangedRefs();
     }
     NamespaceCommand.Write.Builder write =

@@ -5,7 +5,6 @@ import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.Payload;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.WriteRequest;
@@ -139,9 +138,8 @@ public final class WriteService {
    */
   private Optional<AccessResponse> checkBeforeBody(WriteRequest request, CopyRecord record)
       throws IOException {
-    CopyRecord heldRecord = state.getLocalHolds().applyHold(record);
-    if (Admission.isHeld(heldRecord)) {
-      return Optional.of(createRetry(heldRecord, ""));
+    if (Admission.isHeld(record)) {
+      return Optional.of(createRetry(record, ""));
     }
     AccessResponse.Status ownership = Admission.checkOwnership(record);
     if (ownership == AccessResponse.Status.NOT_ACTIVE) {
@@ -162,11 +160,6 @@ public final class WriteService {
           createRetry(record, "the write credential expired").toBuilder()
               .setTimeMillis(nowMillis)
               .build());
-    }
-    if (request.getOperation() == WriteRequest.Operation.RENAME
-        && group.getStatus().featureLevel() <= FeatureLevel.BASELINE) {
-      return Optional.of(
-          createRetry(record, "a rename needs every member of the namespace to be upgraded"));
     }
     // Only its body tells whether a write to a volume needs space.
     if (request.getOperation() == WriteRequest.Operation.CONTENT

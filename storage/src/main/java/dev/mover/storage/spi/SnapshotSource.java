@@ -1,7 +1,6 @@
 package dev.mover.storage.spi;
 
 import com.google.protobuf.ByteString;
-import dev.mover.protocol.FeatureLevel;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.function.Predicate;
@@ -14,9 +13,6 @@ import java.util.function.Predicate;
 public interface SnapshotSource {
   /** The size that a store gives its pieces. */
   int PIECE_BYTES = 1 << 20;
-
-  /** The largest piece of a source at {@link FeatureLevel#BASELINE}, which sends whole chunks. */
-  int BASELINE_PIECE_BYTES = 16 << 20;
 
   /**
    * A request whose answer from any member is as good as the primary's. Receivers that make equal
@@ -65,11 +61,6 @@ public interface SnapshotSource {
   default void retryWithEachSender(CorruptCopyException corruption, VerifiedTransfer transfer)
       throws IOException {
     throw corruption;
-  }
-
-  /** Returns the {@link FeatureLevel} of the requests that senders understand. */
-  default int getFeatureLevel() {
-    return FeatureLevel.CURRENT;
   }
 
   /**

@@ -11,7 +11,6 @@ import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.DirectoryBackup;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.Payload;
@@ -72,7 +71,6 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   private final UnflushedReplicas unflushedReplicas;
   private final MissingReplicas missingReplicas;
   private final TombstoneRepairer tombstoneRepairer;
-  private final LocalHolds localHolds = new LocalHolds();
   private final AtomicLong writeCount = new AtomicLong();
   private final Map<CopyId, Cutover> cutovers = new ConcurrentHashMap<>();
   private final Map<CopyId, CopyRecord> pendingDeletions = new ConcurrentHashMap<>();
@@ -141,10 +139,6 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     return replicas;
   }
 
-  public LocalHolds getLocalHolds() {
-    return localHolds;
-  }
-
   public ChangeIndex getChangeIndex() {
     return changeIndex;
   }
@@ -163,9 +157,8 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   public boolean isAwaitingSealCheck() {
     LogStatus status = group.getStatus();
     SealCheck check = records.getSealCheck();
-    return status.featureLevel() >= FeatureLevel.RELEASE_0_3
-        && (HistoryPosition.isInLaterHistory(Math.toIntExact(status.term()), check.getTerm())
-            || getRebuildCount(status.term()) > check.getRebuildCount());
+    return HistoryPosition.isInLaterHistory(Math.toIntExact(status.term()), check.getTerm())
+        || getRebuildCount(status.term()) > check.getRebuildCount();
   }
 
   /** Takes the log's lock once per term. A member knows its group before any term that it leads. */

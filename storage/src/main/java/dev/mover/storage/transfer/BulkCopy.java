@@ -91,10 +91,7 @@ final class BulkCopy {
   private void pollMember(NodeAddress member, RestoreRequest initialRequest) {
     RestoreProgress progress;
     do {
-      RestoreRequest.Builder request =
-          initialRequest.toBuilder()
-              .setMaxBytesPerSecond(move.getRequest().getMaxBytesPerSecond())
-              .setBandwidthGroup(move.getRequest().getBandwidthGroup());
+      RestoreRequest.Builder request = initialRequest.toBuilder();
       request.getPlanBuilder().setBandwidthLimit(move.getBandwidthLimit());
       try {
         progress =

@@ -20,20 +20,14 @@ import dev.mover.storage.peer.PeerMethods;
 final class InboundMove {
   private final GroupClient sourceClient;
   private final String sourceNamespace;
-  private final int receiverCount;
   private final GetChangesRequest changesRequest;
   private final Convergence convergence = new Convergence();
   private volatile TransferRoundRequest request;
   private volatile long totalBytes;
   private volatile String primary = "";
 
-  InboundMove(
-      CopyRecord record,
-      GroupClient sourceClient,
-      int receiverCount,
-      TransferRoundRequest request) {
+  InboundMove(CopyRecord record, GroupClient sourceClient, TransferRoundRequest request) {
     sourceNamespace = record.getPredecessor().getNamespace();
-    this.receiverCount = receiverCount;
     this.sourceClient = sourceClient;
     this.request = request;
     this.changesRequest =
@@ -96,16 +90,12 @@ final class InboundMove {
     request = latestRequest;
   }
 
-  /** A coordinator of version 0.1.0 sends only this destination's share, which then limits all. */
   BandwidthLimit getBandwidthLimit() {
     TransferRoundRequest latest = request;
     return BandwidthLimit.newBuilder()
         .setGroup(latest.getBandwidthGroup())
         .setSourceNamespace(sourceNamespace)
-        .setBytesPerSecond(
-            Math.max(latest.getGroupMaxBytesPerSecond(), latest.getMaxBytesPerSecond()))
-        .setReceiverBytesPerSecond(
-            Math.ceilDiv(latest.getMaxBytesPerSecond(), Math.max(receiverCount, 1)))
+        .setBytesPerSecond(latest.getGroupMaxBytesPerSecond())
         .build();
   }
 

@@ -80,8 +80,7 @@ final class RelayedSnapshot implements SnapshotSource {
     try (var _ =
         MemoryBudget.PROCESS
             .getAccount(MemoryPool.TRANSFER_BUFFERS, plan.getSessionId())
-            .reserve(
-                Math.min(relay.getSenders().getPieceBytes(), maxReservationBytes), Deadline.NONE)) {
+            .reserve(Math.min(PIECE_BYTES, maxReservationBytes), Deadline.NONE)) {
       PieceContent content =
           soleSender == null
               ? relay.fetchPiece(piece)
@@ -125,11 +124,6 @@ final class RelayedSnapshot implements SnapshotSource {
       check.runCheck();
     }
     relay.getChecks().recordPassed(checkId);
-  }
-
-  @Override
-  public int getFeatureLevel() {
-    return plan.getFeatureLevel();
   }
 
   @Override

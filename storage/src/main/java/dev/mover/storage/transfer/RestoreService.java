@@ -2,10 +2,8 @@ package dev.mover.storage.transfer;
 
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
-import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.RestoreProgress;
 import dev.mover.protocol.namespace.Copies;
-import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.time.Conditions;
@@ -21,8 +19,6 @@ import dev.mover.storage.spi.VersionedDigest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -40,20 +36,14 @@ public final class RestoreService {
   private final NamespaceGroup group;
   private final ReplicaSet replicas;
   private final RelayService relays;
-  private final NamespaceLocator namespaces;
   private final DiskSpace diskSpace;
   private final SharedJobs<RestoreJob> jobs = new SharedJobs<>();
 
   public RestoreService(
-      NamespaceGroup group,
-      ReplicaSet replicas,
-      RelayService relays,
-      NamespaceLocator namespaces,
-      DiskSpace diskSpace) {
+      NamespaceGroup group, ReplicaSet replicas, RelayService relays, DiskSpace diskSpace) {
     this.relays = relays;
     this.group = group;
     this.replicas = replicas;
-    this.namespaces = namespaces;
     this.diskSpace = diskSpace;
   }
 
@@ -65,21 +55,10 @@ public final class RestoreService {
     group.checkReady();
     group.getLog().awaitApplied(request.getMinimumIndex(), NamespaceGroup.CALL_TIMEOUT);
     Replica replica = replicas.getReplica(request.getCopy());
-    relays.getBandwidth().updateLimit(getBandwidthLimit(request));
+    relays.getBandwidth().updateLimit(request.getPlan().getBandwidthLimit());
     SharedJobs.Poll<RestoreJob> poll =
         jobs.pollJob(request.getCopy(), () -> new RestoreJob(replica, request));
     return poll.job().getProgress(poll.finished());
-  }
-
-  /** Under a leader of version 0.1.0, each member fetches the whole copy at the given rate. */
-  private static BandwidthLimit getBandwidthLimit(RestoreRequest request) {
-    return request.hasPlan()
-        ? request.getPlan().getBandwidthLimit()
-        : BandwidthLimit.newBuilder()
-            .setGroup(request.getBandwidthGroup())
-            .setBytesPerSecond(request.getMaxBytesPerSecond())
-            .setReceiverBytesPerSecond(request.getMaxBytesPerSecond())
-            .build();
   }
 
   private final class RestoreJob implements Runnable, TransferObserver {
@@ -127,7 +106,7 @@ public final class RestoreService {
 
     @Override
     public BandwidthLimit getBandwidthLimit() {
-      return RestoreService.getBandwidthLimit(request);
+      return request.getPlan().getBandwidthLimit();
     }
 
     @Override
@@ -150,7 +129,7 @@ public final class RestoreService {
               record.getVersion(),
               this::isRetained,
               this);
-        } else if (request.hasPlan()) {
+        } else {
           relays.runRestore(
               request.getPlan(),
               relay ->
@@ -158,18 +137,6 @@ public final class RestoreService {
                       replica,
                       new RelayedSnapshot(request.getPlan(), request.getSnapshot(), relay, this),
                       this::isRetained));
-        } else {
-          List<NodeAddress> members =
-              new ArrayList<>(namespaces.getMembers(record.getPredecessor().getNamespace()));
-          Collections.shuffle(members);
-          RemoteSnapshot.restoreReplica(
-              relays,
-              replica,
-              members,
-              Copies.getPredecessorId(record),
-              request.getMinimumVersion(),
-              this::isRetained,
-              this);
         }
         Failpoints.reach("storage.afterRestore");
         if (!reportExistingReplica()) {

@@ -1,7 +1,6 @@
 package dev.mover.storage.transfer;
 
 import com.google.protobuf.ByteString;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.transfer.SenderSelector;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.RpcCall;
@@ -79,22 +78,15 @@ final class SenderGroup {
     };
   }
 
-  /** Returns the size of this transfer's largest pieces. */
-  int getPieceBytes() {
-    return plan.getFeatureLevel() > FeatureLevel.BASELINE
-        ? SnapshotSource.PIECE_BYTES
-        : SnapshotSource.BASELINE_PIECE_BYTES;
-  }
-
   /** Tries the senders in the selector's order until one answers. */
   PieceContent fetchPiece(Piece piece) throws IOException {
-    try (SourceBandwidth.Charge charge = beginCharge(getPieceBytes())) {
+    try (SourceBandwidth.Charge charge = beginCharge(SnapshotSource.PIECE_BYTES)) {
       return fetchFromAny(piece, charge);
     }
   }
 
   PieceContent fetchPiece(Piece piece, String sender) throws IOException {
-    try (SourceBandwidth.Charge charge = beginCharge(getPieceBytes())) {
+    try (SourceBandwidth.Charge charge = beginCharge(SnapshotSource.PIECE_BYTES)) {
       return requestPiece(piece, sender, charge);
     }
   }

@@ -1,6 +1,5 @@
 package dev.mover.storage.transfer;
 
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.runtime.RandomIds;
@@ -57,14 +56,12 @@ final class SnapshotSessions implements AutoCloseable {
     if (snapshot.getStatus() != OpenSnapshotResponse.Status.OPEN) {
       throw new RemoteSnapshot.NoReplicaException(primary);
     }
-    int featureLevel = FeatureLevel.fromField(snapshot.getFeatureLevel());
     TransferPlan plan =
         TransferPlan.newBuilder()
             .setSessionId(sessionId)
             .setSourceCopy(request.getCopy())
-            // An older primary does not wait for the version that another sender has served.
-            .addAllSenders(featureLevel > FeatureLevel.BASELINE ? senders : List.of(primary))
-            .setFeatureLevel(featureLevel)
+            .addAllSenders(senders)
+            .setFeatureLevel(snapshot.getFeatureLevel())
             .build();
     return new SnapshotSessions(client, plan, snapshot);
   }

@@ -4,7 +4,6 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.BoolValue;
 import dev.mover.protocol.CopyId;
-import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.GroupClient;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.background.BandwidthCeiling;
@@ -14,7 +13,6 @@ import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.spi.SnapshotSource;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Function;
@@ -62,43 +60,10 @@ final class SourceBandwidth {
   }
 
   private boolean sendCharge(ChargeBandwidthRequest request) throws IOException {
-    BandwidthLimit limit = request.getLimit();
-    try {
-      if (!limit.getSourceNamespace().isEmpty()) {
-        return callLeader(clientsByNamespace.apply(limit.getSourceNamespace()), request).getValue();
-      }
-    } catch (RpcException e) {
-      // A leader of version 0.1.0 does not know the method.
-      if (!e.isUnregisteredMethod()) {
-        throw e;
-      }
-    }
-    BandwidthCeiling share =
-        BackgroundScheduler.PROCESS.getCeiling(limit.getGroup() + "/receiver", 0);
-    share.setRate(limit.getReceiverBytesPerSecond());
-    try {
-      return applyCharge(share, request);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while waiting for bandwidth");
-    }
-  }
-
-  /** The first attempt bypasses {@link GroupClient#call}, which retries an unregistered method. */
-  private static BoolValue callLeader(GroupClient source, ChargeBandwidthRequest request)
-      throws RpcException {
-    String address = source.getLeaderAddress();
-    try {
-      return source
-          .getRpcClient()
-          .call(address, PeerMethods.CHARGE_BANDWIDTH, request, NamespaceGroup.CALL_TIMEOUT);
-    } catch (RpcException e) {
-      if (e.isUnregisteredMethod()) {
-        throw e;
-      }
-      source.reportFailure(address, e);
-      return source.call(PeerMethods.CHARGE_BANDWIDTH, request, NamespaceGroup.CALL_TIMEOUT);
-    }
+    return clientsByNamespace
+        .apply(request.getLimit().getSourceNamespace())
+        .call(PeerMethods.CHARGE_BANDWIDTH, request, NamespaceGroup.CALL_TIMEOUT)
+        .getValue();
   }
 
   private static boolean applyCharge(BandwidthCeiling ceiling, ChargeBandwidthRequest request)

@@ -72,7 +72,6 @@ public final class TransferRoundService {
                     new InboundMove(
                         record,
                         namespaces.getClient(record.getPredecessor().getNamespace()),
-                        group.getStatus().voterIds().size(),
                         request));
     move.setRequest(request);
     bandwidth.updateLimit(move.getBandwidthLimit());

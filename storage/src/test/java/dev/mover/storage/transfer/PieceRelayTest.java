@@ -3,7 +3,6 @@ package dev.mover.storage.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.BoolValue;
@@ -318,18 +317,6 @@ class PieceRelayTest {
   }
 
   @Test
-  void pieceOfAPreviousReleaseReservesMemoryForAWholeChunk() throws IOException {
-    startNodes(LARGE_HEAP_BYTES);
-    TransferPlan plan = createPlan().toBuilder().setFeatureLevel(FeatureLevel.BASELINE).build();
-    createSource(plan, receivers.getFirst().relays.createRelay(plan))
-        .receivePiece(
-            PIECES.getFirst(),
-            _ ->
-                assertThat(MemoryBudget.PROCESS.getUsedBytes(MemoryPool.TRANSFER_BUFFERS))
-                    .isGreaterThanOrEqualTo(SnapshotSource.BASELINE_PIECE_BYTES));
-  }
-
-  @Test
   void sourceIsChargedForExactlyTheBytesThatItSends() throws IOException {
     startNodes(LARGE_HEAP_BYTES);
     AtomicLong chargedBytes = new AtomicLong();
@@ -347,23 +334,11 @@ class PieceRelayTest {
     assertThat(chargedBytes).hasValue(countContentBytes());
   }
 
-  @Test
-  void receiversLimitThemselvesIfTheSourceKeepsNoBalance() throws IOException {
-    startNodes(LARGE_HEAP_BYTES);
-    limit = createLimit("previous-release", countContentBytes());
-    Stopwatch stopwatch = Stopwatch.createStarted();
-    ParallelTasks.runAll(receivers, 3, receiver -> receiver.restorePieces(PIECES));
-    assertComplete(receivers);
-    // The receivers of one process share a balance, which admits all pieces in a second.
-    assertThat(stopwatch.elapsed()).isGreaterThan(Duration.ofMillis(800));
-  }
-
   private static BandwidthLimit createLimit(String group, long bytesPerSecond) {
     return BandwidthLimit.newBuilder()
         .setGroup(group)
         .setSourceNamespace("ns-1")
         .setBytesPerSecond(bytesPerSecond)
-        .setReceiverBytesPerSecond(bytesPerSecond)
         .build();
   }
 

@@ -55,7 +55,6 @@ final class TransferRoundTest {
           new InboundMove(
               replica.getRecord(),
               new GroupClient(client, () -> List.of(source.getAddress())),
-              3,
               TransferRoundRequest.getDefaultInstance());
       TransferRound round =
           new TransferRound(

@@ -28,7 +28,6 @@ public final class AuditReplicator implements AuditRecorder.Replicator {
     this.topology = topology;
   }
 
-  /** A node of version 0.2.0 has no queue, and must not stop the action during an upgrade. */
   @Override
   public void replicateEvent(DirectoryCommand command, String namespace) throws IOException {
     List<NodeAddress> nodes = selectNodes(namespace);
@@ -39,11 +38,7 @@ public final class AuditReplicator implements AuditRecorder.Replicator {
               .map(node -> CompletableFuture.supplyAsync(() -> sendEvent(node, command), executor))
               .toList();
     }
-    List<RpcException> failures =
-        calls.stream()
-            .flatMap(call -> call.join().stream())
-            .filter(failure -> !failure.isUnregisteredMethod())
-            .toList();
+    List<RpcException> failures = calls.stream().flatMap(call -> call.join().stream()).toList();
     if (!nodes.isEmpty() && failures.size() == nodes.size()) {
       throw failures.getFirst();
     }

@@ -8,7 +8,6 @@ import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.ClusterView;
 import dev.mover.protocol.DirectoryCommand.FenceNamespace;
 import dev.mover.protocol.DirectoryCommand.SuspendNamespace;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.protocol.directory.Namespaces;
@@ -37,12 +36,6 @@ record GatewayFence(DirectoryClient directory, ApiRequest request, NamespaceReco
             latest -> latest.getSilentGatewayIdsCount() == 0);
     if (view.getSilentGatewayIdsCount() > 0) {
       throw createRefusal(view.getSilentGatewayIdsList());
-    }
-    for (NodeHeartbeat gateway : view.getGatewaysList()) {
-      if (gateway.getFeatureLevel() < FeatureLevel.RELEASE_0_3) {
-        throw HttpError.refused(
-            "gateway " + gateway.getNode().getNodeId() + " must be upgraded first");
-      }
     }
   }
 

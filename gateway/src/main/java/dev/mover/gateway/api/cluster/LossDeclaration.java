@@ -11,9 +11,7 @@ import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceRecord;
-import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.directory.Moves;
 import dev.mover.protocol.directory.Namespaces;
@@ -110,15 +108,12 @@ record LossDeclaration(
   static Map<String, ResourceLoss> readSettledResources(DirectoryClient directory, String namespace)
       throws IOException {
     Map<String, ResourceLoss> losses = new HashMap<>();
-    if (directory.getClusterView().getDirectoryFeatureLevel() >= FeatureLevel.RELEASE_0_3) {
-      directory.forEachPage(
-          DirectoryQuery.newBuilder().setSettledResources(namespace).build(),
-          page ->
-              page.getSettledResourcesList()
-                  .forEach(
-                      record ->
-                          losses.put(record.getResourceId(), ResourceLoss.fromRecord(record))));
-    }
+    directory.forEachPage(
+        DirectoryQuery.newBuilder().setSettledResources(namespace).build(),
+        page ->
+            page.getSettledResourcesList()
+                .forEach(
+                    record -> losses.put(record.getResourceId(), ResourceLoss.fromRecord(record))));
     return losses;
   }
 
@@ -173,15 +168,8 @@ record LossDeclaration(
   }
 
   private void checkCoordinators() throws IOException {
-    List<NodeHeartbeat> running = directory.getClusterView().getCoordinatorsList();
-    if (running.isEmpty()) {
+    if (directory.getClusterView().getCoordinatorsCount() == 0) {
       throw HttpError.unavailable("no coordinator is running to settle the moves");
-    }
-    for (NodeHeartbeat coordinator : running) {
-      if (coordinator.getFeatureLevel() <= FeatureLevel.BASELINE) {
-        throw HttpError.refused(
-            "coordinator " + coordinator.getNode().getNodeId() + " must be upgraded first");
-      }
     }
   }
 }

@@ -65,12 +65,6 @@ record NamespaceRemoval(
     if (namespace.getCopyCount() > 0) {
       throw HttpError.refused(Namespaces.describeCopies(namespace));
     }
-    if (status.getReportsList().stream()
-        .anyMatch(report -> report.getReady() && report.getIncarnationId().isEmpty())) {
-      throw HttpError.refused(
-          "a member of namespace %s reports no incarnation; upgrade its nodes first"
-              .formatted(name));
-    }
     GroupClient group = locator.getClient(name);
     NamespaceContents contents = NamespaceContents.forRemoval();
     try {

@@ -16,7 +16,6 @@ import dev.mover.gateway.api.request.Parameters;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.ClusterView;
 import dev.mover.protocol.DirectoryCommand;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.NodeAddress;
@@ -223,14 +222,13 @@ public final class NodeRoutes {
         group,
         newNode,
         (status, newMember) ->
-            status.getSupportedFeatureLevel() <= FeatureLevel.BASELINE
-                || newMember
-                        .call(
-                            GroupMethods.LIST_MISSING_DATA,
-                            Int64Value.of(status.getCommitIndex()),
-                            CALL_TIMEOUT)
-                        .getItemsCount()
-                    == 0);
+            newMember
+                    .call(
+                        GroupMethods.LIST_MISSING_DATA,
+                        Int64Value.of(status.getCommitIndex()),
+                        CALL_TIMEOUT)
+                    .getItemsCount()
+                == 0);
     awaitRegistration(newNode.getNodeId(), true);
     return Map.of("id", newNode.getNodeId());
   }

@@ -9,8 +9,6 @@ import dev.mover.gateway.api.request.Parameters;
 import dev.mover.gateway.auth.Scope;
 import dev.mover.gateway.feed.FeedPage;
 import dev.mover.gateway.feed.FeedReader;
-import dev.mover.gateway.http.HttpError;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.FeedCursor;
 import java.io.IOException;
 import java.time.Duration;
@@ -41,10 +39,6 @@ public record FeedRoutes(DirectoryClient directory, Topology topology) {
         FeedReader.parseCursor(parameters.getStringOrEmpty("cursor", MAX_CURSOR_LENGTH));
     int limit = (int) parameters.getLongOrDefault("limit", 1, MAX_LIMIT, MAX_LIMIT);
     Duration timeout = LongPoll.parseTimeout(request);
-    if (topology.getClusterView().getDirectoryFeatureLevel() <= FeatureLevel.BASELINE
-        && topology.refresh().getDirectoryFeatureLevel() <= FeatureLevel.BASELINE) {
-      throw HttpError.refused("the feed needs every member of the directory to be upgraded");
-    }
     FeedReader reader = new FeedReader(directory, topology);
     return LongPoll.waitUntil(
         timeout,

@@ -3,18 +3,15 @@ package dev.mover.gateway.api.resource;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.gateway.api.client.DirectoryCalls;
-import dev.mover.gateway.api.cluster.NodeView;
 import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.api.request.ApiRoute;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.routing.Router;
-import dev.mover.protocol.ClusterView;
 import dev.mover.protocol.CopyIds;
 import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.directory.ResourceNames;
@@ -30,7 +27,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 
@@ -49,10 +45,7 @@ public record RepositoryRenamer(
   }
 
   /** Finishes the renames that a crash or an unavailable namespace has interrupted. */
-  public void finishPendingRenames(ClusterView cluster) throws IOException {
-    if (cluster.getDirectoryFeatureLevel() <= FeatureLevel.BASELINE) {
-      return;
-    }
+  public void finishPendingRenames() throws IOException {
     List<ResourceRecord> pending = new ArrayList<>();
     directory.forEachPage(
         DirectoryQuery.newBuilder().setResourceSubset(DirectoryQuery.Subset.RENAMING).build(),
@@ -91,7 +84,6 @@ public record RepositoryRenamer(
     if (resource.getSpec().getKind() != ResourceKind.REPOSITORY) {
       throw HttpError.notFound("'" + name + "' is a volume, not a repository");
     }
-    checkUpgraded(directory.getClusterView());
     if (resource.getPendingName().equals(resource.getName())) {
       // A rebuild or a recovery is still writing the current name to the copy.
       finishRename(resource);
@@ -159,16 +151,5 @@ public record RepositoryRenamer(
       }
     }
     return namesByEpoch;
-  }
-
-  /** At feature level 1, a namespace would keep serving the old name, and a gateway neither. */
-  private static void checkUpgraded(ClusterView cluster) throws HttpError {
-    for (NodeView node : NodeView.listNodes(cluster)) {
-      if (Objects.equals(node.featureLevel(), FeatureLevel.BASELINE)) {
-        throw HttpError.refused(
-            "a rename needs every node to be upgraded, but %s runs version %s"
-                .formatted(node.id(), node.version()));
-      }
-    }
   }
 }

@@ -248,11 +248,6 @@ public final class ResourceWriteRoutes {
     }
     long attachment = attributes.getFence().getAttachment();
     boolean isFirstAttachment = Admission.countFenceChanges(attributes) == 1;
-    if (!isFirstAttachment && !isForced && Admission.hasClient(attributes)) {
-      throw HttpError.refused(
-          "the namespace of volume '%s' runs an older version, which cannot tell whether it was in use, so it was attached again but nothing was imported; pass --force to replace its data"
-              .formatted(volume.getName()));
-    }
     try {
       DirectoryCalls.recordEvent(
           directory,

@@ -16,6 +16,7 @@ import dev.mover.gateway.auth.Claims;
 import dev.mover.gateway.auth.Scope;
 import dev.mover.protocol.GroupMember;
 import dev.mover.protocol.GroupStatus;
+import dev.mover.protocol.MissingData;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.rpc.ClusterSecret;
 import dev.mover.rpc.RpcException;
@@ -65,6 +66,7 @@ final class NodeRoutesTest {
             .build();
     server.register(GroupMethods.GET_STATUS, _ -> status);
     server.register(GroupMethods.REPLACE_MEMBER, _ -> status);
+    server.register(GroupMethods.LIST_MISSING_DATA, _ -> MissingData.getDefaultInstance());
     server.register(
         DirectoryMethods.GET_CLUSTER_VIEW,
         _ -> {

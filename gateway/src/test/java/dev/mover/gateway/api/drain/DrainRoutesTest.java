@@ -17,6 +17,7 @@ import dev.mover.gateway.auth.Claims;
 import dev.mover.gateway.auth.Scope;
 import dev.mover.protocol.ClusterView;
 import dev.mover.protocol.DirectoryPage;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.protocol.PlanDrainResponse;
@@ -73,6 +74,7 @@ final class DrainRoutesTest {
   private void registerMethods(RpcServer server) {
     ClusterView view =
         ClusterView.newBuilder()
+            .setDirectoryFeatureLevel(FeatureLevel.CURRENT)
             .addCoordinators(
                 NodeHeartbeat.newBuilder()
                     .setNode(NodeAddress.newBuilder().setAddress(server.getAddress())))

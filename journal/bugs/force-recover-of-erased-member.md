@@ -15,3 +15,5 @@
 **An incomplete fix.** A second independent test by a model showed that the command still succeeded once the leader had added the erased member as a learner.
 A learner that replaces its own node's disk now refuses it too; `RecoveryTest.erasedLearnerRefusesAForcedRecovery` fails without that.
 A learner on a new node still accepts it, since it may wait for a lost voter while the member that it replaces completes a majority.
+It did so even if no majority ran, and then served nothing. It now asks the voters, and refuses unless a majority has passed the recovery barrier
+(`RecoveryTest.learnerOnANewNodeIsForcedOnlyIfAMajorityRuns`).

@@ -12,7 +12,6 @@ Without a forced recovery or a second damaged disk, the recovery barrier prevent
 
 **Test.** Two cases of `CheckpointAheadOfLogTest` fail without the fix.
 
-**What remains** is newer-checkpoint-skips-writes, the expected failure in that class. If the two other members are rolled back as well, they elect a leader without the third, which skips the new entries up to its checkpoint's index.
-A checkpoint records no term, so it cannot be compared with the leader's log. That needs a new field in both state machines' checkpoints, and a way to discard a newer state; it was not tried.
+**What remained** was [newer-checkpoint-skips-writes](newer-checkpoint-skips-writes.md).
 
 **Cost.** Such a group has no leader until the member with the entries returns, or it is rebuilt.

@@ -1,6 +1,7 @@
 package dev.mover.directory;
 
 import com.google.protobuf.ByteString;
+import dev.mover.protocol.EntryTerm;
 import dev.mover.protocol.directory.KeyValueStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,6 +14,8 @@ import java.nio.ByteBuffer;
 record AppliedPosition(long completeIndex, int commandCount) {
   /** The version of every key and value in the database. */
   private static final int FORMAT_VERSION = 1;
+
+  private static final int POSITION_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
   static final String KEY = "applied-position";
 
@@ -33,12 +36,21 @@ record AppliedPosition(long completeIndex, int commandCount) {
     return new AppliedPosition(value.getLong(), value.getInt());
   }
 
-  void writeTo(KeyValueStore store) {
-    ByteBuffer value = ByteBuffer.allocate(Long.BYTES + 2 * Integer.BYTES);
+  /** Returns the term of the stored position, which {@link #readFrom} has accepted. */
+  static EntryTerm readTerm(KeyValueStore store) throws IOException {
+    return EntryTerm.parseFrom(store.get(KEY).orElseThrow().substring(POSITION_BYTES));
+  }
+
+  /**
+   * {@code term} follows the position, where version 0.3.0 ignores it and its next write drops it.
+   */
+  void writeTo(KeyValueStore store, EntryTerm term) {
+    ByteBuffer value = ByteBuffer.allocate(POSITION_BYTES);
     store.put(
         KEY,
         ByteString.copyFrom(
-            value.putInt(FORMAT_VERSION).putLong(completeIndex).putInt(commandCount).flip()));
+                value.putInt(FORMAT_VERSION).putLong(completeIndex).putInt(commandCount).flip())
+            .concat(term.toByteString()));
   }
 
   /** Returns the position after one more command, whose log index is {@code index}. */

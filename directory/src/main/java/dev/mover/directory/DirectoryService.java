@@ -10,7 +10,6 @@ import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResults;
-import dev.mover.protocol.GroupPosition;
 import dev.mover.protocol.ListChangedRoutesRequest;
 import dev.mover.protocol.ListChangedRoutesResponse;
 import dev.mover.protocol.NamespaceRecord;
@@ -21,7 +20,6 @@ import dev.mover.protocol.directory.DirectoryCommands;
 import dev.mover.protocol.directory.DirectoryStateMachine;
 import dev.mover.protocol.directory.Placement;
 import dev.mover.protocol.directory.Resources;
-import dev.mover.replication.HistoryPosition;
 import dev.mover.replication.ReplicatedLog;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcException.Status;
@@ -241,8 +239,7 @@ final class DirectoryService implements Closeable {
 
   /** The caller has awaited a read index, so the leader's term has a committed entry. */
   private long getHistoryId() {
-    GroupPosition position = log.getCommittedPosition();
-    return HistoryPosition.computeHistoryId(position.getGroupId(), position.getTerm());
+    return log.getHistory().getId();
   }
 
   private ListChangedRoutesResponse listChangedRoutes(ListChangedRoutesRequest request)

@@ -8,6 +8,7 @@ import dev.mover.protocol.DirectoryBatch;
 import dev.mover.protocol.DirectoryCheckpoint;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryResults;
+import dev.mover.protocol.EntryTerm;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.directory.DirectoryCommands;
 import dev.mover.protocol.directory.DirectoryStateMachine;
@@ -71,7 +72,7 @@ final class DirectoryStore implements ReplicatedStateMachine<DirectoryResults>, 
   }
 
   /** A serialized {@link DirectoryBatch}, and the position that it leads to. */
-  private record AppliedBatch(ByteString content, AppliedPosition position) {}
+  private record AppliedBatch(ByteString content, AppliedPosition position, EntryTerm term) {}
 
   private final Path root;
   private final Queue<AppliedBatch> unflushedBatches = new ConcurrentLinkedQueue<>();
@@ -87,6 +88,7 @@ final class DirectoryStore implements ReplicatedStateMachine<DirectoryResults>, 
   private @Nullable RocksDatabase database;
   private long generation;
   private volatile long durableIndex;
+  private volatile EntryTerm term = EntryTerm.getDefaultInstance();
   private volatile boolean initialized;
   private volatile boolean damaged;
   private volatile AppliedPosition storedPosition = new AppliedPosition(0, 0);
@@ -142,13 +144,24 @@ final class DirectoryStore implements ReplicatedStateMachine<DirectoryResults>, 
   }
 
   @Override
+  public void setTerm(EntryTerm term) {
+    this.term = term;
+  }
+
+  @Override
+  public EntryTerm getTerm() {
+    return term;
+  }
+
+  @Override
   public DirectoryResults apply(long index, ByteString command) throws IOException {
     deliveredPosition = deliveredPosition.addCommand(index);
     if (!deliveredPosition.isAfter(storedPosition)) {
       return DirectoryResults.getDefaultInstance();
     }
     List<DirectoryCommand> commands = DirectoryBatch.parseFrom(command).getCommandsList();
-    DirectoryResults results = applyBatch(commands, new AppliedBatch(command, deliveredPosition));
+    DirectoryResults results =
+        applyBatch(commands, new AppliedBatch(command, deliveredPosition, term));
     if (commands.stream().anyMatch(DirectoryCommands::changesCoordinatorWork)) {
       workIndex.setValue(index);
     }
@@ -159,7 +172,7 @@ final class DirectoryStore implements ReplicatedStateMachine<DirectoryResults>, 
   public Checkpoint beginCheckpoint(long index) throws IOException {
     AppliedPosition position = new AppliedPosition(index, 0);
     if (position.isAfter(storedPosition)) {
-      var _ = applyBatch(List.of(), new AppliedBatch(ByteString.EMPTY, position));
+      var _ = applyBatch(List.of(), new AppliedBatch(ByteString.EMPTY, position, term));
     }
     return () -> {
       var _ =
@@ -223,7 +236,7 @@ final class DirectoryStore implements ReplicatedStateMachine<DirectoryResults>, 
         () ->
             runTransaction(
                 transaction -> {
-                  DirectoryResults results = applyCommands(transaction, commands, batch.position());
+                  DirectoryResults results = applyCommands(transaction, commands, batch);
                   ChangePosition changePosition =
                       new DirectoryStateMachine(transaction).getPosition();
                   transaction.commit();
@@ -234,11 +247,11 @@ final class DirectoryStore implements ReplicatedStateMachine<DirectoryResults>, 
   }
 
   private static DirectoryResults applyCommands(
-      Transaction transaction, List<DirectoryCommand> commands, AppliedPosition position) {
+      Transaction transaction, List<DirectoryCommand> commands, AppliedBatch batch) {
     DirectoryStateMachine stateMachine = new DirectoryStateMachine(transaction);
     DirectoryResults.Builder results = DirectoryResults.newBuilder();
     commands.forEach(command -> results.addResults(stateMachine.apply(command)));
-    position.writeTo(transaction);
+    batch.position().writeTo(transaction, batch.term());
     return results.build();
   }
 
@@ -281,7 +294,7 @@ final class DirectoryStore implements ReplicatedStateMachine<DirectoryResults>, 
         if (batch.position().isAfter(AppliedPosition.readFrom(transaction))) {
           List<DirectoryCommand> commands =
               DirectoryBatch.parseFrom(batch.content()).getCommandsList();
-          var _ = applyCommands(transaction, commands, batch.position());
+          var _ = applyCommands(transaction, commands, batch);
           transaction.commit();
         }
       }
@@ -308,7 +321,7 @@ final class DirectoryStore implements ReplicatedStateMachine<DirectoryResults>, 
     Path created = createTemporaryPath();
     try (RocksDatabase empty = new RocksDatabase(created, true);
         Transaction transaction = empty.beginTransaction()) {
-      storedPosition.writeTo(transaction);
+      storedPosition.writeTo(transaction, term);
       transaction.commit();
       empty.flush();
     }
@@ -333,9 +346,11 @@ final class DirectoryStore implements ReplicatedStateMachine<DirectoryResults>, 
     RocksDatabase opened =
         new RocksDatabase(root.resolve(STATE_PREFIX + generation), false, spaceWaiterCount);
     AppliedPosition position;
+    EntryTerm storedTerm;
     ChangePosition changePosition;
     try (Transaction transaction = opened.beginTransaction()) {
       position = AppliedPosition.readFrom(transaction);
+      storedTerm = AppliedPosition.readTerm(transaction);
       changePosition = new DirectoryStateMachine(transaction).getPosition();
     } catch (IOException | UncheckedIOException e) {
       opened.close();
@@ -344,6 +359,7 @@ final class DirectoryStore implements ReplicatedStateMachine<DirectoryResults>, 
     replaceDatabase(opened);
     publishPosition(position, changePosition);
     durableIndex = position.completeIndex();
+    term = storedTerm;
     for (long previous : listGenerations()) {
       if (previous < generation) {
         DurableFiles.deleteRecursively(root.resolve(STATE_PREFIX + previous));

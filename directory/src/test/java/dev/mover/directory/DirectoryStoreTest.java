@@ -8,6 +8,7 @@ import dev.mover.protocol.AuditEvent;
 import dev.mover.protocol.DirectoryBatch;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
+import dev.mover.protocol.EntryTerm;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.directory.InMemoryKeyValueStore;
 import dev.mover.protocol.directory.KeyValueStore;
@@ -46,6 +47,19 @@ class DirectoryStoreTest {
       assertThat(store.getDurableIndex()).isEqualTo(2);
       applyEvents(store, 3, "b", "c", "d");
       assertThat(listEvents(store)).containsExactly("a", "b", "c", "d");
+    }
+  }
+
+  @Test
+  void storedTermIsThatOfTheStoredPosition() throws IOException {
+    EntryTerm term = EntryTerm.newBuilder().setGroupId("group").setTerm(3).build();
+    try (DirectoryStore store = DirectoryStore.open(root, client)) {
+      store.setTerm(term);
+      applyEvents(store, 2, "a");
+      store.setTerm(term.toBuilder().setTerm(4).build());
+    }
+    try (DirectoryStore store = DirectoryStore.open(root, client)) {
+      assertThat(store.getTerm()).isEqualTo(term);
     }
   }
 

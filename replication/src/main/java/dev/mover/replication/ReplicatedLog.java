@@ -64,6 +64,15 @@ public interface ReplicatedLog<R> extends Closeable {
   /** Returns the last entry that this member knows to be committed, without blocking. */
   GroupPosition getCommittedPosition();
 
+  /**
+   * Returns the history of the last entry that this member knows to be committed, without blocking.
+   * On a {@link LogStatus#leader}, and after {@link #awaitReadIndex}, that is the leader's history.
+   */
+  History getHistory();
+
+  /** Returns the history of {@code term}, which this member has reached. Takes no lock. */
+  History getHistory(long term);
+
   /** Returns local knowledge, which may be stale, without blocking. */
   LogStatus getStatus();
 

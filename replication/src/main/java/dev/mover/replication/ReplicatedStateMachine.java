@@ -1,6 +1,7 @@
 package dev.mover.replication;
 
 import com.google.protobuf.ByteString;
+import dev.mover.protocol.EntryTerm;
 import dev.mover.protocol.NodeAddress;
 import java.io.IOException;
 import java.util.List;
@@ -24,6 +25,15 @@ public interface ReplicatedStateMachine<R> {
 
   /** Returns the index of the latest durable checkpoint, or 0. */
   long getDurableIndex();
+
+  /**
+   * Sets the term of the entries that follow. It is part of the state: a checkpoint stores it, and
+   * {@link #transferState} replaces it. The first entry of a term has no command.
+   */
+  void setTerm(EntryTerm term);
+
+  /** Returns the term from {@link #setTerm} or from the checkpoint, which may have an empty one. */
+  EntryTerm getTerm();
 
   /**
    * Applies a committed command. Consecutive commands may share an index, and then their memory.

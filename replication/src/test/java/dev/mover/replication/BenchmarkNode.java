@@ -3,6 +3,7 @@ package dev.mover.replication;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.ListValue;
 import com.google.protobuf.StringValue;
+import dev.mover.protocol.EntryTerm;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.replication.group.RaftLog;
 import dev.mover.rpc.ClusterSecret;
@@ -39,6 +40,7 @@ final class BenchmarkNode implements ReplicatedStateMachine<Long> {
 
   private final Path file;
   private volatile long durableIndex;
+  private volatile EntryTerm term = EntryTerm.getDefaultInstance();
 
   private BenchmarkNode(Path file) throws IOException {
     this.file = file;
@@ -74,6 +76,16 @@ final class BenchmarkNode implements ReplicatedStateMachine<Long> {
   @Override
   public long getDurableIndex() {
     return durableIndex;
+  }
+
+  @Override
+  public void setTerm(EntryTerm term) {
+    this.term = term;
+  }
+
+  @Override
+  public EntryTerm getTerm() {
+    return term;
   }
 
   @Override

@@ -6,11 +6,13 @@ import dev.mover.replication.recovery.GroupRebuilder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A member's log is rolled back, and its checkpoint is not. */
 class CheckpointAheadOfLogTest {
@@ -79,7 +81,6 @@ class CheckpointAheadOfLogTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class, value = "newer-checkpoint-skips-writes")
   void memberAppliesTheNewEntriesOfTwoRolledBackVoters() throws IOException {
     try (TestGroup group = TestGroup.start(directory)) {
       TestNode member = group.getOtherMembers(group.waitForLeader()).getFirst();
@@ -106,6 +107,51 @@ class CheckpointAheadOfLogTest {
       long index = group.waitForLeader().getLog().getStatus().appliedIndex();
       member.getLog().awaitApplied(index, TestGroup.TIMEOUT);
       assertThat(member.getState().getNames()).containsAll(names);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void memberWithEntriesThatAForcedRecoveryGaveUpHalts(boolean isLogRolledBack) throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      TestNode member = group.members.getFirst();
+      List<TestNode> others = group.getOtherMembers(member);
+      List<String> expected = group.proposeNames("a", 1);
+      crashMembers(group);
+      Map<TestNode, Path> backups = new HashMap<>();
+      for (TestNode node : group.members) {
+        backups.put(node, node.backUpDisk());
+      }
+      startMembers(group);
+      var _ = group.proposeNames("lost", 20);
+      awaitCheckpoint(group, member, 21);
+      crashMembers(group);
+      for (TestNode node : others) {
+        node.restoreDisk(backups.get(node));
+        node.start();
+      }
+      for (TestNode node : others) {
+        group.waitUntil(
+            node.id + " awaits only the stopped member",
+            () -> group.getStatus(node).getAwaitedNodeIdsList().equals(List.of(member.id)));
+        group.requestForcedRecovery(node);
+      }
+      expected.addAll(group.proposeNames("b", 30));
+      if (isLogRolledBack) {
+        restoreLog(member, backups.get(member));
+      }
+
+      member.start();
+      group.waitUntil(
+          "the member has decided",
+          () -> !member.haltCauses.isEmpty() || member.getLog().getStatus().ready());
+      assertThat(member.haltCauses.poll()).hasMessageContaining("gave up");
+      assertThat(member.getState().getNames()).contains("lost19").doesNotContain("b29");
+
+      member.crash();
+      member.wipeDisk();
+      member.start();
+      group.waitForNames(expected);
     }
   }
 

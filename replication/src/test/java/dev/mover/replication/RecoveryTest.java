@@ -322,6 +322,36 @@ class RecoveryTest {
   }
 
   @Test
+  void learnerOnANewNodeIsForcedOnlyIfAMajorityRuns() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      List<String> expected = group.proposeNames("a", 5);
+      TestNode replaced = group.waitForLeader();
+      TestNode lost = group.getOtherMembers(replaced).getFirst();
+      TestNode restarted = group.getOtherMembers(replaced).getLast();
+      TestNode learner = group.spare;
+      learner.start(state -> state.missingData = () -> List.of("copy"));
+      group.addSpare(replaced.id);
+      group.waitForNames(expected);
+      for (TestNode node : List.of(learner, lost, restarted)) {
+        node.crash();
+      }
+      learner.start(state -> state.missingData = () -> List.of("copy"));
+      restarted.start();
+      for (TestNode node : List.of(learner, restarted)) {
+        group.waitUntil(
+            node.id + " waits for the lost voter",
+            () -> group.getStatus(node).getAwaitedNodeIdsList().equals(List.of(lost.id)));
+      }
+
+      assertThatThrownBy(() -> group.requestForcedRecovery(learner))
+          .hasMessageContaining("no majority");
+      forceRecovery(group, restarted);
+      forceRecovery(group, learner);
+      group.waitForNames(expected);
+    }
+  }
+
+  @Test
   void onlyAForcedRecoveryStartsANewHistory() throws IOException {
     try (TestGroup group = TestGroup.start(directory)) {
       long historyId = readHistoryId(group);

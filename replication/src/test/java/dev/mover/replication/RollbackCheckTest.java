@@ -3,14 +3,18 @@ package dev.mover.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.Empty;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.GroupPosition;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.replication.GroupWitness.Observation;
 import dev.mover.replication.recovery.GroupRebuilder;
+import dev.mover.replication.store.LogStore;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.service.GroupMethods;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -168,6 +172,57 @@ class RollbackCheckTest {
   }
 
   @Test
+  void ordinaryElectionsDoNotStartAHistoryOrHideARollback() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      var _ = group.proposeNames("a", 5);
+      History history = group.waitForLeader().getLog().getHistory();
+      Map<TestNode, Path> images = createImages(group);
+      var _ = group.proposeNames("lost", 5);
+      witnessLeader(group);
+      crashMembers(group);
+      skipElections(group, 1 << 16);
+      restartMembers(group);
+      ReplicatedLog<Integer> log = group.waitForLeader().getLog();
+      assertThat(log.getStatus().term()).isGreaterThan(1 << 16);
+      assertThat(log.getHistory()).isEqualTo(history);
+      assertThat(log.awaitHistoryPosition().historyId()).isEqualTo(history.getId());
+
+      crashMembers(group);
+      for (TestNode member : group.members) {
+        member.restoreDisk(images.get(member));
+      }
+      skipElections(group, 1 << 16);
+      assertThat(isRestartRefused(group)).isTrue();
+      forceRecovery(group, group.members.getFirst());
+      assertThat(group.waitForLeader().getLog().getHistory().getId()).isNotEqualTo(history.getId());
+    }
+  }
+
+  @Test
+  void termThatAnEarlierVersionForcedKeepsItsHistoryId() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      String groupId = group.waitForLeader().getLog().getHistory().groupId();
+      crashMembers(group);
+      try (LogStore store = LogStore.open(group.members.getFirst().createOptions().directory())) {
+        store.updateState(
+            state ->
+                state
+                    .setFeatureLevel(FeatureLevel.RELEASE_0_3)
+                    .setTerm(7 << 16)
+                    .clearHistoryNumber());
+        store.flush();
+      }
+      restartMembers(group);
+      group.waitForNames(group.proposeNames("a", 1));
+      for (TestNode member : group.members) {
+        assertThat(member.getLog().getHistory().getId())
+            .isEqualTo(
+                Hashing.sha256().hashString(groupId + "/7", StandardCharsets.UTF_8).asLong());
+      }
+    }
+  }
+
+  @Test
   void oneRolledBackDiskIsNoLoss() throws IOException {
     try (TestGroup group = TestGroup.start(directory)) {
       List<String> expected = group.proposeNames("a", 5);
@@ -244,6 +299,34 @@ class RollbackCheckTest {
   }
 
   @Test
+  void memberThatTheAddedOneCannotReachLearnsOfItFromAnother() throws IOException {
+    try (TestGroup group = TestGroup.start(directory)) {
+      List<String> expected = group.proposeNames("a", 5);
+      Map<TestNode, Path> images = createImages(group);
+      group.waitForNames(expected);
+      TestNode replaced = group.members.getLast();
+      replaced.crash();
+      group.spare.start();
+      group.addSpare(replaced.id);
+      group.waitForVoters(group.getRunningNodes());
+      expected.addAll(group.proposeNames("b", 5));
+      group.waitForNames(expected);
+      group.cutLink(group.spare, group.members.get(1));
+
+      restoreImagesWithoutWitness(group, images);
+
+      group.waitUntil(
+          "the replaced member has decided",
+          () ->
+              replaced.getLog().getStatus().ready()
+                  || group.getStatus(replaced).getPhase() == GroupStatus.Phase.NOT_MEMBER);
+      assertThat(replaced.getLog().getStatus().ready()).isFalse();
+
+      assertLeaderHasNames(group, expected);
+    }
+  }
+
+  @Test
   void onlyARestartOfEveryMemberWaitsForTheWitness() throws IOException {
     try (TestGroup group = TestGroup.start(directory)) {
       List<String> expected = group.proposeNames("a", 5);
@@ -292,6 +375,16 @@ class RollbackCheckTest {
     }
   }
 
+  /** Leaves the stopped members' logs as {@code count} elections without a winner would. */
+  private static void skipElections(TestGroup group, int count) throws IOException {
+    for (TestNode member : group.members) {
+      try (LogStore store = LogStore.open(member.createOptions().directory())) {
+        store.updateState(state -> state.setTerm(state.getTerm() + count));
+        store.flush();
+      }
+    }
+  }
+
   /** Returns an entry of a history that one forced recovery of the group cannot reach. */
   private static Observation observeLaterHistory(TestGroup group) throws IOException {
     GroupPosition position = group.waitForLeader().getLog().getCommittedPosition();
@@ -313,8 +406,7 @@ class RollbackCheckTest {
   private static void waitForForcedHistory(TestGroup group, TestNode member) throws IOException {
     group.waitUntil(
         member.id + " has committed an entry of a new history",
-        () ->
-            HistoryPosition.isInLaterHistory(member.getLog().getCommittedPosition().getTerm(), 0));
+        () -> member.getLog().getHistory().startedAfter(0));
   }
 
   private static boolean isRestartRefused(TestGroup group) throws IOException {

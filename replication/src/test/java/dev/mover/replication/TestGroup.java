@@ -23,6 +23,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 
@@ -50,6 +52,7 @@ final class TestGroup implements Closeable {
 
   private final List<TestNode> nodes = new ArrayList<>();
   private final Map<List<TestNode>, TestLink> links = new HashMap<>();
+  private final Set<List<TestNode>> cutLinks = ConcurrentHashMap.newKeySet();
 
   TestGroup(Path directory, int memberCount, Map<String, String> overrides) throws IOException {
     settings = Settings.parse(overrides);
@@ -64,7 +67,9 @@ final class TestGroup implements Closeable {
             List.of(source, target),
             new TestLink(
                 target::getPort,
-                () -> !source.equals(target) && (source.partitioned || target.partitioned)));
+                () ->
+                    cutLinks.contains(List.of(source, target))
+                        || (!source.equals(target) && (source.partitioned || target.partitioned))));
       }
     }
   }
@@ -92,6 +97,11 @@ final class TestGroup implements Closeable {
         .setNodeId(node.id)
         .setAddress(links.get(List.of(node, node)).getAddress())
         .build();
+  }
+
+  /** Holds all traffic of the connections that {@code source} opens to {@code target}. */
+  void cutLink(TestNode source, TestNode target) {
+    cutLinks.add(List.of(source, target));
   }
 
   List<NodeAddress> getPeers() {

@@ -1,6 +1,7 @@
 package dev.mover.replication;
 
 import com.google.protobuf.ByteString;
+import dev.mover.protocol.EntryTerm;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,6 +27,7 @@ final class TestStateMachine implements ReplicatedStateMachine<Integer> {
   private final Function<String, Path> checkpointFileOfNode;
   private final List<String> names = new ArrayList<>();
   private volatile long durableIndex;
+  private volatile EntryTerm term = EntryTerm.getDefaultInstance();
   final AtomicInteger transferCount = new AtomicInteger();
   final Set<String> ensuredNames = ConcurrentHashMap.newKeySet();
   volatile boolean payloadsPresent = true;
@@ -60,6 +63,16 @@ final class TestStateMachine implements ReplicatedStateMachine<Integer> {
     return durableIndex;
   }
 
+  @Override
+  public void setTerm(EntryTerm term) {
+    this.term = term;
+  }
+
+  @Override
+  public EntryTerm getTerm() {
+    return term;
+  }
+
   /** Returns the command's index in the list. */
   @Override
   public synchronized Integer apply(long index, ByteString command) throws IOException {
@@ -88,10 +101,11 @@ final class TestStateMachine implements ReplicatedStateMachine<Integer> {
   @Override
   public Checkpoint beginCheckpoint(long index) {
     List<String> captured = getNames();
+    String header = index + " " + HexFormat.of().formatHex(term.toByteArray());
     return () -> {
       if (!checkpointGivesUp) {
         DurableFiles.replace(
-            file, (index + "\n" + String.join("\n", captured)).getBytes(StandardCharsets.UTF_8));
+            file, (header + "\n" + String.join("\n", captured)).getBytes(StandardCharsets.UTF_8));
         durableIndex = index;
       }
     };
@@ -104,7 +118,7 @@ final class TestStateMachine implements ReplicatedStateMachine<Integer> {
       throw new IOException("injected transfer failure");
     }
     String content = Files.readString(checkpointFileOfNode.apply(peer.getNodeId()));
-    if (Long.parseLong(content.lines().findFirst().orElseThrow()) < minimumIndex) {
+    if (Long.parseLong(content.substring(0, content.indexOf(' '))) < minimumIndex) {
       throw new IOException("the peer's checkpoint is below index " + minimumIndex);
     }
     DurableFiles.replace(file, content.getBytes(StandardCharsets.UTF_8));
@@ -130,7 +144,9 @@ final class TestStateMachine implements ReplicatedStateMachine<Integer> {
     List<String> lines = Files.readAllLines(file);
     names.clear();
     names.addAll(lines.subList(1, lines.size()));
-    durableIndex = Long.parseLong(lines.getFirst());
+    String[] header = lines.getFirst().split(" ", -1);
+    durableIndex = Long.parseLong(header[0]);
+    term = EntryTerm.parseFrom(HexFormat.of().parseHex(header[1]));
   }
 
   private static String getName(ByteString command) {

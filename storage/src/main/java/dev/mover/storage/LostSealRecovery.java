@@ -6,7 +6,6 @@ import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyIds;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryQuery;
-import dev.mover.protocol.GroupPosition;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.ResourceRecord;
@@ -14,7 +13,7 @@ import dev.mover.protocol.Route;
 import dev.mover.protocol.namespace.Admission;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.plan.LostSealPlanner;
-import dev.mover.replication.HistoryPosition;
+import dev.mover.replication.History;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcMethod;
 import dev.mover.rpc.client.GroupClient;
@@ -94,12 +93,9 @@ final class LostSealRecovery {
    */
   static OptionalLong findLossyHistoryId(NamespaceGroup group) {
     boolean isLeader = group.getStatus().leader();
-    GroupPosition position = group.getLog().getCommittedPosition();
-    return isLeader
-            && (position.getFormerGroupIdsCount() > 0
-                || HistoryPosition.isInLaterHistory(position.getTerm(), 0))
-        ? OptionalLong.of(
-            HistoryPosition.computeHistoryId(position.getGroupId(), position.getTerm()))
+    History history = group.getLog().getHistory();
+    return isLeader && !history.isOriginal()
+        ? OptionalLong.of(history.getId())
         : OptionalLong.empty();
   }
 

@@ -5,7 +5,6 @@ import dev.mover.protocol.CopyIds;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyRecords;
 import dev.mover.protocol.CopyState;
-import dev.mover.protocol.GroupPosition;
 import dev.mover.protocol.ListChangedCopiesRequest;
 import dev.mover.protocol.ListChangedCopiesResponse;
 import dev.mover.protocol.ListCopiesRequest;
@@ -41,9 +40,9 @@ final class RecordQueries {
 
   CopyRecords getCopies(CopyIds request) throws IOException {
     group.getLog().awaitReadIndex();
-    GroupPosition position = group.getLog().getCommittedPosition();
+
     return CopyRecords.newBuilder()
-        .setHistoryId(HistoryPosition.computeHistoryId(position.getGroupId(), position.getTerm()))
+        .setHistoryId(group.getLog().getHistory().getId())
         .addAllRecords(request.getIdsList().stream().map(state.getRecords()::getRecord).toList())
         .build();
   }

@@ -4,12 +4,14 @@ import com.google.common.base.Preconditions;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import dev.mover.protocol.EntryTerm;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.replication.ReplicatedLog;
 import dev.mover.replication.ReplicatedStateMachine;
 import dev.mover.replication.context.Futures;
 import dev.mover.replication.context.MemberContext;
+import dev.mover.replication.proto.LogPosition;
 import dev.mover.replication.store.LogStore;
 import dev.mover.replication.store.StoredEntry;
 import dev.mover.rpc.RpcException;
@@ -56,6 +58,7 @@ public final class Applier<R> implements Closeable {
   private volatile @Nullable Transfer requestedTransfer;
   private volatile @Nullable Thread thread;
   private volatile long appliedIndex;
+  private volatile LogPosition loadedPosition;
   private volatile int applyingTerm;
   private volatile long applyingIndex;
   private volatile long applyStartNanos;
@@ -72,6 +75,27 @@ public final class Applier<R> implements Closeable {
     this.proposals = proposals;
     checkpointer = new Checkpointer(context, stateMachine, wakeups::release);
     appliedIndex = stateMachine.getDurableIndex();
+    loadedPosition = readPosition(context, stateMachine);
+  }
+
+  /** A rebuild may have given the entry another term, so that of a former group is ignored. */
+  private static LogPosition readPosition(
+      MemberContext context, ReplicatedStateMachine<?> stateMachine) {
+    EntryTerm term = stateMachine.getTerm();
+    return term.getTerm() > 0 && term.getGroupId().equals(context.getGroupId())
+        ? LogPosition.newBuilder()
+            .setTerm(term.getTerm())
+            .setIndex(stateMachine.getDurableIndex())
+            .build()
+        : LogPosition.getDefaultInstance();
+  }
+
+  /**
+   * Returns the last entry of the checkpoint that was loaded at the start or copied since, which
+   * the log may lack. Returns index 0 if its term is unknown.
+   */
+  public LogPosition getLoadedPosition() {
+    return loadedPosition;
   }
 
   public void start() {
@@ -206,6 +230,16 @@ public final class Applier<R> implements Closeable {
     Preconditions.checkState(
         index == appliedIndex + 1, "entry %s follows applied index %s", index, appliedIndex);
     applyingTerm = entry.getTerm();
+    EntryTerm previousTerm = stateMachine.getTerm();
+    if (previousTerm.getTerm() != entry.getTerm()
+        || !previousTerm.getGroupId().equals(context.getGroupId())) {
+      stateMachine.setTerm(
+          EntryTerm.newBuilder()
+              .setGroupId(context.getGroupId())
+              .setTerm(entry.getTerm())
+              .setHistoryNumber(context.store().getHistory(entry.getTerm()).number())
+              .build());
+    }
     applyStartNanos = System.nanoTime();
     applyingIndex = index;
     List<R> results = new ArrayList<>();
@@ -301,6 +335,7 @@ public final class Applier<R> implements Closeable {
           "transferState reached index %s; expected at least %s",
           index,
           transfer.minimumIndex());
+      loadedPosition = readPosition(context, stateMachine);
       appliedIndex = index;
       failedTransferCount = 0;
       completeWaiters();

@@ -4,11 +4,13 @@ import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import dev.mover.protocol.EntryTerm;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.GroupPosition;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.MissingData;
 import dev.mover.replication.GroupWitness;
+import dev.mover.replication.History;
 import dev.mover.replication.HistoryPosition;
 import dev.mover.replication.LogStatus;
 import dev.mover.replication.RaftOptions;
@@ -88,7 +90,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
     applier = new Applier<>(context, stateMachine, proposals);
     transport = new PeerTransport(context);
     reads = new ReadQueue(context, transport);
-    prober = new Prober(context);
+    prober = new Prober(context, applier.getLoadedPosition());
     bootstrap = new GroupBootstrap(context, prober);
     recoveryBarrier = new RecoveryBarrier(context, prober, witness);
     status = new StatusTracker(context, applier, reads);
@@ -106,6 +108,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
     LogStore store = LogStore.open(options.directory());
     try {
       validateStore(store, options, stateMachine.getDurableIndex());
+      adoptCheckpointTerm(store, stateMachine.getTerm());
       for (StoredEntry entry : store.getEntries(0, Long.MAX_VALUE, Long.MAX_VALUE)) {
         if (!entry.isMembershipChange()) {
           Batches.ensurePayloads(stateMachine, entry.getIndex(), entry.readBody());
@@ -227,7 +230,17 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
   }
 
   private long getHistoryId() {
-    return HistoryPosition.computeHistoryId(context.getGroupId(), status.getView().term());
+    return getHistory(status.getView().term()).getId();
+  }
+
+  @Override
+  public History getHistory() {
+    return getHistory(getCommittedPosition().getTerm());
+  }
+
+  @Override
+  public History getHistory(long term) {
+    return context.store().getHistory(term);
   }
 
   @Override
@@ -330,6 +343,15 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
           "The advertised address is {}, but the group sends to {}; use 'node replace' to change a member's address",
           address,
           knownAddress);
+    }
+  }
+
+  /** A log that was rolled back behind its checkpoint has forgotten terms, which must not recur. */
+  private static void adoptCheckpointTerm(LogStore store, EntryTerm term) {
+    if (term.getGroupId().equals(store.getState().getGroupId())
+        && term.getTerm() > store.getState().getTerm()) {
+      store.raiseHistoryNumber(term.getHistoryNumber());
+      store.updateState(state -> state.setTerm(term.getTerm()).setVotedDiskId(state.getDiskId()));
     }
   }
 
@@ -460,12 +482,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
         GroupMethods.FORCE_RECOVERY,
         _ -> {
           GroupStatus.Phase phase = describeGroup().getPhase();
-          if (!recoveryBarrier.isForceable()) {
-            throw new RpcException(
-                RpcException.Status.INVALID,
-                "the disk of node %s is no member of %s that could be forced: it is new, erased or removed. Start the other members; if only one still has its disk, run `mover node rebuild-group` on that one"
-                    .formatted(context.getNodeId(), context.options().groupName()));
-          }
+          recoveryBarrier.checkForceable();
           if (phase == GroupStatus.Phase.RECOVERING) {
             forceRecovery();
           }
@@ -492,7 +509,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
             .member()
             .callCore(
                 core -> {
-                  core.adoptTerm(recoveryBarrier.chooseForcedTerm(core.getTerm()));
+                  core.adoptTerm(recoveryBarrier.startHistory(core.getTerm()));
                   recoveryBarrier.forgetReportedLogs();
                   return core.getTerm();
                 });

@@ -1,6 +1,7 @@
 package dev.mover.replication.member;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.mover.replication.History;
 import dev.mover.replication.append.AppendReceiver;
 import dev.mover.replication.append.LeaderFlusher;
 import dev.mover.replication.append.LogRetention;
@@ -21,6 +22,7 @@ import dev.mover.replication.proto.AppendRequest;
 import dev.mover.replication.proto.Envelope;
 import dev.mover.replication.proto.Member;
 import dev.mover.replication.proto.Membership;
+import dev.mover.replication.recovery.DivergenceCheck;
 import dev.mover.replication.recovery.RecoveryBarrier;
 import dev.mover.replication.store.LogStore;
 import dev.mover.replication.transport.PeerTransport;
@@ -225,10 +227,16 @@ public final class RaftMember implements PeerTransport.Receiver, Closeable {
     if (!permitsMessage(sender.member().getNodeId(), envelope)) {
       return;
     }
+    store.raiseHistoryNumber(
+        envelope.hasHistoryNumber() ? envelope.getHistoryNumber() : History.computeMaxNumber(term));
     switch (envelope.getMessageCase()) {
       case APPEND_REQUEST -> {
         AppendRequest request = envelope.getAppendRequest();
         if (term >= core.getTerm()) {
+          if (DivergenceCheck.haltIfDiverged(
+              context, parts.applier().getLoadedPosition(), term, request)) {
+            return;
+          }
           parts.retention().setRetentionIndex(request.getRetentionIndex());
           parts.status().recordLeaderCommit(request.getCommitIndex());
         }

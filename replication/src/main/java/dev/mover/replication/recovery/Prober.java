@@ -2,9 +2,11 @@ package dev.mover.replication.recovery;
 
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NodeAddress;
+import dev.mover.replication.History;
 import dev.mover.replication.context.MemberContext;
 import dev.mover.replication.context.Memberships;
 import dev.mover.replication.proto.LogPosition;
+import dev.mover.replication.proto.Member;
 import dev.mover.replication.proto.MemberState;
 import dev.mover.replication.proto.ProbeRequest;
 import dev.mover.replication.proto.ProbeResponse;
@@ -12,6 +14,7 @@ import dev.mover.replication.store.LogStore;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcMethod;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,16 +36,47 @@ public final class Prober {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   private final MemberContext context;
+  private final LogPosition checkpoint;
+  private final Set<Member> discoveredVoters = ConcurrentHashMap.newKeySet();
   private final Set<NodeAddress> reportedMismatches = ConcurrentHashMap.newKeySet();
   private final Map<String, NodeAddress> contactsByNodeId = new ConcurrentHashMap<>();
 
   public Prober(MemberContext context) {
+    this(context, LogPosition.getDefaultInstance());
+  }
+
+  /** {@code checkpoint} is the last entry of the checkpoint that the member starts from. */
+  public Prober(MemberContext context, LogPosition checkpoint) {
     this.context = context;
+    this.checkpoint = checkpoint;
+  }
+
+  LogPosition getCheckpoint() {
+    return checkpoint;
+  }
+
+  /** Returns the last entry that the sender of {@code reply} has in its log or its checkpoint. */
+  static LogPosition findLastPosition(ProbeResponse reply) {
+    return Collections.max(
+        List.of(reply.getLast(), reply.getCheckpoint()), RecoveryBarrier.LOG_ORDER);
+  }
+
+  static int getHistoryNumber(ProbeResponse reply) {
+    return reply.hasHistoryNumber()
+        ? reply.getHistoryNumber()
+        : History.computeMaxNumber(reply.getTerm());
   }
 
   /** Remembers a node that may be a current member, although no configuration names it. */
   public void addContact(NodeAddress node) {
     contactsByNodeId.put(node.getNodeId(), node);
+  }
+
+  /**
+   * Names {@code voter} in every later reply, since it may not have contacted the other members.
+   */
+  void addDiscoveredVoter(Member voter) {
+    discoveredVoters.add(voter);
   }
 
   /** Returns the configured peers and the contacts. */
@@ -69,7 +103,10 @@ public final class Prober {
             .setGroupId(state.getGroupId())
             .setMember(context.getLocalMember())
             .setTerm(state.getTerm())
+            .setHistoryNumber(state.getHistoryNumber())
             .setLast(last)
+            .setCheckpoint(checkpoint)
+            .addAllDiscoveredVoters(discoveredVoters)
             .setInitialMembership(state.getInitialMembership())
             .setCommittedMembership(store.getCommittedMembership())
             .setLatestMembership(store.getLatestMembership())

@@ -1,15 +1,19 @@
 package dev.mover.replication.recovery;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.replication.GroupWitness;
-import dev.mover.replication.HistoryPosition;
+import dev.mover.replication.History;
 import dev.mover.replication.context.MemberContext;
 import dev.mover.replication.context.Memberships;
 import dev.mover.replication.proto.Envelope;
 import dev.mover.replication.proto.LogPosition;
 import dev.mover.replication.proto.Member;
+import dev.mover.replication.proto.MemberState;
 import dev.mover.replication.proto.Membership;
 import dev.mover.replication.proto.ProbeResponse;
+import dev.mover.replication.proto.SnapshotMarker;
+import dev.mover.rpc.RpcException;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -31,6 +35,9 @@ import org.slf4j.LoggerFactory;
  * then adopts the highest reported term with its vote spent, and supports only candidates, itself
  * included, whose log is at least as up to date as every reported log. A voter also passes the
  * {@link RollbackCheck}, which detects that several disks have forgotten an entry.
+ *
+ * <p>A checkpoint counts like the log that it replaces. If it is ahead of every voter's log, its
+ * member restarts its own log there, so that it is elected and the others copy its state.
  *
  * <p>{@link #tryPass} is called by one thread; the other methods are thread-safe.
  */
@@ -54,7 +61,7 @@ public final class RecoveryBarrier {
   public RecoveryBarrier(MemberContext context, Prober prober, GroupWitness witness) {
     this.context = context;
     this.prober = prober;
-    rollbackCheck = new RollbackCheck(context, witness);
+    rollbackCheck = new RollbackCheck(context, prober.getCheckpoint(), witness);
   }
 
   /** Probes the nodes that have not answered, and returns whether the member may start. */
@@ -85,7 +92,7 @@ public final class RecoveryBarrier {
       adoptReplies();
     } else if (forced) {
       adoptReplies();
-      int term = chooseForcedTerm(context.store().getState().getTerm());
+      int term = startHistory(context.store().getState().getTerm());
       context.store().updateState(state -> state.setTerm(term));
     } else {
       return false;
@@ -122,10 +129,18 @@ public final class RecoveryBarrier {
     forced = true;
   }
 
-  /** Returns the first term of a history after those of {@code localTerm} and of the witnesses. */
-  public int chooseForcedTerm(int localTerm) {
-    return HistoryPosition.chooseTermOfNewHistory(
-        Math.max(localTerm, rollbackCheck.getWitnessedTerm()));
+  /**
+   * Logs the number of a history after {@code localTerm} and the witnesses' terms, and returns its
+   * first term, which the caller must adopt.
+   */
+  public int startHistory(int localTerm) {
+    History history =
+        context
+            .store()
+            .getHistory(Integer.MAX_VALUE)
+            .chooseSuccessor(Math.max(localTerm, rollbackCheck.getWitnessedTerm()));
+    context.store().raiseHistoryNumber(history.number());
+    return history.getForcedTerm();
   }
 
   /** Stops waiting for a log that a member has reported, at the operator's risk. */
@@ -136,7 +151,7 @@ public final class RecoveryBarrier {
   /** Returns the nodes that have not answered, or else the one whose log this member lacks. */
   public List<String> getAwaitedNodeIds() {
     ProbeResponse reply = mostUpToDateReply;
-    return LOG_ORDER.compare(context.store().getLastPosition(), reply.getLast()) < 0
+    return LOG_ORDER.compare(context.store().getLastPosition(), Prober.findLastPosition(reply)) < 0
         ? List.of(reply.getMember().getNodeId())
         : awaitedNodeIds;
   }
@@ -144,7 +159,8 @@ public final class RecoveryBarrier {
   /** Returns false for an inbound or outbound request to elect a log that may lack entries. */
   public boolean permitsMessage(Envelope envelope) {
     return !envelope.hasElectionRequest()
-        || LOG_ORDER.compare(envelope.getElectionRequest().getLast(), mostUpToDateReply.getLast())
+        || LOG_ORDER.compare(
+                envelope.getElectionRequest().getLast(), Prober.findLastPosition(mostUpToDateReply))
             >= 0;
   }
 
@@ -163,6 +179,9 @@ public final class RecoveryBarrier {
    * given up has a lower term, and is ignored.
    */
   private void discoverNewerVoters() {
+    repliesByNodeId.values().stream()
+        .flatMap(reply -> reply.getDiscoveredVotersList().stream())
+        .forEach(voter -> prober.addContact(Memberships.toNodeAddress(voter)));
     Set<String> voterIds = streamOtherVoters().map(Member::getNodeId).collect(Collectors.toSet());
     for (ProbeResponse reply :
         prober.probeNodes(
@@ -172,9 +191,11 @@ public final class RecoveryBarrier {
           && Memberships.isVoter(membership, reply.getMember().getDiskId())
           && membership.getIndex() > getCommittedMembership().getIndex()
           && LOG_ORDER.compare(
-                  reply.getLast(), rollbackCheck.findLastPosition(repliesByNodeId.values()))
+                  Prober.findLastPosition(reply),
+                  rollbackCheck.findLastPosition(repliesByNodeId.values()))
               > 0) {
         repliesByNodeId.put(reply.getMember().getNodeId(), reply);
+        prober.addDiscoveredVoter(reply.getMember());
       }
     }
   }
@@ -252,16 +273,44 @@ public final class RecoveryBarrier {
   }
 
   /**
-   * Returns false for an unlisted disk, and for a learner that replaces this node's erased disk: it
-   * is promoted only if the other voters are a majority. A learner on a new node may wait for a
-   * lost voter while the member that it replaces completes a majority.
+   * Throws unless a forced recovery of this disk can let it serve. That excludes an unlisted disk,
+   * and a learner that replaces this node's erased disk. A learner on a new node may wait for a
+   * lost voter while the others are a majority; without one, no leader would send it entries.
    */
-  public boolean isForceable() {
-    return isVoter()
-        || (isListed()
-            && streamPossibleMemberships()
-                .flatMap(membership -> membership.getVotersList().stream())
-                .noneMatch(voter -> voter.getNodeId().equals(context.getNodeId())));
+  public void checkForceable() throws RpcException {
+    if (isVoter()) {
+      return;
+    }
+    String groupName = context.options().groupName();
+    String remedy = "if only one still has its disk, run `mover node rebuild-group` on that one";
+    if (!isListed()
+        || streamPossibleMemberships()
+            .flatMap(membership -> membership.getVotersList().stream())
+            .anyMatch(voter -> voter.getNodeId().equals(context.getNodeId()))) {
+      throw new RpcException(
+          RpcException.Status.INVALID,
+          "the disk of node %s is no member of %s that could be forced: it is new, erased or removed. Start the other members; %s"
+              .formatted(context.getNodeId(), groupName, remedy));
+    }
+    if (streamPossibleMemberships().noneMatch(this::hasRunningMajority)) {
+      throw new RpcException(
+          RpcException.Status.INVALID,
+          "node %s is a learner without a vote, and no majority of the voters of %s is running. Start the voters, or force those that wait; %s"
+              .formatted(context.getNodeId(), groupName, remedy));
+    }
+  }
+
+  private boolean hasRunningMajority(Membership membership) {
+    long runningCount =
+        prober
+            .probeRunningNodes(membership.getVotersList().stream().map(Memberships::toNodeAddress))
+            .stream()
+            .filter(
+                reply ->
+                    !reply.getRecovering()
+                        && Memberships.isVoter(membership, reply.getMember().getDiskId()))
+            .count();
+    return 2 * runningCount > membership.getVotersCount();
   }
 
   /** Returns whether a membership in the local log or in a reply has this disk. */
@@ -302,15 +351,50 @@ public final class RecoveryBarrier {
   private void adoptReplies() {
     Collection<ProbeResponse> replies = repliesByNodeId.values();
     replies.stream()
-        .max(Comparator.comparing(ProbeResponse::getLast, LOG_ORDER))
+        .max(Comparator.comparing(Prober::findLastPosition, LOG_ORDER))
         .ifPresent(reply -> mostUpToDateReply = reply);
-    int highestTerm = replies.stream().mapToInt(ProbeResponse::getTerm).max().orElse(0);
     context
         .store()
-        .updateState(
-            state ->
-                state
-                    .setTerm(Math.max(state.getTerm(), highestTerm))
-                    .setVotedDiskId(state.getDiskId()));
+        .updateState(state -> adoptTerms(state, replies).setVotedDiskId(state.getDiskId()));
+    if (isVoter() && findMissingVoters().findAny().isEmpty()) {
+      restartLogAtNewerCheckpoint(replies);
+    }
+  }
+
+  /** Raises the term and the history number of {@code state} to the highest in {@code replies}. */
+  @CanIgnoreReturnValue
+  static MemberState.Builder adoptTerms(
+      MemberState.Builder state, Collection<ProbeResponse> replies) {
+    for (ProbeResponse reply : replies) {
+      state.setTerm(Math.max(state.getTerm(), reply.getTerm()));
+      state.setHistoryNumber(Math.max(state.getHistoryNumber(), Prober.getHistoryNumber(reply)));
+    }
+    return state;
+  }
+
+  /** A sole voter has no peer that shows whether later entries existed, and does not start. */
+  private void restartLogAtNewerCheckpoint(Collection<ProbeResponse> replies) {
+    LogPosition checkpoint = prober.getCheckpoint();
+    boolean isNewest =
+        Stream.concat(
+                Stream.of(context.store().getLastPosition()),
+                replies.stream().map(ProbeResponse::getLast))
+            .allMatch(last -> LOG_ORDER.compare(checkpoint, last) > 0);
+    if (replies.isEmpty() || !isNewest) {
+      return;
+    }
+    LOG.warn(
+        "{} restarts its log at its checkpoint, entry {} of term {}, which no voter's log reaches: several disks were rolled back",
+        context.getNodeId(),
+        checkpoint.getIndex(),
+        checkpoint.getTerm());
+    Membership membership =
+        streamPossibleMemberships()
+            .filter(candidate -> candidate.getIndex() <= checkpoint.getIndex())
+            .max(Comparator.comparingLong(Membership::getIndex))
+            .orElseGet(context.store()::getCommittedMembership);
+    SnapshotMarker marker =
+        SnapshotMarker.newBuilder().setPosition(checkpoint).setMembership(membership).build();
+    context.lifecycle().writeLog(() -> context.store().resetTo(marker));
   }
 }

@@ -3,10 +3,11 @@ package dev.mover.replication.recovery;
 import com.google.common.base.Stopwatch;
 import dev.mover.protocol.GroupPosition;
 import dev.mover.replication.GroupWitness;
-import dev.mover.replication.HistoryPosition;
+import dev.mover.replication.History;
 import dev.mover.replication.context.MemberContext;
 import dev.mover.replication.context.Memberships;
 import dev.mover.replication.proto.LogPosition;
+import dev.mover.replication.proto.MemberState;
 import dev.mover.replication.proto.ProbeResponse;
 import java.time.Duration;
 import java.util.Collection;
@@ -30,11 +31,13 @@ final class RollbackCheck {
   private static final Duration COLD_START_TIMEOUT = Duration.ofSeconds(30);
 
   private final MemberContext context;
+  private final LogPosition checkpoint;
   private final GroupWitness witness;
   private final Stopwatch sinceStart = Stopwatch.createStarted();
   private @Nullable List<GroupPosition> positions;
 
-  RollbackCheck(MemberContext context, GroupWitness witness) {
+  RollbackCheck(MemberContext context, LogPosition checkpoint, GroupWitness witness) {
+    this.checkpoint = checkpoint;
     this.context = context;
     this.witness = witness;
   }
@@ -76,12 +79,10 @@ final class RollbackCheck {
   Optional<String> findLoss(Collection<ProbeResponse> replies, String remedy) {
     LogPosition witnessed = findWitnessedPosition(streamPositions());
     LogPosition last = findLastPosition(replies);
-    int highestTerm =
-        replies.stream()
-            .mapToInt(ProbeResponse::getTerm)
-            .reduce(context.store().getState().getTerm(), Math::max);
+    MemberState state =
+        RecoveryBarrier.adoptTerms(context.store().getState().toBuilder(), replies).build();
     if (RecoveryBarrier.LOG_ORDER.compare(last, witnessed) >= 0
-        || HistoryPosition.isInLaterHistory(highestTerm, witnessed.getTerm())) {
+        || History.fromState(state, state.getTerm()).startedAfter(witnessed.getTerm())) {
       return Optional.empty();
     }
     return Optional.of(
@@ -119,8 +120,8 @@ final class RollbackCheck {
 
   LogPosition findLastPosition(Collection<ProbeResponse> replies) {
     return Stream.concat(
-            Stream.of(context.store().getLastPosition()),
-            replies.stream().map(ProbeResponse::getLast))
+            Stream.of(context.store().getLastPosition(), checkpoint),
+            replies.stream().map(Prober::findLastPosition))
         .max(RecoveryBarrier.LOG_ORDER)
         .orElseThrow();
   }

@@ -1,7 +1,9 @@
 package dev.mover.replication.store;
 
 import com.google.common.base.Preconditions;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.GroupPosition;
+import dev.mover.replication.History;
 import dev.mover.replication.RaftOptions;
 import dev.mover.replication.proto.LogPosition;
 import dev.mover.replication.proto.MemberState;
@@ -39,7 +41,7 @@ public final class LogStore implements Closeable {
   private final EntryIndex entries = new EntryIndex();
   private final Object flushLock = new Object();
   private List<PendingRecord> pendingRecords = new ArrayList<>();
-  private MemberState state = MemberState.getDefaultInstance();
+  private volatile MemberState state = MemberState.getDefaultInstance();
   private long pendingBytes;
   private final MeasuredUsage cacheUsage = new MeasuredUsage(MemoryBudget.PROCESS, MemoryPool.LOG);
   private long evictedIndex;
@@ -72,8 +74,20 @@ public final class LogStore implements Closeable {
     }
   }
 
-  public synchronized MemberState getState() {
+  public MemberState getState() {
     return state;
+  }
+
+  public History getHistory(long term) {
+    return History.fromState(state, term);
+  }
+
+  /** Logs {@code number} if it is higher. Must precede the adoption of a term of that history. */
+  public void raiseHistoryNumber(int number) {
+    if (number > state.getHistoryNumber()) {
+      updateState(
+          builder -> builder.setHistoryNumber(Math.max(builder.getHistoryNumber(), number)));
+    }
   }
 
   public synchronized void updateState(Consumer<MemberState.Builder> update) {
@@ -359,7 +373,14 @@ public final class LogStore implements Closeable {
             ? UUID.randomUUID().toString()
             : state.getDiskId();
     // Writing a record also syncs what the previous process left in the page cache.
-    updateState(builder -> builder.setDiskId(diskId));
+    updateState(builder -> builder.setDiskId(diskId).setHistoryNumber(readHistoryNumber()));
+  }
+
+  /** Below level 4, version 0.3.0 may have written the term last, and kept an outdated number. */
+  private int readHistoryNumber() {
+    return state.getFeatureLevel() >= FeatureLevel.RELEASE_0_4 && state.hasHistoryNumber()
+        ? state.getHistoryNumber()
+        : Math.max(state.getHistoryNumber(), History.computeMaxNumber(state.getTerm()));
   }
 
   private boolean hasGap() {

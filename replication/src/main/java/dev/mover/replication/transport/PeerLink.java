@@ -83,7 +83,10 @@ final class PeerLink implements Closeable {
       linkOffset += entry.getSizeBytes();
       cached &= entry.isCached();
     }
-    envelope.setLinkOffset(linkOffset).setReceivedLinkOffset(receivedLinkOffset);
+    envelope
+        .setLinkOffset(linkOffset)
+        .setReceivedLinkOffset(receivedLinkOffset)
+        .setHistoryNumber(context.store().getState().getHistoryNumber());
     // Negative while the peer still reports an offset of this node's previous process.
     long unreadBytes = linkOffset - acknowledgedLinkOffset;
     boolean nonblocking = cached && unreadBytes > 0 && unreadBytes <= MAX_NONBLOCKING_BYTES;

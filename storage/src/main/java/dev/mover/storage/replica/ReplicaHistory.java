@@ -2,7 +2,6 @@ package dev.mover.storage.replica;
 
 import dev.mover.protocol.replica.ReplicaFault;
 import dev.mover.protocol.replica.ReplicaState;
-import dev.mover.replication.HistoryPosition;
 import dev.mover.storage.spi.CopyStore;
 import java.io.IOException;
 import org.slf4j.Logger;
@@ -42,7 +41,7 @@ public final class ReplicaHistory {
       try {
         // A rebase, which uses another directory, keeps the replica's later writes.
         if (directory.equals(replica.getPath())
-            && !HistoryPosition.isInLaterHistory(markers.getCurrentTerm(), term)) {
+            && !markers.getCurrentHistory().startedAfter(term)) {
           markers.updateMarker(replica.getId(), term);
         }
         return store;

@@ -6,6 +6,7 @@ import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.replication.History;
 import dev.mover.runtime.failure.Fatal;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.ResourceStore;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 
 /** The replicas of one storage node: one for each copy that is not yet deleted and in the trash. */
@@ -56,8 +58,9 @@ public final class ReplicaSet {
    * @param currentTerm the member's Raft term
    * @param applyingTerm the term of the entry that the apply thread is applying
    */
-  public void setTermSuppliers(IntSupplier currentTerm, IntSupplier applyingTerm) {
-    restoreMarkers.setTermSupplier(currentTerm);
+  public void setTermSuppliers(
+      IntSupplier currentTerm, IntSupplier applyingTerm, IntFunction<History> historyOfTerm) {
+    restoreMarkers.setTermSupplier(currentTerm, historyOfTerm);
     this.applyingTerm = applyingTerm;
   }
 

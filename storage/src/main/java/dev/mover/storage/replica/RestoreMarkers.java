@@ -4,7 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Ints;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.namespace.Copies;
-import dev.mover.replication.HistoryPosition;
+import dev.mover.replication.History;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.file.FullDisk;
 import java.io.IOException;
@@ -14,6 +14,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class RestoreMarkers {
   private final Path directory;
   private final Map<String, Integer> termsById = new ConcurrentHashMap<>();
   private volatile IntSupplier currentTerm = () -> 0;
+  private volatile IntFunction<History> historyOfTerm = _ -> new History("", 0, 0);
 
   RestoreMarkers(ReplicaLayout layout) throws IOException {
     this.layout = layout;
@@ -44,8 +46,13 @@ final class RestoreMarkers {
     }
   }
 
-  void setTermSupplier(IntSupplier termSupplier) {
+  void setTermSupplier(IntSupplier termSupplier, IntFunction<History> historyOfTerm) {
     currentTerm = termSupplier;
+    this.historyOfTerm = historyOfTerm;
+  }
+
+  History getCurrentHistory() {
+    return historyOfTerm.apply(getCurrentTerm());
   }
 
   int getCurrentTerm() {
@@ -65,7 +72,7 @@ final class RestoreMarkers {
     Integer restoreTerm = findTerm(id);
     return restoreTerm != null
         && restoreTerm != INVALID_TERM
-        && HistoryPosition.isInLaterHistory(term, restoreTerm);
+        && historyOfTerm.apply(term).startedAfter(restoreTerm);
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.mover.storage.state;
 import dev.mover.protocol.CopyCheckpoint;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.DirectoryBackup;
+import dev.mover.protocol.EntryTerm;
 import dev.mover.protocol.SealCheck;
 import dev.mover.storage.peer.CheckpointHeader;
 import java.io.ByteArrayOutputStream;
@@ -12,6 +13,7 @@ import java.util.List;
 /** The records of a namespace at one log index, other than this member's stored tombstones. */
 record NamespaceCheckpoint(
     long index,
+    EntryTerm term,
     List<CopyCheckpoint> copies,
     List<CopyId> faultyReplicas,
     DirectoryBackup directoryBackup,
@@ -19,6 +21,7 @@ record NamespaceCheckpoint(
   static NamespaceCheckpoint fromHeader(CheckpointHeader header, List<CopyCheckpoint> copies) {
     return new NamespaceCheckpoint(
         header.getIndex(),
+        header.getTerm(),
         copies,
         header.getFaultyReplicasList(),
         header.getDirectoryBackup(),
@@ -32,6 +35,7 @@ record NamespaceCheckpoint(
         CheckpointHeader.newBuilder()
             .setFormatVersion(CheckpointFormat.LOCAL_VERSION)
             .setIndex(index)
+            .setTerm(term)
             .setCopyCount(copies.size())
             .addAllFaultyReplicas(faultyReplicas)
             .setDirectoryBackup(directoryBackup)

@@ -11,6 +11,7 @@ import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.DirectoryBackup;
+import dev.mover.protocol.EntryTerm;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.Payload;
@@ -21,7 +22,7 @@ import dev.mover.protocol.namespace.ChangeIndex;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.namespace.NamespaceStateMachine;
 import dev.mover.protocol.namespace.ReclaimRules;
-import dev.mover.replication.HistoryPosition;
+import dev.mover.replication.History;
 import dev.mover.replication.LogStatus;
 import dev.mover.replication.ReplicatedStateMachine;
 import dev.mover.rpc.RpcException;
@@ -78,10 +79,8 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   private volatile NamespaceStateMachine records = new NamespaceStateMachine();
   private volatile ChangeIndex changeIndex = new ChangeIndex();
   private volatile long durableIndex;
-  private volatile RebuildCount rebuildCount = new RebuildCount(-1, 0);
+  private volatile EntryTerm term = EntryTerm.getDefaultInstance();
   private long payloadBytesSinceCheckpoint;
-
-  private record RebuildCount(long term, int count) {}
 
   /** A PAUSED or SEALED copy, and when this member applied the entry that made it so. */
   public record Cutover(CopyRecord record, long startNanos) {}
@@ -157,19 +156,9 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   public boolean isAwaitingSealCheck() {
     LogStatus status = group.getStatus();
     SealCheck check = records.getSealCheck();
-    return HistoryPosition.isInLaterHistory(Math.toIntExact(status.term()), check.getTerm())
-        || getRebuildCount(status.term()) > check.getRebuildCount();
-  }
-
-  /** Takes the log's lock once per term. A member knows its group before any term that it leads. */
-  private int getRebuildCount(long term) {
-    RebuildCount cached = rebuildCount;
-    if (cached.term() != term) {
-      cached =
-          new RebuildCount(term, group.getLog().getCommittedPosition().getFormerGroupIdsCount());
-      rebuildCount = cached;
-    }
-    return cached.count();
+    History history = group.getLog().getHistory(status.term());
+    return history.startedAfter(check.getTerm())
+        || history.rebuildCount() > check.getRebuildCount();
   }
 
   /** Throws while a copy that has lost its Seal may lack a hold. Call it before reading records. */
@@ -221,6 +210,16 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   @Override
   public long getDurableIndex() {
     return durableIndex;
+  }
+
+  @Override
+  public void setTerm(EntryTerm term) {
+    this.term = term;
+  }
+
+  @Override
+  public EntryTerm getTerm() {
+    return term;
   }
 
   @Override
@@ -285,10 +284,17 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     Supplier<List<CopyCheckpoint>> copies = records.captureCheckpoint();
     DirectoryBackup backup = records.getBackup().createCheckpoint();
     SealCheck sealCheck = records.getSealCheck();
+    EntryTerm capturedTerm = term;
     Map<Replica, Long> versions = unflushedReplicas.captureVersions();
     return () -> {
       if (unflushedReplicas.flushReplicas(versions)) {
-        writeCheckpoint(index, changeIndex.addIndexes(copies.get()), backup, sealCheck, List.of());
+        writeCheckpoint(
+            index,
+            capturedTerm,
+            changeIndex.addIndexes(copies.get()),
+            backup,
+            sealCheck,
+            List.of());
       }
     };
   }
@@ -318,6 +324,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     installCheckpoint(
         writeCheckpoint(
             checkpoint.index(),
+            checkpoint.term(),
             checkpoint.copies(),
             checkpoint.directoryBackup(),
             checkpoint.sealCheck(),
@@ -358,6 +365,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   @CanIgnoreReturnValue
   private NamespaceCheckpoint writeCheckpoint(
       long index,
+      EntryTerm lastTerm,
       List<CopyCheckpoint> copies,
       DirectoryBackup backup,
       SealCheck sealCheck,
@@ -366,7 +374,8 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     Set<CopyId> suspectIds = new LinkedHashSet<>(repairer.listSuspectReplicas());
     suspectIds.addAll(skippedIds);
     NamespaceCheckpoint checkpoint =
-        new NamespaceCheckpoint(index, copies, List.copyOf(suspectIds), backup, sealCheck);
+        new NamespaceCheckpoint(
+            index, lastTerm, copies, List.copyOf(suspectIds), backup, sealCheck);
     diskSpace.refresh();
     diskSpace.awaitWritable();
     Failpoints.reach("storage.writeCheckpoint");
@@ -394,6 +403,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     records = installed;
     changeIndex = ChangeIndex.fromCheckpoint(checkpoint.copies(), checkpoint.index());
     durableIndex = checkpoint.index();
+    term = checkpoint.term();
     records.getRecords().forEach(record -> publishRecord(record, List.of()));
     repairer.scheduleChecks(checkpoint.faultyReplicas());
   }

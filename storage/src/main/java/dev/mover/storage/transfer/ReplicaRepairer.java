@@ -91,7 +91,10 @@ public final class ReplicaRepairer {
     this.group = group;
     this.replicas = replicas;
     handover = new RepairHandover(group);
-    replicas.setTermSuppliers(this::getCurrentTerm, () -> group.getLog().getApplyingTerm());
+    replicas.setTermSuppliers(
+        this::getCurrentTerm,
+        () -> group.getLog().getApplyingTerm(),
+        term -> group.getLog().getHistory(term));
   }
 
   /** Has the replicas verified once the member is ready, which detects their faults again. */

@@ -11,6 +11,7 @@ import dev.mover.protocol.CopyCheckpoint;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.DirectoryBackup;
+import dev.mover.protocol.EntryTerm;
 import dev.mover.protocol.ReceiptHistory;
 import dev.mover.protocol.SealCheck;
 import dev.mover.protocol.namespace.Copies;
@@ -29,6 +30,7 @@ final class NamespaceCheckpointTest {
   private static final NamespaceCheckpoint CHECKPOINT =
       new NamespaceCheckpoint(
           42,
+          EntryTerm.newBuilder().setGroupId("group").setTerm(3).build(),
           List.of(createCopy(1), createCopy(2)),
           List.of(createCopy(2).getRecord().getId()),
           DirectoryBackup.newBuilder().addRevokedTokenIds("token").build(),

@@ -24,6 +24,7 @@ import dev.mover.rpc.service.StorageMethods;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.peer.RestoreRequest;
+import dev.mover.storage.reclaim.ReclaimService;
 import dev.mover.storage.reclaim.ReportCollector;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaHandle;
@@ -40,7 +41,7 @@ final class CommandService {
   private final NamespaceState state;
   private final ReplicaSet replicas;
   private final ReportCollector inspections;
-  private final NamespaceLocator namespaces;
+  private final ReclaimService reclaims;
   private final RetentionTimers retentionTimers;
 
   CommandService(
@@ -50,7 +51,7 @@ final class CommandService {
       NamespaceLocator namespaces,
       RetentionTimers retentionTimers) {
     this.retentionTimers = retentionTimers;
-    this.namespaces = namespaces;
+    this.reclaims = new ReclaimService(group, inspections, namespaces);
     this.group = group;
     this.state = state;
     this.replicas = state.getReplicas();
@@ -77,7 +78,7 @@ final class CommandService {
         return activateCopy(command);
       }
       case RECLAIM -> {
-        return reclaimCopy(command);
+        return reclaims.reclaimCopy(command.build());
       }
       case RESOLVE ->
           command
@@ -223,48 +224,6 @@ final class CommandService {
             () ->
                 new RpcException(
                     RpcException.Status.UNAVAILABLE, "node " + nodeId + " is no longer a member"));
-  }
-
-  private CommandResult reclaimCopy(NamespaceCommand.Builder command) throws IOException {
-    InspectResponse inspection = inspectCopy(command.getCopy());
-    if (inspection.getRecord().getState() != CopyState.QUARANTINED) {
-      return CommandResult.newBuilder()
-          .setRecord(inspection.getRecord())
-          .setRejection("Reclaim needs reports that were collected in quarantine")
-          .build();
-    }
-    // The sweep's own check precedes any delay of this request, and the reading of the old copy.
-    Optional<String> rejection =
-        CurrentCopyCheck.findRejection(
-            command.getReclaim(), route -> inspectCurrentCopy(command.getCopy(), route));
-    if (rejection.isPresent()) {
-      return CommandResult.newBuilder()
-          .setRecord(inspection.getRecord())
-          .setRejection(rejection.get())
-          .build();
-    }
-    command.setReclaim(
-        ReclaimRules.createReclaim(
-            inspection.getReportsList(),
-            group.getStatus().members().stream().map(NodeAddress::getNodeId).toList()));
-    CommandResult result = group.propose(command);
-    if (result.getRecord().getState() == CopyState.DIVERGED) {
-      // Has each member rename its replica out of quarantine before the caller reports the paths.
-      inspections.inspectCopy(InspectRequest.newBuilder().setCopy(command.getCopy()).build());
-    }
-    return result;
-  }
-
-  private InspectResponse inspectCurrentCopy(CopyId oldCopy, Route route) throws RpcException {
-    InspectRequest request =
-        InspectRequest.newBuilder()
-            .setCopy(Copies.createId(oldCopy.getResourceId(), route.getEpoch()))
-            .setDepth(InspectRequest.Depth.CONTENT)
-            .setSkipsStructure(true)
-            .build();
-    return namespaces
-        .getClient(route.getNamespace())
-        .callBulkMethod(StorageMethods.INSPECT, request);
   }
 
   private InspectResponse inspectCopy(CopyId id) throws IOException {

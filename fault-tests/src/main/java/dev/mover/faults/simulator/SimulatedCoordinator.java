@@ -17,9 +17,12 @@ import dev.mover.protocol.plan.MoveProcedure;
 import dev.mover.protocol.plan.Plan;
 import dev.mover.protocol.plan.Reply;
 import dev.mover.protocol.plan.Step;
+import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.plan.ClusterHealth;
 import dev.mover.protocol.plan.SweepPolicy;
 import dev.mover.protocol.plan.SweepProcedure;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -198,9 +201,21 @@ final class SimulatedCoordinator {
         query,
         page -> {
           for (ResourceRecord resource : page.getResourcesList()) {
-            advanceSweep(new SweepProcedure(resource, records, sweepPolicy, /* dryRun= */ false));
+            advanceSweep(new SweepProcedure(resource, records, sweepPolicy, createHealth(), /* dryRun= */ false));
           }
         });
+  }
+
+  /** Returns a health that postpones nothing, and has each namespace's feature level. */
+  private ClusterHealth createHealth() {
+    List<NamespaceStatus> statuses = new ArrayList<>();
+    for (SimulatedNamespace namespace : cluster.getNamespaces()) {
+      NamespaceStatus.Builder status = NamespaceStatus.newBuilder().setAvailable(true);
+      status.getRecordBuilder().setName(namespace.getName());
+      status.addReportsBuilder().getBackupBuilder().setFeatureLevel(cluster.getFeatureLevel());
+      statuses.add(status.build());
+    }
+    return new ClusterHealth(statuses);
   }
 
   private void advanceSweep(SweepProcedure procedure) {

@@ -340,12 +340,16 @@ final class CopyTransitions {
         reclaim.getReportsList().stream()
             .filter(report -> ReclaimRules.isMismatch(copy, report))
             .toList();
-    return applyIf(
-        hasState(QUARANTINED)
-            && reclaim.getMembersCount() > 0
-            && reporters.containsAll(reclaim.getMembersList()),
-        "Reclaim needs a QUARANTINED copy and a report from every member",
-        enterState(mismatches.isEmpty() ? DELETED : DIVERGED).addAllMismatches(mismatches));
+    CommandResult result =
+        applyIf(
+            hasState(QUARANTINED)
+                && reclaim.getMembersCount() > 0
+                && reporters.containsAll(reclaim.getMembersList()),
+            "Reclaim needs a QUARANTINED copy and a report from every member",
+            enterState(mismatches.isEmpty() ? DELETED : DIVERGED).addAllMismatches(mismatches));
+    return result.getRecord().getState() == QUARANTINED
+        ? result.toBuilder().setRejectionCause(CommandResult.RejectionCause.MISSING_REPORT).build()
+        : result;
   }
 
   private CommandResult applyPurge(NamespaceCommand.Purge purge, long timeMillis) {

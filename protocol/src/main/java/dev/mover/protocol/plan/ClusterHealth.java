@@ -15,7 +15,7 @@ import java.util.Optional;
 
 /**
  * What the members' reports say against each namespace. It may be stale, so it only postpones a
- * step and never justifies one.
+ * step and never justifies one, except by a group's feature level: no node is downgraded.
  */
 public final class ClusterHealth {
   /** Postpones nothing. */
@@ -24,6 +24,7 @@ public final class ClusterHealth {
   private final Map<String, Blocker> outages = new HashMap<>();
   private final Map<String, Blocker> downMembers = new HashMap<>();
   private final Map<String, Blocker> shortages = new HashMap<>();
+  private final Map<String, Integer> featureLevels = new HashMap<>();
 
   public ClusterHealth(List<NamespaceStatus> namespaces) {
     for (NamespaceStatus status : namespaces) {
@@ -37,7 +38,15 @@ public final class ClusterHealth {
       if (!redundancy.isFull()) {
         shortages.put(name, describeShortage(name, redundancy));
       }
+      for (StorageReport report : status.getReportsList()) {
+        featureLevels.merge(name, report.getBackup().getFeatureLevel(), Math::max);
+      }
     }
+  }
+
+  /** Returns whether a member has reported that its group uses {@code level} or a higher one. */
+  boolean hasFeatureLevel(String namespace, int level) {
+    return featureLevels.getOrDefault(namespace, 0) >= level;
   }
 
   /** Returns why {@code namespace} cannot commit. */

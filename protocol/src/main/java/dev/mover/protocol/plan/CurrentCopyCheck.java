@@ -44,11 +44,6 @@ public final class CurrentCopyCheck {
     return reclaim.hasCurrent() ? findDefect(reclaim.getCurrent(), inspector) : Optional.empty();
   }
 
-  /** Returns whether {@code rejection} may be a result of {@link #findRejection}. */
-  static boolean isRejection(String rejection) {
-    return !rejection.isEmpty() && !rejection.startsWith("Reclaim needs");
-  }
-
   /**
    * Returns empty if the copy is current and has its configured number of replicas, all intact.
    *

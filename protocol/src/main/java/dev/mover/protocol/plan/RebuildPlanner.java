@@ -139,7 +139,7 @@ public final class RebuildPlanner {
   /**
    * Under a reused name, the current incarnation may instead have lost the record with its
    * majority. That counts only if the sweep would delete no copy of a purged resource. With {@code
-   * hasLostNamespace} the resource stays live, and a RETIRED copy is the source of its recovery.
+   * hasLostNamespace} the resource stays live, and an old copy is the source of its recovery.
    */
   private boolean wasEmptied(NamespaceRecord namespace, boolean hasLostNamespace) {
     if (namespace.getState() == NamespaceRecord.State.REMOVED
@@ -154,7 +154,8 @@ public final class RebuildPlanner {
                 state ->
                     state == CopyState.DIVERGED
                         || state == CopyState.DELETED
-                        || (hasLostNamespace && state == CopyState.RETIRED));
+                        || (hasLostNamespace
+                            && (state == CopyState.RETIRED || state == CopyState.QUARANTINED)));
   }
 
   /** Call after the last step. Returns empty if the resource is purged and no copy remains. */

@@ -8,6 +8,7 @@ import dev.mover.protocol.DirectoryCommand.AbortCreate;
 import dev.mover.protocol.DirectoryCommand.CommitCreate;
 import dev.mover.protocol.DirectoryCommand.RecordDeleted;
 import dev.mover.protocol.DirectoryCommand.SetClosed;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.NamespaceCommand.Purge;
 import dev.mover.protocol.NamespaceCommand.Quarantine;
@@ -34,14 +35,17 @@ import java.util.stream.Collectors;
  * reserved name           ACTIVE                   CommitCreate
  * CURRENT                 ACTIVE and closed        SetClosed, Purge, RecordDeleted
  * ABORTED                 ABSENT or STAGING        Discard, RecordDeleted
- * OLD                     RETIRED                  Inspect the current copy, Quarantine, Reclaim,
- *                                                  RecordDeleted or RecordDiverged
+ * OLD                     RETIRED                  Quarantine, Reclaim, and RecordDeleted or
+ *                                                  RecordDiverged
  * OLD                     ABSENT                   Inspect both copies, RecordDeleted
  * </pre>
  *
  * <p>A deletion needs both columns, so absence from either is never a reason to delete. The
  * directory releases the name when it records the deletion of the last copy, so RecordDeleted
  * follows an inspection that finds no replica on any member.
+ *
+ * <p>The leader that receives Reclaim has the current copy read back. Below feature level 4 that
+ * check omits a repository's links, so the sweep first inspects the current copy itself.
  *
  * @param inspections the inspections that this sweep has made
  * @param dryRun reads the record of the current copy in place of inspecting its files
@@ -243,11 +247,19 @@ record SweepPlanner(
     return new ReclaimPreconditions(policy, health, nowMillis)
         .findBlocker(resource, address.namespace(), copy)
         .<Plan>map(blocker -> new Plan.Wait(blocker.formatLine()))
-        .or(this::planCurrentCopyCheck);
+        .or(
+            () ->
+                planCurrentCopyCheck(
+                    copy.getState() != CopyState.ABSENT
+                        && health.hasFeatureLevel(address.namespace(), FeatureLevel.RELEASE_0_4)));
   }
 
-  /** Returns empty once the resource is purged or its current copy has all its replicas intact. */
-  private Optional<Plan> planCurrentCopyCheck() {
+  /**
+   * Returns empty once the resource is purged, or its current copy has all its replicas intact.
+   *
+   * @param isCheckedByReclaim a record that shows the copy as current suffices
+   */
+  private Optional<Plan> planCurrentCopyCheck(boolean isCheckedByReclaim) {
     Route route = findCurrentRoute().orElse(null);
     if (route == null) {
       return Optional.empty();
@@ -263,7 +275,9 @@ record SweepPlanner(
     }
     InspectResponse inspection = inspections.get(route);
     if (inspection == null) {
-      return Optional.of(Plan.runStep(new Step.Inspect(address.namespace(), address.id())));
+      return isCheckedByReclaim && Copies.isCurrent(current)
+          ? Optional.empty()
+          : Optional.of(Plan.runStep(new Step.Inspect(address.namespace(), address.id())));
     }
     return CurrentCopyCheck.findDefect(route.getNamespace(), current, inspection)
         .map(Plan.Wait::new);

@@ -165,13 +165,8 @@ public final class SweepProcedure {
         Route route = getRoute(step, result.getRecord());
         records.put(route, result.getRecord());
         inspections.remove(route);
-        boolean lacksReport =
-            step instanceof Step.Execute execute
-                && execute.command().hasReclaim()
-                && getState(route) == CopyState.QUARANTINED
-                && !CurrentCopyCheck.isRejection(result.getRejection());
         previousFailure =
-            lacksReport
+            result.getRejectionCause() == CommandResult.RejectionCause.MISSING_REPORT
                 ? "a node of %s did not report its files; `mover node list` shows which nodes are down"
                     .formatted(route.getNamespace())
                 : result.getRejection();

@@ -6,6 +6,7 @@ import dev.mover.protocol.CopyState;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.SweptCopy;
 import java.time.Duration;
@@ -31,6 +32,43 @@ final class SweepProcedureTest {
         .containsExactly(
             "READ", "READ", "INSPECT", "QUARANTINE", "RECLAIM", "INSPECT", "RECORD_DELETED");
     assertThat(cluster.readMove(move).getState()).isEqualTo(MoveRecord.State.COMPLETED);
+  }
+
+  @Test
+  void leavesTheReadBackToALeaderAtFeatureLevel4() {
+    MoveRecord move = moveTo("ns-2");
+    expireRetention();
+    assertThat(cluster.runSweep(createSweepAtLevel(FeatureLevel.RELEASE_0_4)))
+        .containsExactly("READ", "READ", "QUARANTINE", "RECLAIM", "INSPECT", "RECORD_DELETED");
+    assertThat(cluster.readMove(move).getState()).isEqualTo(MoveRecord.State.COMPLETED);
+  }
+
+  @Test
+  void inspectsTheCurrentCopyForALeaderThatOmitsItsLinks() {
+    moveTo("ns-2");
+    expireRetention();
+    assertThat(cluster.runSweep(createSweepAtLevel(FeatureLevel.RELEASE_0_3)))
+        .startsWith("READ", "READ", "INSPECT", "QUARANTINE");
+  }
+
+  @Test
+  void keepsTheOldCopyInQuarantineIfTheReadBackFails() {
+    moveTo("ns-2");
+    expireRetention();
+    cluster.modifiedNamespaces.add("ns-2");
+    SweepProcedure sweep = createSweepAtLevel(FeatureLevel.RELEASE_0_4);
+    cluster.runSweep(sweep);
+    assertThat(sweep.getKeptCopies().getFirst().getReason()).contains("ns-2 is not intact");
+    assertThat(cluster.getCopy("ns-1", 1).getState()).isEqualTo(CopyState.QUARANTINED);
+  }
+
+  @Test
+  void quarantinesNothingWhileTheCurrentCopyIsUnreachable() {
+    moveTo("ns-2");
+    expireRetention();
+    cluster.unreachableNamespaces.add("ns-2");
+    cluster.runSweep(createSweepAtLevel(FeatureLevel.RELEASE_0_4));
+    assertThat(cluster.getCopy("ns-1", 1).getState()).isEqualTo(CopyState.RETIRED);
   }
 
   @Test
@@ -328,6 +366,14 @@ final class SweepProcedureTest {
 
   private SweepProcedure createSweep() {
     return new SweepProcedure(cluster.getResource(), Map.of(), POLICY, false);
+  }
+
+  private SweepProcedure createSweepAtLevel(int featureLevel) {
+    NamespaceStatus.Builder source = NamespaceStatus.newBuilder().setAvailable(true);
+    source.getRecordBuilder().setName("ns-1");
+    source.addReportsBuilder().getBackupBuilder().setFeatureLevel(featureLevel);
+    return new SweepProcedure(
+        cluster.getResource(), Map.of(), POLICY, new ClusterHealth(List.of(source.build())), false);
   }
 
   private SweepProcedure runSweep() {

@@ -53,7 +53,7 @@ public final class InspectionService {
         (state == CopyState.QUARANTINED || state == CopyState.DIVERGED)
             && request.getDepth() != InspectRequest.Depth.LOCATION;
     if (!precedesDeletion) {
-      return createReport(replica, request.getDepth(), request.getSkipsStructure());
+      return createReport(replica, request.getDepth());
     }
     ReplicaReport report = createStampedReport(replica, request.getDepth()).report();
     // If every member lacks the last changes, as after a full disk, no repair ever ends.
@@ -109,7 +109,7 @@ public final class InspectionService {
     replicas.relocateReplica(replica);
     FileStamp stamp = FileStamp.take(replica.getPath());
     StampedReport checked =
-        new StampedReport(createReport(replica, depth, /* skipsStructure= */ false), stamp);
+        new StampedReport(createReport(replica, depth), stamp);
     lastReports.remove(replica.getId());
     if (stamp.isSettled()
         && checked.report().getCondition() != ReplicaReport.Condition.UNREACHABLE) {
@@ -119,11 +119,11 @@ public final class InspectionService {
   }
 
   private ReplicaReport createReport(
-      Replica replica, InspectRequest.Depth depth, boolean skipsStructure) throws IOException {
+      Replica replica, InspectRequest.Depth depth) throws IOException {
     ReplicaReport.Builder report = ReplicaReport.newBuilder().setNodeId(nodeId);
     try {
       replicas.relocateReplica(replica);
-      readReplica(replica, depth, skipsStructure, report);
+      readReplica(replica, depth, report);
     } catch (CorruptCopyException | ReplicaUnavailableException e) {
       report
           .setCondition(replica.getState().classifyFailedInspection(replica.hasDirectory()))
@@ -140,7 +140,6 @@ public final class InspectionService {
   private static void readReplica(
       Replica replica,
       InspectRequest.Depth depth,
-      boolean skipsStructure,
       ReplicaReport.Builder report)
       throws IOException {
     try (ReplicaHandle handle = replica.acquireHandle()) {
@@ -159,7 +158,7 @@ public final class InspectionService {
         if (replica.getRecord().hasSuccessor()) {
           store.verifyOverwrittenData();
           report.setRefsHash(store.hashRefs());
-        } else if (depth == InspectRequest.Depth.CONTENT && !skipsStructure) {
+        } else if (depth == InspectRequest.Depth.CONTENT) {
           // The sweep deletes an old copy, and a repair overwrites a replica, on this report.
           store.verifyStructure();
         }

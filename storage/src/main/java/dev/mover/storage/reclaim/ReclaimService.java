@@ -1,0 +1,117 @@
+package dev.mover.storage.reclaim;
+
+import com.google.common.base.Throwables;
+import dev.mover.protocol.CommandResult;
+import dev.mover.protocol.CopyId;
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.CopyState;
+import dev.mover.protocol.InspectRequest;
+import dev.mover.protocol.InspectResponse;
+import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.NodeAddress;
+import dev.mover.protocol.Route;
+import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.namespace.ReclaimRules;
+import dev.mover.protocol.plan.CurrentCopyCheck;
+import dev.mover.rpc.RpcException;
+import dev.mover.rpc.service.NamespaceLocator;
+import dev.mover.rpc.service.StorageMethods;
+import dev.mover.storage.peer.NamespaceGroup;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Gathers the evidence for Reclaim on the leader, and proposes it: first each member's report about
+ * the old copy, then the read-back of the current copy. Thread-safe.
+ */
+public final class ReclaimService {
+  private final NamespaceGroup group;
+  private final ReportCollector inspections;
+  private final NamespaceLocator namespaces;
+  private final Map<NamespaceCommand, CompletableFuture<CommandResult>> runningReclaims =
+      new ConcurrentHashMap<>();
+
+  public ReclaimService(
+      NamespaceGroup group, ReportCollector inspections, NamespaceLocator namespaces) {
+    this.group = group;
+    this.inspections = inspections;
+    this.namespaces = namespaces;
+  }
+
+  /** Concurrent calls with an equal {@code request} share one result. */
+  public CommandResult reclaimCopy(NamespaceCommand request) throws IOException {
+    CompletableFuture<CommandResult> result = new CompletableFuture<>();
+    CompletableFuture<CommandResult> running = runningReclaims.putIfAbsent(request, result);
+    if (running == null) {
+      try {
+        result.complete(checkAndPropose(request));
+      } catch (IOException | RuntimeException e) {
+        result.completeExceptionally(e);
+      } finally {
+        runningReclaims.remove(request);
+      }
+    }
+    try {
+      return Objects.requireNonNullElse(running, result).join();
+    } catch (CompletionException e) {
+      Throwables.throwIfInstanceOf(Objects.requireNonNull(e.getCause()), IOException.class);
+      throw e;
+    }
+  }
+
+  private CommandResult checkAndPropose(NamespaceCommand request) throws IOException {
+    CopyId id = request.getCopy();
+    InspectResponse inspection =
+        inspections.inspectCopy(
+            InspectRequest.newBuilder().setCopy(id).setDepth(InspectRequest.Depth.DIGEST).build());
+    CopyRecord record = inspection.getRecord();
+    if (record.getState() != CopyState.QUARANTINED) {
+      return createRejection(record, "Reclaim needs reports that were collected in quarantine");
+    }
+    // An entry that its guard will reject is not worth a read-back.
+    CommandResult prediction = Copies.predictResult(record, createEntry(request, inspection).build());
+    if (!prediction.getRejection().isEmpty()) {
+      return prediction;
+    }
+    Optional<String> defect =
+        CurrentCopyCheck.findRejection(request.getReclaim(), route -> readBackCopy(id, route));
+    if (defect.isPresent()) {
+      return createRejection(record, defect.get());
+    }
+    CommandResult result = group.propose(createEntry(request, inspection));
+    if (result.getRecord().getState() == CopyState.DIVERGED) {
+      // Has each member rename its replica out of quarantine before the caller reports the paths.
+      inspections.inspectCopy(InspectRequest.newBuilder().setCopy(id).build());
+    }
+    return result;
+  }
+
+  /** The entry names the present members, so its guard rejects it if one has just joined. */
+  private NamespaceCommand.Builder createEntry(NamespaceCommand request, InspectResponse inspection) {
+    return request.toBuilder()
+        .setReclaim(
+            ReclaimRules.createReclaim(
+                inspection.getReportsList(),
+                group.getStatus().members().stream().map(NodeAddress::getNodeId).toList()));
+  }
+
+  private InspectResponse readBackCopy(CopyId oldCopy, Route route) throws RpcException {
+    InspectRequest request =
+        InspectRequest.newBuilder()
+            .setCopy(Copies.createId(oldCopy.getResourceId(), route.getEpoch()))
+            .setDepth(InspectRequest.Depth.CONTENT)
+            .build();
+    return namespaces
+        .getClient(route.getNamespace())
+        .callBulkMethod(StorageMethods.INSPECT, request);
+  }
+
+  private static CommandResult createRejection(CopyRecord record, String rejection) {
+    return CommandResult.newBuilder().setRecord(record).setRejection(rejection).build();
+  }
+}

@@ -37,8 +37,8 @@
  *   <dt>An old copy is deleted only if it matches
  *   <dd>Reclaim needs a report from every member, and any report that differs from the sealed
  *       digest makes the copy DIVERGED. A pinned or STAGING copy passes the guard of neither
- *       Quarantine nor Purge. The sweep sends neither Quarantine nor Reclaim until every replica of
- *       the current copy is intact, or the resource is purged.
+ *       Quarantine nor Purge. The leader proposes no Reclaim until every replica of the current
+ *       copy is intact, or the resource is purged.
  *   <dt>A pause ends, and a move never half-applies
  *   <dd>Resume is safe at any time, because Seal checks the version and not the pause. Before Seal
  *       a move can abort; after it, anyone can send the remaining steps. A receipt makes a replayed

@@ -20,7 +20,8 @@ public record NodeFailpoints(Path directory) {
     BLOCK,
     BLOCK_FIRST,
     THROW,
-    EIO
+    EIO,
+    PASS
   }
 
   /** Sets the action of {@code name} and resets {@link #isReached}. */

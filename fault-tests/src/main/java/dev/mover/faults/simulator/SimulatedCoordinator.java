@@ -10,6 +10,7 @@ import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.Route;
+import dev.mover.protocol.plan.ClusterHealth;
 import dev.mover.protocol.plan.DrainScheduler;
 import dev.mover.protocol.plan.DrainScheduler.Candidate;
 import dev.mover.protocol.plan.MovePolicy;
@@ -17,8 +18,6 @@ import dev.mover.protocol.plan.MoveProcedure;
 import dev.mover.protocol.plan.Plan;
 import dev.mover.protocol.plan.Reply;
 import dev.mover.protocol.plan.Step;
-import dev.mover.protocol.NamespaceStatus;
-import dev.mover.protocol.plan.ClusterHealth;
 import dev.mover.protocol.plan.SweepPolicy;
 import dev.mover.protocol.plan.SweepProcedure;
 import java.time.Duration;
@@ -201,7 +200,9 @@ final class SimulatedCoordinator {
         query,
         page -> {
           for (ResourceRecord resource : page.getResourcesList()) {
-            advanceSweep(new SweepProcedure(resource, records, sweepPolicy, createHealth(), /* dryRun= */ false));
+            advanceSweep(
+                new SweepProcedure(
+                    resource, records, sweepPolicy, createHealth(), /* dryRun= */ false));
           }
         });
   }

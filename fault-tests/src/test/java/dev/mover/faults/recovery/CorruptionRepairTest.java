@@ -144,7 +144,7 @@ final class CorruptionRepairTest extends RecoveryTestBase {
       assertThat(gateway.postJson("/sweeps", Map.of()).get("kept").toString())
           .contains("not intact", nodeId);
       assertMoveState(movePath, "SWITCHED");
-      assertThat(oldReplica).isNotEmptyDirectory();
+      assertThat(getQuarantinePath(oldReplica)).isNotEmptyDirectory();
 
       destination.clearFailpoint("storage.serveSnapshot");
       awaitLogMessage(nodeId, "Repaired " + replica);
@@ -152,6 +152,7 @@ final class CorruptionRepairTest extends RecoveryTestBase {
       sweepOldCopy(movePath, "COMPLETED");
     }
     assertThat(oldReplica).doesNotExist();
+    assertThat(getQuarantinePath(oldReplica)).doesNotExist();
     awaitCompleteReplicas(resource, destination);
   }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.faults.injection.NodeFailpoints.Action;
-import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -83,11 +82,7 @@ final class QuarantinedCopyTest extends RecoveryTestBase {
     List<Path> quarantinedReplicas = new ArrayList<>();
     for (TestResource resource : resources) {
       for (String nodeId : source.getMemberIds()) {
-        Path replica = locateReplica(resource, nodeId);
-        quarantinedReplicas.add(
-            DurableFiles.getParent(replica)
-                .resolveSibling("quarantine")
-                .resolve(replica.getFileName()));
+        quarantinedReplicas.add(getQuarantinePath(locateReplica(resource, nodeId)));
       }
       movePaths.add(moveResource(resource));
     }

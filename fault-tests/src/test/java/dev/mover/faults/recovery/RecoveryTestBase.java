@@ -150,6 +150,12 @@ abstract class RecoveryTestBase {
             () -> new IOException(nodeId + " reports no replica of " + resource.getName()));
   }
 
+  static Path getQuarantinePath(Path replica) {
+    return DurableFiles.getParent(replica)
+        .resolveSibling("quarantine")
+        .resolve(replica.getFileName());
+  }
+
   /** Waits until the files on every member hold every acknowledged write. */
   void awaitCompleteReplicas(TestResource resource, TestGroup namespace) throws IOException {
     for (String nodeId : namespace.getMemberIds()) {

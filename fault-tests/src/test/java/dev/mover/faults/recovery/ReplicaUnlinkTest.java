@@ -323,10 +323,4 @@ final class ReplicaUnlinkTest extends RecoveryTestBase {
     resource.addForeignWrite(replica);
     Files.setLastModifiedTime(file, modificationTime);
   }
-
-  private static Path getQuarantinePath(Path replica) {
-    return DurableFiles.getParent(replica)
-        .resolveSibling("quarantine")
-        .resolve(replica.getFileName());
-  }
 }

@@ -63,6 +63,13 @@ final class TestRepository implements TestResource {
     git.tryGit("push", "origin", "HEAD:refs/heads/unrecorded").assertSuccess();
   }
 
+  /** Deletes the ref of the push with {@code index}, whose commit the later pushes still reach. */
+  synchronized void deletePushedRef(int index) {
+    String ref = "refs/heads/push-" + index;
+    git.runGit("push", "origin", ":" + ref);
+    acknowledgedRefs.removeIf(line -> line.endsWith(" " + ref));
+  }
+
   synchronized Processes.Result pushCommit(int sizeBytes) {
     String commitId = git.commitRandomFile(sizeBytes);
     String ref = "refs/heads/push-" + pushCount++;

@@ -185,7 +185,8 @@ final class AppliedState {
             latest.refState(),
             packs,
             latest.memoryPacks(),
-            latest.unprovenVersion());
+            latest.unprovenVersion(),
+            latest.walkResults());
     unflushedUpdates.addAll(batch.updates());
   }
 
@@ -201,8 +202,12 @@ final class AppliedState {
     finishMerge(merge);
   }
 
-  synchronized void recordProof(long walkedVersion) {
-    state = state.withProof(walkedVersion);
+  synchronized void recordWalk(long walkedVersion) {
+    state = state.withWalk(walkedVersion);
+  }
+
+  synchronized void recordFailedWalk() {
+    state = state.withoutWalkResults();
   }
 
   synchronized void finishMerge(PackMerge merge) {
@@ -220,8 +225,11 @@ final class AppliedState {
       DecodedChange change, List<RefUpdate> updates, VersionedDigest digest, RefState refState)
       throws IOException {
     List<StoredPack> packs = state.packs();
+    boolean isValidated = change.isValidated();
+    WalkResults walkResults = isValidated ? state.walkResults() : WalkResults.NONE;
     StoredPack linkedPack = change.linkPayloadPack(packDirectory);
     if (linkedPack != null) {
+      walkResults = walkResults.withPacks(List.of(linkedPack), List.of());
       packs = ImmutableList.<StoredPack>builder().addAll(packs).add(linkedPack).build();
     }
     List<MemoryPacks.View> views = new ArrayList<>(state.memoryPacks());
@@ -241,6 +249,7 @@ final class AppliedState {
             refState,
             packs,
             List.copyOf(views),
-            change.isValidated() ? state.unprovenVersion() : digest.version());
+            isValidated ? state.unprovenVersion() : digest.version(),
+            walkResults);
   }
 }

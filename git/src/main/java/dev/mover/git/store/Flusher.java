@@ -3,6 +3,7 @@ package dev.mover.git.store;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import dev.mover.git.pack.Pack;
 import dev.mover.git.pack.verify.ConnectivityCheck;
 import dev.mover.git.pack.write.PackMerger;
@@ -13,6 +14,8 @@ import dev.mover.git.refs.RefPager;
 import dev.mover.git.refs.RefTable;
 import dev.mover.git.refs.RefUpdate;
 import dev.mover.runtime.RandomIds;
+import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.background.ProcessorMeter;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.memory.MemoryAccount;
@@ -26,6 +29,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -124,7 +128,7 @@ final class Flusher {
       for (StoredPack pack : flushed.packs()) {
         if (new PackPatcher(packs, peers).patchPack(pack)) {
           PackMerge reopened =
-              new PackMerge(List.of(packs.openPack(pack.record())), List.of(pack), 0);
+              new PackMerge(List.of(packs.openPack(pack.record())), List.of(pack), 0, true);
           synchronized (fileLock) {
             flushed = flushed.withMerge(reopened);
             applied.finishMerge(reopened);
@@ -187,7 +191,8 @@ final class Flusher {
     String packId = RandomIds.generateId();
     try {
       StoredPack pack = rebuilder.writePack(packId, state, unindexed.getCopies(), account);
-      PackMerge merge = new PackMerge(List.of(pack), rebuilder.getDamagedPacks(), 0);
+      PackMerge merge =
+          new PackMerge(List.of(pack), rebuilder.getDamagedPacks(), 0, /* isProven= */ false);
       checkConnectivity(merge);
       rebuilder.saveDamagedPacks(target.directory());
       return merge;
@@ -228,15 +233,72 @@ final class Flusher {
     }
   }
 
-  /** Walks the current state, and records the proof if it had none. */
-  void verifyConnectivity() throws IOException {
-    long walkedVersion = checkConnectivity(PackMerge.NONE);
+  /**
+   * Walks the current state. A finding of damage durably withdraws the stored results.
+   *
+   * @param storesResults commit the results if only they are missing. Otherwise the next flush does
+   */
+  void verifyConnectivity(boolean storesResults) throws IOException {
+    long walkedVersion;
+    try {
+      walkedVersion = checkConnectivity(PackMerge.NONE);
+    } catch (CorruptCopyException e) {
+      withdrawWalkResults(e);
+      throw e;
+    }
     synchronized (fileLock) {
-      if (!applied.getState().isProven()) {
-        applied.recordProof(walkedVersion);
+      boolean lacksProof = !applied.getState().isProven();
+      applied.recordWalk(walkedVersion);
+      if (lacksProof || (storesResults && !flushed.hasWalkResults())) {
         commitBatch(applied.beginFlush(), false);
       }
     }
+  }
+
+  private void withdrawWalkResults(CorruptCopyException damage) {
+    synchronized (fileLock) {
+      applied.recordFailedWalk();
+      try {
+        if (files.isInitialized() && !flushed.walkResults().equals(WalkResults.NONE)) {
+          commitState(flushed.withoutWalkResults(), List.of());
+        }
+      } catch (IOException e) {
+        damage.addSuppressed(e);
+      }
+    }
+  }
+
+  /**
+   * Returns empty if every flushed pack has a result, and the flushed packs hold its dependencies
+   * and the tip of every flushed ref. Otherwise returns a hash of the flushed state.
+   */
+  Optional<ByteString> findUnwalkedContent() throws IOException {
+    RepositoryState state;
+    AppliedState.View view;
+    // Packs are deleted, and ref pages released, only after they have left the flushed state.
+    synchronized (fileLock) {
+      state = flushed;
+      if (!state.refState().refs().tryRetainPages()) {
+        throw new IOException("the store is closed");
+      }
+      view = new AppliedState.View(state, state.openReader());
+    }
+    try (view) {
+      return state.hasWalkResults() && applied.getState().hasWalkResults() && hasAllTips(view)
+          ? Optional.empty()
+          : Optional.of(ConnectivityProof.hashManifest(state.toManifest()));
+    }
+  }
+
+  private static boolean hasAllTips(AppliedState.View view) throws IOException {
+    ProcessorMeter meter = BackgroundScheduler.PROCESS.createProcessorMeter();
+    for (Ref ref : view.state().refState().refs()) {
+      meter.awaitSliceIfDue();
+      if (view.reader().findObject(ref.getId()) == null) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Walks the current state as {@code merge} would leave it, and returns its version. */
@@ -321,7 +383,7 @@ final class Flusher {
   private void mergePacks(List<StoredPack> inputs) throws IOException {
     packs.verifyChecksums(inputs, 1);
     StoredPack merged = packs.writeMergedPack(StoredPack.openVerifiedPacks(inputs));
-    commitMerge(new PackMerge(List.of(merged), inputs, 0));
+    commitMerge(new PackMerge(List.of(merged), inputs, 0, true));
   }
 
   private void commitMerge(PackMerge merge) throws IOException {

@@ -258,7 +258,24 @@ final class GitCopyStore implements BufferingCopyStore, RebuildableCopyStore {
   @Override
   public void verifyStructure() throws IOException {
     checkIntact();
-    flusher.verifyConnectivity();
+    flusher.verifyConnectivity(/* storesResults= */ false);
+  }
+
+  @Override
+  public Optional<ByteString> findUnwalkedContent() throws IOException {
+    checkIntact();
+    try {
+      return flusher.findUnwalkedContent();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  @Override
+  public void verifyInFull() throws IOException {
+    verify(true);
+    checkIntact();
+    flusher.verifyConnectivity(/* storesResults= */ true);
   }
 
   @Override

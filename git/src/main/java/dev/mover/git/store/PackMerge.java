@@ -11,9 +11,11 @@ import java.util.List;
  * @param merged the new pack, or none if there were no inputs
  * @param replaced the inputs that are stored packs, in the state's order
  * @param replacedViewCount the number of leading views of packs in memory that were inputs
+ * @param isProven the new pack is known to hold every object of the inputs, unchanged
  */
-record PackMerge(List<StoredPack> merged, List<StoredPack> replaced, int replacedViewCount) {
-  static final PackMerge NONE = new PackMerge(List.of(), List.of(), 0);
+record PackMerge(
+    List<StoredPack> merged, List<StoredPack> replaced, int replacedViewCount, boolean isProven) {
+  static final PackMerge NONE = new PackMerge(List.of(), List.of(), 0, true);
 
   interface MergedPackWriter {
     StoredPack writeMergedPack(List<Pack> inputs) throws IOException;
@@ -38,6 +40,6 @@ record PackMerge(List<StoredPack> merged, List<StoredPack> replaced, int replace
     return inputs.isEmpty()
         ? NONE
         : new PackMerge(
-            List.of(writer.writeMergedPack(inputs)), replaced, state.memoryPacks().size());
+            List.of(writer.writeMergedPack(inputs)), replaced, state.memoryPacks().size(), true);
   }
 }

@@ -57,7 +57,8 @@ final class RepositoryRebase {
   private void rebaseFiles() throws IOException {
     Manifest manifest = recoverManifest(damaged);
     List<PackRecord> basePacks = recoverManifest(base).getPacksList();
-    Manifest.Builder rebased = manifest.toBuilder().clearPacks().addAllPacks(basePacks);
+    Manifest.Builder rebased =
+        manifest.toBuilder().clearWalkResults().clearPacks().addAllPacks(basePacks);
     for (PackRecord record : manifest.getPacksList()) {
       if (!basePacks.contains(record) && linkIfIntact(record)) {
         rebased.addPacks(record);

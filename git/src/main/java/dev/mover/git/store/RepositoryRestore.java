@@ -224,8 +224,9 @@ final class RepositoryRestore {
     if (ignoresProof || !state.isProven()) {
       source.runSharedCheck(
           ConnectivityProof.hashManifest(state.toManifest()), () -> checkConnectivity(state));
+      return state.withWalk(state.versionedDigest().version());
     }
-    return state.withProof(state.versionedDigest().version());
+    return state;
   }
 
   private void checkConnectivity(RepositoryState state) throws IOException {

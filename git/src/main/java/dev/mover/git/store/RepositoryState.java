@@ -33,7 +33,8 @@ record RepositoryState(
     RefState refState,
     List<StoredPack> packs,
     List<MemoryPacks.View> memoryPacks,
-    long unprovenVersion) {
+    long unprovenVersion,
+    WalkResults walkResults) {
   static final long PROVEN = -1;
   static final int FORMAT_VERSION = 1;
   static final RepositoryState EMPTY =
@@ -42,7 +43,8 @@ record RepositoryState(
           RefState.EMPTY,
           List.of(),
           List.of(),
-          PROVEN);
+          PROVEN,
+          WalkResults.ofWalkedPacks(List.of()));
 
   static RepositoryState fromManifest(Manifest manifest, RefTable refs, PackDirectory directory) {
     Head head = manifest.getHead();
@@ -51,7 +53,8 @@ record RepositoryState(
         new RefState(refs, head.getTarget().toString(ISO_8859_1), head.getExplicit()),
         manifest.getPacksList().stream().map(directory::openPack).toList(),
         List.of(),
-        ConnectivityProof.isProven(manifest) ? PROVEN : manifest.getVersion());
+        ConnectivityProof.isProven(manifest) ? PROVEN : manifest.getVersion(),
+        WalkResults.fromManifest(manifest));
   }
 
   static void checkFormatVersion(int formatVersion, Object origin) throws IOException {
@@ -77,6 +80,7 @@ record RepositoryState(
             .setDigest(versionedDigest.digest().toBytes())
             .setHead(encodeHead(refState))
             .addAllPacks(Lists.transform(packs, StoredPack::record))
+            .addAllWalkResults(walkResults.toMessages())
             .build();
     return isProven()
         ? manifest.toBuilder()
@@ -105,23 +109,40 @@ record RepositoryState(
         refState,
         List.copyOf(newPacks),
         List.copyOf(memoryPacks.subList(merge.replacedViewCount(), memoryPacks.size())),
-        unprovenVersion);
+        unprovenVersion,
+        merge.isProven() ? walkResults.withPacks(merge.merged(), replaced) : WalkResults.NONE);
   }
 
   RepositoryState withRefs(RefTable refs) {
     return new RepositoryState(
-        versionedDigest, refState.withRefs(refs), packs, memoryPacks, unprovenVersion);
+        versionedDigest, refState.withRefs(refs), packs, memoryPacks, unprovenVersion, walkResults);
   }
 
   boolean isProven() {
     return unprovenVersion == PROVEN;
   }
 
+  boolean hasWalkResults() {
+    return isProven() && walkResults.coversExactly(packs);
+  }
+
   /** Returns this state once a walk has found the state at {@code walkedVersion} connected. */
-  RepositoryState withProof(long walkedVersion) {
+  RepositoryState withWalk(long walkedVersion) {
     return unprovenVersion > walkedVersion
         ? this
-        : new RepositoryState(versionedDigest, refState, packs, memoryPacks, PROVEN);
+        : new RepositoryState(
+            versionedDigest,
+            refState,
+            packs,
+            memoryPacks,
+            PROVEN,
+            WalkResults.ofWalkedPacks(packs));
+  }
+
+  /** Returns this state once a walk has found damage, which every later check must find again. */
+  RepositoryState withoutWalkResults() {
+    return new RepositoryState(
+        versionedDigest, refState, packs, memoryPacks, unprovenVersion, WalkResults.NONE);
   }
 
   /** Opens a reader for background work. */

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Disabled unless the environment variable {@value #DIRECTORY_VARIABLE} names a directory. A
  * file there with the name of a point selects its action: {@code halt}, {@code block} (until the
  * file is removed or its action changes), {@code block_first} (like {@code block}, but later
- * threads pass), {@code throw} or {@code eio}. Reaching such a point first creates the file {@code
- * <name>.reached}.
+ * threads pass), {@code throw}, {@code eio} or {@code pass}. Reaching such a point first creates
+ * the file {@code <name>.reached}.
  */
 public final class Failpoints {
   public static final String DIRECTORY_VARIABLE = "MOVER_FAILPOINT_DIRECTORY";
@@ -93,7 +93,7 @@ public final class Failpoints {
       action = readAction(file);
     }
     switch (action) {
-      case "", "block_first" -> {}
+      case "", "pass", "block_first" -> {}
       case "halt" -> throw Fatal.halt("failpoint " + name, null);
       case "throw" -> throw new IOException("injected failure at failpoint " + name);
       case "eio" -> throw new IOException("failpoint " + name + ": Input/output error");

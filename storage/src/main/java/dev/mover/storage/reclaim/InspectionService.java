@@ -1,5 +1,6 @@
 package dev.mover.storage.reclaim;
 
+import com.google.protobuf.ByteString;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
@@ -9,6 +10,7 @@ import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.replica.ReplicaFault;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.storage.peer.InspectReplicaRequest.Walk;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaHandle;
 import dev.mover.storage.replica.ReplicaSet;
@@ -37,7 +39,7 @@ public final class InspectionService {
     this.replicas = replicas;
   }
 
-  ReplicaReport inspectReplica(InspectRequest request) throws IOException {
+  ReplicaReport inspectReplica(InspectRequest request, Walk walk) throws IOException {
     Replica replica = replicas.findReplica(request.getCopy()).orElse(null);
     if (replica == null) {
       return ReplicaReport.newBuilder()
@@ -53,7 +55,7 @@ public final class InspectionService {
         (state == CopyState.QUARANTINED || state == CopyState.DIVERGED)
             && request.getDepth() != InspectRequest.Depth.LOCATION;
     if (!precedesDeletion) {
-      return createReport(replica, request.getDepth());
+      return createReport(replica, request, walk);
     }
     ReplicaReport report = createStampedReport(replica, request.getDepth()).report();
     // If every member lacks the last changes, as after a full disk, no repair ever ends.
@@ -109,7 +111,10 @@ public final class InspectionService {
     replicas.relocateReplica(replica);
     FileStamp stamp = FileStamp.take(replica.getPath());
     StampedReport checked =
-        new StampedReport(createReport(replica, depth), stamp);
+        new StampedReport(
+            createReport(
+                replica, InspectRequest.newBuilder().setDepth(depth).build(), Walk.IF_NEEDED),
+            stamp);
     lastReports.remove(replica.getId());
     if (stamp.isSettled()
         && checked.report().getCondition() != ReplicaReport.Condition.UNREACHABLE) {
@@ -118,19 +123,19 @@ public final class InspectionService {
     return checked;
   }
 
-  private ReplicaReport createReport(
-      Replica replica, InspectRequest.Depth depth) throws IOException {
+  private ReplicaReport createReport(Replica replica, InspectRequest request, Walk walk)
+      throws IOException {
     ReplicaReport.Builder report = ReplicaReport.newBuilder().setNodeId(nodeId);
     try {
       replicas.relocateReplica(replica);
-      readReplica(replica, depth, report);
+      readReplica(replica, request, walk, report);
     } catch (CorruptCopyException | ReplicaUnavailableException e) {
       report
           .setCondition(replica.getState().classifyFailedInspection(replica.hasDirectory()))
           .setDetail(String.valueOf(e.getMessage()));
     }
     if (replica.getRecord().getState() == CopyState.DIVERGED
-        && depth != InspectRequest.Depth.LOCATION
+        && request.getDepth() != InspectRequest.Depth.LOCATION
         && DurableFiles.isDirectory(replica.getPath())) {
       report.setFingerprint(DivergenceService.computeFingerprint(replica));
     }
@@ -138,10 +143,9 @@ public final class InspectionService {
   }
 
   private static void readReplica(
-      Replica replica,
-      InspectRequest.Depth depth,
-      ReplicaReport.Builder report)
+      Replica replica, InspectRequest request, Walk walk, ReplicaReport.Builder report)
       throws IOException {
+    InspectRequest.Depth depth = request.getDepth();
     try (ReplicaHandle handle = replica.acquireHandle()) {
       CopyStore store = handle.getStore();
       VersionedDigest storeState = store.getVersionedDigest();
@@ -152,7 +156,10 @@ public final class InspectionService {
           .setVersion(storeState.version())
           .setDigest(storeState.digest().toBytes())
           .setSizeBytes(store.getSizeBytes());
-      if (depth != InspectRequest.Depth.LOCATION) {
+      if (walk == Walk.ONLY && !replica.getRecord().hasSuccessor()) {
+        store.findUnwalkedContent().ifPresent(report::setUnwalkedContentId);
+        walkObjects(store);
+      } else if (depth != InspectRequest.Depth.LOCATION) {
         Failpoints.reach("storage.verifyReplica");
         store.verify(depth == InspectRequest.Depth.CONTENT);
         if (replica.getRecord().hasSuccessor()) {
@@ -160,13 +167,34 @@ public final class InspectionService {
           report.setRefsHash(store.hashRefs());
         } else if (depth == InspectRequest.Depth.CONTENT) {
           // The sweep deletes an old copy, and a repair overwrites a replica, on this report.
-          store.verifyStructure();
+          verifyLinks(
+              store, request.getAcceptsWalkResults() && replica.getFault().isEmpty(), walk, report);
         }
       }
       report.setCondition(ReplicaReport.Condition.INTACT);
     } catch (IOException e) {
       throw replica.reportReadFailure(e);
     }
+  }
+
+  private static void verifyLinks(
+      CopyStore store, boolean acceptsResults, Walk walk, ReplicaReport.Builder report)
+      throws IOException {
+    if (!acceptsResults) {
+      walkObjects(store);
+      return;
+    }
+    Optional<ByteString> contentId = store.findUnwalkedContent();
+    if (walk == Walk.DEFERRED) {
+      contentId.ifPresent(report::setUnwalkedContentId);
+    } else if (contentId.isPresent()) {
+      walkObjects(store);
+    }
+  }
+
+  private static void walkObjects(CopyStore store) throws IOException {
+    Failpoints.reach("storage.walkObjects");
+    store.verifyStructure();
   }
 
   /** The files are compared with their flushed version; the log holds the changes after it. */

@@ -74,7 +74,8 @@ public final class ReclaimService {
       return createRejection(record, "Reclaim needs reports that were collected in quarantine");
     }
     // An entry that its guard will reject is not worth a read-back.
-    CommandResult prediction = Copies.predictResult(record, createEntry(request, inspection).build());
+    CommandResult prediction =
+        Copies.predictResult(record, createEntry(request, inspection).build());
     if (!prediction.getRejection().isEmpty()) {
       return prediction;
     }
@@ -92,7 +93,8 @@ public final class ReclaimService {
   }
 
   /** The entry names the present members, so its guard rejects it if one has just joined. */
-  private NamespaceCommand.Builder createEntry(NamespaceCommand request, InspectResponse inspection) {
+  private NamespaceCommand.Builder createEntry(
+      NamespaceCommand request, InspectResponse inspection) {
     return request.toBuilder()
         .setReclaim(
             ReclaimRules.createReclaim(
@@ -105,6 +107,7 @@ public final class ReclaimService {
         InspectRequest.newBuilder()
             .setCopy(Copies.createId(oldCopy.getResourceId(), route.getEpoch()))
             .setDepth(InspectRequest.Depth.CONTENT)
+            .setAcceptsWalkResults(true)
             .build();
     return namespaces
         .getClient(route.getNamespace())

@@ -7,6 +7,7 @@ import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.namespace.ReclaimRules;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.concurrent.RequestBatcher;
+import dev.mover.storage.peer.InspectReplicaRequest.Walk;
 import dev.mover.storage.peer.InspectReplicasRequest;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
@@ -32,7 +33,8 @@ public final class ReportCollector {
   private final NamespaceState state;
   private final ReplicaSet replicas;
   private final RequestBatcher<InspectRequest, InspectResponse> batcher =
-      new RequestBatcher<>(this::inspectCopies, BATCH_INTERVAL, MAX_BATCH_SIZE);
+      new RequestBatcher<>(
+          requests -> inspectCopies(requests, Walk.IF_NEEDED), BATCH_INTERVAL, MAX_BATCH_SIZE);
 
   public ReportCollector(NamespaceGroup group, NamespaceState state, ReplicaSet replicas) {
     this.group = group;
@@ -47,15 +49,35 @@ public final class ReportCollector {
         request.getDepth() != InspectRequest.Depth.LOCATION
             && replicas.findReplica(request.getCopy()).map(Replica::getSizeBytes).orElse(0L)
                 <= MAX_BATCHED_BYTES;
-    return isBatchable ? batcher.sendRequest(request) : inspectCopies(List.of(request)).getFirst();
+    if (isBatchable) {
+      // A second call would cost more than each member's own walk.
+      return batcher.sendRequest(request);
+    }
+    InspectResponse response = inspectCopies(List.of(request), Walk.DEFERRED).getFirst();
+    List<ReplicaReport> reports =
+        SharedWalks.completeReports(
+            response.getReportsList(), nodeId -> requestWalk(nodeId, request));
+    return response.toBuilder().clearReports().addAllReports(reports).build();
   }
 
-  private List<InspectResponse> inspectCopies(List<InspectRequest> requests) throws IOException {
+  private ReplicaReport requestWalk(String nodeId, InspectRequest request) {
+    InspectReplicasRequest.Builder batch = InspectReplicasRequest.newBuilder();
+    batch.addRequestsBuilder().setRequest(request).setWalk(Walk.ONLY);
+    return group.getStatus().members().stream()
+        .filter(member -> member.getNodeId().equals(nodeId))
+        .findAny()
+        .map(member -> requestReports(member, batch.build()).getFirst())
+        .orElseGet(
+            () -> ReportService.reportFailure(nodeId, new IOException("it is no longer a member")));
+  }
+
+  private List<InspectResponse> inspectCopies(List<InspectRequest> requests, Walk walk)
+      throws IOException {
     long readIndex = group.getLog().awaitReadIndex();
     InspectReplicasRequest.Builder batch = InspectReplicasRequest.newBuilder();
     List<InspectResponse.Builder> responses = new ArrayList<>();
     for (InspectRequest request : requests) {
-      batch.addRequestsBuilder().setRequest(request).setMinimumIndex(readIndex);
+      batch.addRequestsBuilder().setRequest(request).setMinimumIndex(readIndex).setWalk(walk);
       responses.add(
           InspectResponse.newBuilder()
               .setConfiguredReplicaCount(group.getStatus().configuredReplicaCount())

@@ -46,7 +46,7 @@ public final class ReportService {
     ParallelTasks.runAll(
         IntStream.range(0, reports.length).boxed().toList(),
         CONCURRENCY,
-        index -> reports[index] = createReport(batch.getRequests(index).getRequest()));
+        index -> reports[index] = createReport(batch.getRequests(index)));
     return ReplicaReports.newBuilder().addAllReports(List.of(reports)).build();
   }
 
@@ -58,10 +58,13 @@ public final class ReportService {
         .build();
   }
 
-  private ReplicaReport createReport(InspectRequest request) {
+  private ReplicaReport createReport(InspectReplicaRequest memberRequest) {
+    InspectRequest request = memberRequest.getRequest();
     try {
       Optional<ReplicaReport> pending = reclaimer.reportPendingDeletion(request.getCopy());
-      return pending.isPresent() ? pending.get() : inspector.inspectReplica(request);
+      return pending.isPresent()
+          ? pending.get()
+          : inspector.inspectReplica(request, memberRequest.getWalk());
     } catch (IOException e) {
       return reportFailure(group.getNodeId(), e);
     }

@@ -170,6 +170,12 @@ public interface CopyStore extends Closeable {
   default void verifyStructure() throws IOException {}
 
   /**
+   * Returns empty if stored results prove what {@link #verifyStructure} would find in the flushed
+   * files. Otherwise returns an id that only replicas with the same flushed content share.
+   */
+  Optional<ByteString> findUnwalkedContent() throws IOException;
+
+  /**
    * Runs every check that can find damage. Only this may clear a finding of damage, or show that a
    * replica makes another one dispensable.
    */

@@ -13,6 +13,7 @@ import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.Route;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.storage.peer.InspectReplicaRequest.Walk;
 import dev.mover.storage.replica.FakeResourceStore;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaSet;
@@ -76,7 +77,8 @@ final class InspectionServiceTest {
   private static Condition inspectReplica(ReplicaSet replicas) throws IOException {
     return new InspectionService("node", replicas)
         .inspectReplica(
-            InspectRequest.newBuilder().setCopy(ID).setDepth(InspectRequest.Depth.CONTENT).build())
+            InspectRequest.newBuilder().setCopy(ID).setDepth(InspectRequest.Depth.CONTENT).build(),
+            Walk.IF_NEEDED)
         .getCondition();
   }
 

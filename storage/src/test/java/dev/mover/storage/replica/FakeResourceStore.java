@@ -146,6 +146,11 @@ public final class FakeResourceStore implements ResourceStore {
     public void verify(boolean checkContent) {}
 
     @Override
+    public Optional<ByteString> findUnwalkedContent() {
+      return Optional.empty();
+    }
+
+    @Override
     public void runMaintenance(boolean pinned) {
       maintenanceCount++;
     }

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -210,6 +211,11 @@ final class VolumeCopyStore implements CopyStore {
       }
     }
     dirtyMarker.recordVerification();
+  }
+
+  @Override
+  public Optional<ByteString> findUnwalkedContent() {
+    return Optional.empty();
   }
 
   @Override

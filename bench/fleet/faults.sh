@@ -1,8 +1,9 @@
 # shellcheck shell=bash disable=SC2154
-# The machine failures of --faults, for machine.sh. Every machine follows the list, and injects only its own faults.
+# The machine failures of --faults and --slow-member, for machine.sh. Every machine follows the list, and injects only its own faults.
 
 SINK_INTERFACE=mover-sink
 is_isolated=false
+slow_process_id=""
 
 await_drain_start() {
   local state
@@ -19,14 +20,14 @@ sleep_until() {
   ((millis <= 0)) || sleep "${millis}e-3"
 }
 
-# Returns whether this machine runs the node that has the part $1 in the drain.
+# Returns whether this machine runs the node that has the part $1 in the drain, and sets node_id.
 is_fault_target() {
-  local selector node_id
+  local selector destination="ns-$((source_count + 1))"
   case "$1" in
     source-leader) selector='.namespace == "ns-1" and .leader' ;;
     source-follower) selector='.namespace == "ns-1" and (.leader | not)' ;;
-    destination-leader) selector='.namespace == "ns-2" and .leader' ;;
-    relay) selector='.namespace == "ns-2" and (.leader | not)' ;;
+    destination-leader) selector=".namespace == \"$destination\" and .leader" ;;
+    relay) selector=".namespace == \"$destination\" and (.leader | not)" ;;
     directory-leader) selector='.role == "directory" and .leader' ;;
     coordinator)
       # Only the coordinator that drives the drain keeps logging moves.
@@ -40,20 +41,24 @@ is_fault_target() {
 
 # Diverts the packets of both directions to an unconnected interface, so that neither side gets an error.
 isolate_machine() {
-  interface="$(find_interface)"
   is_isolated=true
   ip link add name "$SINK_INTERFACE" up type veth peer name "$SINK_INTERFACE-end"
   ip link set "$SINK_INTERFACE-end" up
-  tc qdisc add dev "$interface" clsact
+  tc qdisc replace dev "$interface" clsact
   local direction
   for direction in egress ingress; do
-    tc filter add dev "$interface" "$direction" protocol ip u32 match u32 0 0 action mirred egress redirect dev "$SINK_INTERFACE"
+    tc filter add dev "$interface" "$direction" protocol ip priority 1 u32 match u32 0 0 action mirred egress redirect dev "$SINK_INTERFACE"
   done
 }
 
 reconnect_machine() {
   "$is_isolated" || return 0
-  tc qdisc delete dev "$interface" clsact
+  if [[ -n "$delay_process_id" ]]; then
+    tc filter delete dev "$interface" egress priority 1
+    tc filter delete dev "$interface" ingress priority 1
+  else
+    tc qdisc delete dev "$interface" clsact
+  fi
   ip link delete "$SINK_INTERFACE"
   is_isolated=false
 }
@@ -71,8 +76,25 @@ inject_fault() {
 JSON
 }
 
+# Stops one follower for nine tenths of every 100 ms, until resume_slow_member.
+slow_down_member() {
+  "$has_slow_member" && [[ "$role" == destination ]] && is_fault_target relay || return 0
+  slow_process_id="${process_id_by_node[$node_id]}"
+  echo "The slow member is $node_id" >&2
+  while kill -STOP "$slow_process_id" && pause_for 0.09 && kill -CONT "$slow_process_id"; do pause_for 0.01; done &
+  slowing_process_id=$!
+}
+
+resume_slow_member() {
+  [[ -n "$slow_process_id" ]] || return 0
+  kill "$slowing_process_id" 2>/dev/null || true
+  wait "$slowing_process_id" || true
+  kill -CONT "$slow_process_id" 2>/dev/null || true
+  slow_process_id=""
+}
+
 inject_faults() {
-  [[ -n "$fault_list" && "$role" != client ]] && ! find_index "$host" "${gateways[@]}" >/dev/null || return 0
+  [[ -n "$fault_list" && "$role" != client && "$role" != gateway ]] || return 0
   [[ "$role" != destination || "$fault_list" =~ destination-leader|relay ]] || return 0
   await_drain_start
   local fault offset_seconds target kind

@@ -8,6 +8,8 @@ shopt -s nullglob inherit_errexit
 SCRIPT_DIRECTORY="$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")"
 source "$SCRIPT_DIRECTORY/options.sh"
 source "$SCRIPT_DIRECTORY/exchange.sh"
+source "$SCRIPT_DIRECTORY/disk.sh"
+source "$SCRIPT_DIRECTORY/sampler.sh"
 source "$SCRIPT_DIRECTORY/source-member.sh"
 source "$SCRIPT_DIRECTORY/rsync-peers.sh"
 source "$SCRIPT_DIRECTORY/faults.sh"
@@ -15,6 +17,12 @@ source "$SCRIPT_DIRECTORY/faults.sh"
 READY_TIMEOUT_SECONDS=300
 export MOVER_STARTUP_CACHE=off
 node_process_ids=()
+declare -A process_id_by_node=()
+
+# Sleeps $1 seconds without starting a process.
+pause_for() {
+  read -r -t "$1" -u "$idle_descriptor" || true
+}
 
 print_step() {
   [[ "$host" != "${clients[0]}" ]] || printf '[%4d s] %s\n' "$SECONDS" "$1" >&2
@@ -22,22 +30,32 @@ print_step() {
 
 # Writes the nodes' configuration and the workload of one shard to $1.
 create_site() {
-  "$SCRIPT_DIRECTORY/../scale/create-topology.sh" "$directory_list" "$gateway_list" "$destination_list" "$source_list" \
-    >"$work_directory/topology.json"
+  "$SCRIPT_DIRECTORY/../scale/create-topology.sh" "$directory_list" "$gateway_list" "$destination_list" "$source_list" |
+    jq '.settings += ([$ARGS.positional[] | capture("(?<key>[^=]+)=(?<value>.*)")] | from_entries)' --args "${settings[@]}" \
+      >"$work_directory/topology.json"
   "$launcher" cluster configure "$work_directory/topology.json" --output "$1" >/dev/null
 }
 
+# shellcheck disable=SC2016 # The variables are jq's.
+print_workload() {
+  [[ -n "$case_name" ]] || { cat "$workload_file" && return 0; }
+  query_cases 'list_cases($destinations)[$name] | .workload = ($workloads[0] // .workload) | create_workload($sources; $destinations)' \
+    --arg name "$case_name" --argjson sources "$source_count" --argjson destinations "${#destinations[@]}" \
+    --slurpfile workloads "${workload_file:-/dev/null}"
+}
+
 write_shard_workload() {
-  jq --argjson shards "${#clients[@]}" --argjson namespaces $((${#destinations[@]} + 1)) --argjson rate "${push_rate:-null}" '
-    .namespaceCount = $namespaces | .traffic.pushRate |= ($rate // .)
-    | .traffic[("gitClientCount", "writtenVolumeCount", "probeCount")] |= (. / $shards | ceil)' \
-    "$workload_file" >"$work_directory/workload.json"
+  print_workload | jq --argjson shards "${#clients[@]}" --argjson sources "$source_count" --argjson destinations "${#destinations[@]}" \
+    --argjson rate "${push_rate:-null}" '
+    .sourceCount = $sources | .namespaceCount = $sources + $destinations | .traffic.pushRate |= ($rate // .)
+    | .traffic[("gitClientCount", "writtenVolumeCount", "probeCount")] |= (. / $shards | ceil)' >"$work_directory/workload.json"
 }
 
 # Prints what a template depends on, other than the build that wrote it.
 describe_population() {
   echo "$source_list $destination_list $directory_list $gateway_list $client_list"
-  jq --compact-output 'del(.traffic)' "$workload_file"
+  print_workload | jq --compact-output 'del(.traffic)'
+  ((${#settings[@]} == 0)) || echo "${settings[*]}"
   [[ -z "$repositories_directory" ]] || ls "$repositories_directory"
 }
 
@@ -67,6 +85,7 @@ launch_nodes() {
     MOVER_JAVA_OPTIONS="${node_java_options//%n/$node_id}" "$launcher" node run --config "$config_file.local" \
       >>"$run_directory/$node_id.log" 2>&1 &
     node_process_ids+=($!)
+    process_id_by_node[$node_id]=$!
   done
   echo "${node_process_ids[*]}" >"$work_directory/process-ids"
 }
@@ -116,7 +135,9 @@ run_shard() {
   shard_index="$(find_index "$host" "${clients[@]}")"
   MOVER_JAVA_OPTIONS="-Xms2g -Xmn512m -XX:MaxRAMPercentage=50 -Djava.io.tmpdir=$work_directory ${MOVER_JAVA_OPTIONS:-}" \
     "$generator" bench shard "$@" --json --workload "$work_directory/workload.json" --manifests "$data_directory/manifests" \
-    --index "$shard_index" --count "${#clients[@]}" ${repositories_directory:+--repositories "$repositories_directory"} &
+    --index "$shard_index" --count "${#clients[@]}" --source "$(seq -s , -f ns-%g "$source_count")" \
+    ${repositories_directory:+--repositories "$repositories_directory"} &
+  echo $! >"$work_directory/process-ids"
   wait $!
 }
 
@@ -128,7 +149,7 @@ compute_concurrency() {
 create_empty_resources() {
   local client_index
   if client_index="$(find_index "$host" "${clients[@]}")"; then
-    seq -f ns-%g $((2 + client_index)) "${#clients[@]}" $((${#destinations[@]} + 1)) |
+    seq -f ns-%g $((source_count + 1 + client_index)) "${#clients[@]}" $((source_count + ${#destinations[@]})) |
       xargs --no-run-if-empty --max-procs=7 --max-args=1 "$SCRIPT_DIRECTORY/../scale/create-empty.sh" "$empty_count"
   fi
   await_hosts created 2
@@ -136,7 +157,6 @@ create_empty_resources() {
 
 import_workload() {
   print_step "Importing"
-  mkdir "$data_directory"
   start_nodes
   [[ -z "$empty_count" ]] || create_empty_resources
   [[ "$role" != client ]] || run_shard import --concurrency "$(compute_concurrency)" >"$run_directory/import-$host.json"
@@ -159,13 +179,13 @@ import_workload() {
 restore_template() {
   print_step "Copying the template"
   # Files that the template shares by hard links become independent.
-  cp --recursive --preserve=mode,timestamps --reflink=never "$template_directory/$host" "$data_directory"
+  cp --recursive --preserve=mode,timestamps --reflink=never "$template_directory/$host/." "$data_directory"
   find "$data_directory" -type f -print0 | xargs -0 --no-run-if-empty --max-procs=8 --max-args=200 sync --data
   await_hosts restored
 }
 
 run_traffic() {
-  local options=(--concurrency "$(compute_concurrency)" --sweep-timeout "$sweep_timeout")
+  local options=(--concurrency "$(compute_concurrency)" --sweep-timeout "$sweep_timeout" --timeout 2h)
   [[ "$host" != "${clients[0]}" ]] || options+=(--start-drain)
   run_shard drain "${options[@]}" >"$run_directory/shard-$(find_index "$host" "${clients[@]}").json" ||
     [[ -s "$run_directory/shard-$(find_index "$host" "${clients[@]}").json" ]]
@@ -180,60 +200,88 @@ report_run() {
   "$generator" bench shard report "$directory" | tee "$directory/result.txt"
 }
 
-run_benchmark() {
-  run_directory="$work_directory/$run_name"
-  mkdir "$run_directory"
-  if [[ -e "$site_directory/population" ]]; then restore_template; else import_workload; fi
-  print_step "Starting the nodes"
-  start_nodes
-  if [[ "$role" == source ]] && (($(find_index "$host" "${sources[@]}") + 1 == dead_member)); then
-    stop_nodes KILL
+# Imposes the limits on the stopped cluster, measures the source's links and disks, and evicts its caches.
+prepare_source() {
+  if [[ "$role" == source ]]; then
+    ! has_device || fstrim "$disk_directory"
+    measure_copies
+    list_inodes '*' >"$run_directory/inodes-source-$host.txt"
+    shape_uplink
+    add_delay
+    throttle_disk
   fi
-  local is_live_member=false
-  [[ "$role" != source ]] || ((${#node_process_ids[@]} == 0)) || is_live_member=true
-
+  await_hosts limited
+  [[ "$host" != "${clients[0]}" || -z "$prepare_command" ]] || bash -c "$prepare_command" >&2
+  await_hosts commanded 1
   print_step "Measuring the source's links and disks"
-  [[ "$role" != source ]] || shape_uplink
   ! "$is_live_member" || measure_uplink
   await_hosts uplink-measured
-  # The sweep keeps every old copy until the operator has removed the dead member.
-  [[ "$host" != "${clients[0]}" ]] || ((dead_member == 0)) || "$generator" node remove "ns-1-$dead_member" >&2
   ! "$is_live_member" || measure_disk
   await_hosts disk-measured
   ! "$runs_peers" || run_peers
-  [[ "$role" != source ]] || list_inodes '*' >"$run_directory/inodes-source-$host.txt"
-  ! "$is_live_member" || { evict_page_cache && start_sampler; }
+  [[ "$role" != source ]] || evict_caches
+  await_hosts evicted
+}
+
+run_benchmark() {
+  run_directory="$work_directory/$run_name"
+  mkdir "$run_directory"
+  local is_live_member=false
+  [[ "$role" != source ]] || ((source_index + 1 == dead_member)) || is_live_member=true
+  create_data_directory
+  if [[ -e "$site_directory/population" ]]; then restore_template; else import_workload; fi
+  prepare_source
+  print_step "Starting the nodes"
+  start_nodes
+  [[ "$role" != source ]] || "$is_live_member" || stop_nodes KILL
+  ! "$is_live_member" || ! "$fills_source" || fill_disk
+  await_hosts killed
+  # The sweep keeps every old copy until the operator has removed the dead member.
+  [[ "$host" != "${clients[0]}" ]] || ((dead_member == 0)) || "$generator" node remove "ns-1-$dead_member" >&2
+  slow_down_member
+  if [[ "$role" != source ]] || "$is_live_member"; then start_samplers; fi
+  read -r load_average _ </proc/loadavg
   await_hosts prepared
 
   print_step "Offering the traffic"
   [[ "$role" != client ]] || run_traffic
   inject_faults
   await_hosts drained 2
-  ! "$is_live_member" || finish_sampling
-  [[ "$role" != source ]] || unshape_uplink
+  stop_samplers
+  resume_slow_member
+  ! "$is_live_member" || describe_member
+  remove_limits
   [[ "$role" != destination ]] || list_inodes '*-[!1]' >"$run_directory/inodes-destination-$host.txt"
   # A signal that lets the JVM exit would also write a flight recording, but takes seconds.
   stop_nodes "$([[ -n "$node_java_options" ]] && echo TERM || echo KILL)"
   upload_run_files
   await_hosts uploaded
   [[ "$host" != "${clients[0]}" ]] || report_run
-  rm -rf "$data_directory"
+  remove_data_directory
+}
+
+remove_limits() {
+  unshape_uplink
+  remove_delay
+  unthrottle_disk "$work_directory"
 }
 
 clean_up() {
   local exit_status=$?
   trap - EXIT
+  trap '' INT TERM
   set +e
   reconnect_machine
   if ((exit_status != 0)); then
     report_failure
     [[ -z "${run_directory:-}" ]] || { mkdir -p "$output_directory/failed" && cp -r "$run_directory/." "$output_directory/failed"; }
   fi
-  [[ "$role" != source ]] || unshape_uplink
+  remove_limits
   {
     jobs -p | xargs --no-run-if-empty kill -KILL
     wait
   } 2>/dev/null
+  remove_data_directory
   rm -rf "$work_directory"
   exit "$exit_status"
 }
@@ -246,7 +294,11 @@ main() {
   ulimit -n "$(ulimit -Hn)"
   mkdir -p "$parent_directory"
   work_directory="$(mktemp --directory "$parent_directory/mover-fleet-$host-XXXXXX")"
-  data_directory="$work_directory/data"
+  disk_directory="$work_directory/disk"
+  data_directory="$disk_directory/data"
+  interface="$(find_interface)"
+  source_index="$(find_index "$host" "${sources[@]}")" || true
+  exec {idle_descriptor}<> <(:)
   site_directory="$work_directory/site"
   trap clean_up EXIT
   trap 'exit 130' INT TERM

@@ -1,15 +1,16 @@
 #!/usr/bin/env bash
 # Runs the fleet benchmark on one host, as root; see docs/benchmark.md. Each machine is a network namespace.
-# They are inside private PID, mount and network namespaces, so every process and link ends with this script.
+# They are inside private PID, mount and network namespaces, so every process, mount and link ends with this script.
 # shellcheck source-path=SCRIPTDIR
 set -euo pipefail
 
 SCRIPT_DIRECTORY="$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")"
 source "$SCRIPT_DIRECTORY/options.sh"
+source "$SCRIPT_DIRECTORY/disk.sh"
 
 # shellcheck disable=SC2054 # The commas separate hosts.
 DEFAULT_OPTIONS=(
-  --source 10.0.0.11,10.0.0.12,10.0.0.13 --destinations 10.0.0.21,10.0.0.22,10.0.0.23
+  --shared-host --destinations 10.0.0.21,10.0.0.22,10.0.0.23
   --directory-hosts 10.0.0.31,10.0.0.32,10.0.0.33 --gateways 10.0.0.41,10.0.0.42 --clients 10.0.0.51
   --link-rate 400mbit
 )
@@ -32,6 +33,9 @@ create_network() {
 run_machines() {
   parse_options "$@"
   create_network
+  # "ip netns exec" mounts a new /sys, which has no cgroups.
+  export MOVER_BLKIO_DIRECTORY=/run/netns/blkio
+  [[ ! -d /sys/fs/cgroup/blkio ]] || mount --mkdir --bind /sys/fs/cgroup/blkio "$MOVER_BLKIO_DIRECTORY"
   local address
   for address in "${all_hosts[@]}"; do
     ip netns exec "$address" "$SCRIPT_DIRECTORY/machine.sh" "$@" --host "$address" &
@@ -42,6 +46,10 @@ run_machines() {
 }
 
 clean_up() {
+  # timeout(1) sends its signal twice.
+  trap '' INT TERM HUP
+  local machine_directory
+  for machine_directory in "$work_directory"/mover-fleet-*; do unthrottle_disk "$machine_directory" || true; done
   # When process 1 exits, the kernel kills the others and waits for them.
   if [[ -n "${unshare_process_id:-}" ]]; then
     pgrep --parent "$unshare_process_id" | xargs --no-run-if-empty kill -KILL || true
@@ -52,7 +60,8 @@ clean_up() {
 
 main() {
   parse_options "${DEFAULT_OPTIONS[@]}" "$@"
-  ((EUID == 0)) || fail "network namespaces and tc need root"
+  DEFAULT_OPTIONS+=(--source "$(seq -s , -f 10.0.0.%g $((14 - 3 * case_source_count)) 13)")
+  ((EUID == 0)) || fail "network namespaces, loop devices and tc need root"
   mkdir -p "$parent_directory"
   work_directory="$(mktemp --directory "$parent_directory/mover-fleet-XXXXXX")"
   trap clean_up EXIT

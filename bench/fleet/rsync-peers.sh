@@ -1,5 +1,5 @@
 # shellcheck shell=bash disable=SC2154,SC2034
-# The rsync peers, for machine.sh. They copy the source's replica directories from its idle members. The copies
+# The rsync peers, for machine.sh. They copy the source's replica directories from its stopped members. The copies
 # are divided into one share per destination host, which goes to that host and the next two, as a namespace does.
 
 PEER_BATCH_BYTES=$((64 << 20))
@@ -59,7 +59,7 @@ run_relayed() {
 # Measures the peer named $1, whose function $2 takes the index of this destination host.
 measure_peer() {
   print_step "Measuring $1"
-  [[ "$role" != source ]] || evict_page_cache
+  [[ "$role" != source ]] || evict_caches
   mkdir "$exchange_directory/peer"
   await_hosts "$1-prepared"
   if [[ "$role" == destination ]]; then

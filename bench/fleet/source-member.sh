@@ -1,19 +1,21 @@
 # shellcheck shell=bash disable=SC2154
-# Link shaping and measurements on a source member's machine, for machine.sh.
+# Link shaping, delay and measurements on a source member's machine, for machine.sh.
 
 UPLINK_STREAM_COUNT=6
 UPLINK_SECONDS=3
 DISK_FILE_COUNT=8
-SAMPLE_INTERVAL_SECONDS=0.1
+DELAY_INTERFACE=mover-delay
 is_shaped=false
+delay_process_id=""
 
 find_interface() {
-  ip -json route get "$(resolve_host "${clients[0]}")" | jq --raw-output '.[0].dev'
+  local peer="${clients[0]}"
+  [[ "$host" != "$peer" ]] || peer="${sources[0]}"
+  ip -json route get "$(resolve_host "$peer")" | jq --raw-output '.[0].dev'
 }
 
 shape_uplink() {
-  interface="$(find_interface)"
-  local rate="${link_rates[$(find_index "$host" "${sources[@]}")]}"
+  local rate="${link_rates[source_index % 3]}"
   [[ "$rate" != none ]] || return 0
   tc qdisc add dev "$interface" root tbf rate "$rate" burst 256k latency 100ms
   is_shaped=true
@@ -24,13 +26,35 @@ unshape_uplink() {
   is_shaped=false
 }
 
-# Sets now_millis and sent_bytes without starting a process.
-read_interface_counter() {
-  local fields
-  now_millis=$((${EPOCHREALTIME//[!0-9]/} / 1000))
-  while IFS=' :' read -r -a fields; do
-    [[ "${fields[0]}" != "$interface" ]] || sent_bytes="${fields[9]}"
-  done <<<"$(</proc/net/dev)"
+# Passes the packets from all machines but this namespace's members through "bench shard delay".
+add_delay() {
+  [[ -n "$round_trip_millis" ]] && ! "$has_external_limits" || return 0
+  ip tuntap add mode tun "$DELAY_INTERFACE"
+  MOVER_JAVA_OPTIONS="-Xms128m -Xmx1g" "$generator" bench shard delay "$DELAY_INTERFACE" "${round_trip_millis}ms" &
+  delay_process_id=$!
+  # The reverse path filter drops what arrives on an interface without an address.
+  ip address add 169.254.0.1/32 dev "$DELAY_INTERFACE"
+  echo 2 >"/proc/sys/net/ipv4/conf/$DELAY_INTERFACE/rp_filter"
+  ip link set "$DELAY_INTERFACE" up mtu 65535 txqueuelen 30000
+  until ip link show "$DELAY_INTERFACE" | grep --quiet LOWER_UP; do
+    kill -0 "$delay_process_id"
+    sleep 0.2
+  done
+  tc qdisc replace dev "$interface" clsact
+  local member
+  for member in "${sources[@]:source_index / 3 * 3:3}"; do
+    tc filter add dev "$interface" ingress protocol ip priority 2 u32 match ip src "$(resolve_host "$member")/32" classid 1:1
+  done
+  tc filter add dev "$interface" ingress protocol ip priority 3 u32 match u32 0 0 action mirred egress redirect dev "$DELAY_INTERFACE"
+}
+
+remove_delay() {
+  [[ -n "$delay_process_id" ]] || return 0
+  tc qdisc delete dev "$interface" clsact
+  kill "$delay_process_id"
+  wait "$delay_process_id" || true
+  delay_process_id=""
+  ip link delete "$DELAY_INTERFACE"
 }
 
 # Sends zeros to the destinations, and sets uplink_rate from the counter's growth after the first second.
@@ -43,10 +67,10 @@ measure_uplink() {
     process_ids+=($!)
   done
   sleep 1
-  read_interface_counter
+  read_interface_counters
   local start_millis=$now_millis start_bytes=$sent_bytes
   sleep "$UPLINK_SECONDS"
-  read_interface_counter
+  read_interface_counters
   uplink_rate=$(((sent_bytes - start_bytes) * 1000 / (now_millis - start_millis)))
   for index in "${!process_ids[@]}"; do
     wait "${process_ids[index]}" || (($? == 124)) || fail "stream $index of the uplink measurement ended early"
@@ -54,22 +78,21 @@ measure_uplink() {
   rm "$work_directory/zeros"
 }
 
-# Reads the largest packs with direct I/O, and sets disk_rate and copy_bytes.
+# Reads the largest files without holes with direct I/O, unless the disk has a known limit, and sets disk_rate.
 measure_disk() {
+  [[ -z "$disk_rate_limit" ]] || { disk_rate=$((disk_rate_limit << 20)) && return 0; }
   local files total_bytes start_micros
-  files="$(find "$data_directory"/*/copies -name '*.pack' -printf '%s %p\n' | sort -rn | sed -n "1,${DISK_FILE_COUNT}p")"
+  files="$(find "$data_directory"/*/copies -type f -printf '%S %s %p\n' | awk '$1 >= 1' | cut -d ' ' -f 2- | sort -rn | sed -n "1,${DISK_FILE_COUNT}p")"
   total_bytes="$(awk '{sum += $1} END {printf "%.0f", sum}' <<<"$files")"
   start_micros="${EPOCHREALTIME//[!0-9]/}"
   cut -d ' ' -f 2- <<<"$files" | xargs --max-procs=4 -I '{}' dd 'if={}' of=/dev/null bs=4M iflag=direct status=none
   disk_rate=$((total_bytes * 1000000 / (${EPOCHREALTIME//[!0-9]/} - start_micros)))
-  copy_bytes="$(find "$data_directory"/*/copies -type f -printf '%s %b\n' |
-    awk '{sum += $1 < $2 * 512 ? $1 : $2 * 512} END {printf "%.0f", sum}')"
 }
 
-# Drops this member's files above 64 KiB from the page cache, and no other file.
-evict_page_cache() {
-  find "$data_directory"/*/copies -type f -size +64k -print0 |
-    xargs -0 --no-run-if-empty --max-procs=4 -I '{}' dd 'if={}' iflag=nocache count=0 status=none
+measure_copies() {
+  copy_count="$(find "$data_directory"/*/copies -mindepth 1 -maxdepth 1 | wc -l)"
+  copy_bytes="$(find "$data_directory"/*/copies -type f -printf '%s %b\n' |
+    awk '{sum += $1 < $2 * 512 ? $1 : $2 * 512} END {printf "%.0f", sum}')"
 }
 
 # Lists the files of the replicas whose directory names, which end in the epoch, match $1.
@@ -80,38 +103,13 @@ list_inodes() {
     find -files0-from - -ignore_readdir_race -type f -exec stat --format='%d %i %.9W' {} + 2>/dev/null || true
 }
 
-# Prints the time, the bytes sent, the node's CPU time and the number of copies on its disk, repeatedly.
-print_samples() {
-  local fields copies ticks_per_second process_id
-  local -A ticks_by_process=()
-  ticks_per_second="$(getconf CLK_TCK)"
-  while true; do
-    # A fault replaces the node's process.
-    process_id="$(<"$work_directory/process-ids")"
-    ! read -r -a fields 2>/dev/null <"/proc/$process_id/stat" || ticks_by_process[$process_id]=$((fields[13] + fields[14]))
-    local ticks=0
-    for process_id in "${!ticks_by_process[@]}"; do ticks=$((ticks + ticks_by_process[$process_id])); done
-    # This is the order in which a copy passes through the directories, so none is missed.
-    copies=("$data_directory"/*/{copies,quarantine,trash}/*)
-    read_interface_counter
-    echo "$now_millis $sent_bytes $((ticks * 1000 / ticks_per_second)) ${#copies[@]}"
-    sleep "$SAMPLE_INTERVAL_SECONDS"
-  done
-}
-
-start_sampler() {
-  print_samples >"$run_directory/samples-$host.txt" &
-  sampler_process_id=$!
-  read -r load_average _ </proc/loadavg
-}
-
-finish_sampling() {
-  kill "$sampler_process_id"
-  wait "$sampler_process_id" || true
+describe_member() {
   local supports_reflinks=false
-  ! cp --reflink=always "$work_directory/rsyncd.conf" "$work_directory/reflink" 2>/dev/null || supports_reflinks=true
+  echo content >"$disk_directory/reflink-source"
+  ! cp --reflink=always "$disk_directory/reflink-source" "$disk_directory/reflink" 2>/dev/null || supports_reflinks=true
   cat >"$run_directory/member-$host.json" <<JSON
-{"host": "$host", "uplinkBytesPerSecond": $uplink_rate, "diskBytesPerSecond": $disk_rate, "copyBytes": $copy_bytes,
+{"host": "$host", "namespace": "ns-$((source_index / 3 + 1))", "uplinkBytesPerSecond": $uplink_rate, "diskBytesPerSecond": $disk_rate,
+ "diskOperationsPerSecond": ${disk_iops_limit:-0}, "copyCount": $copy_count, "copyBytes": $copy_bytes,
  "supportsReflinks": $supports_reflinks, "loadAverage": $load_average}
 JSON
 }

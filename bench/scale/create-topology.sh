@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Prints a topology with one namespace per storage host, whose members are on that host and the next two.
-# Each argument is a comma-separated list of hosts. With SOURCE_HOSTS, ns-1 is an additional namespace
-# on those three hosts. Each directory host also runs a coordinator. Needs jq in PATH.
+# Each argument is a comma-separated list of hosts. Every three SOURCE_HOSTS hold an additional
+# namespace, from ns-1. Each directory host also runs a coordinator. Needs jq in PATH.
 set -euo pipefail
 
 : "${3:?usage: create-topology.sh DIRECTORY_HOSTS GATEWAY_HOSTS STORAGE_HOSTS [SOURCE_HOSTS]}"
@@ -20,7 +20,8 @@ jq --null-input '
           | {id: "directory-\(.number)", role: "directory", host, port: 7001},
             {id: "coordinator-\(.number)", role: "coordinator", host, port: 7002}),
         ($gateways | enumerate_hosts | {id: "gateway-\(.number)", role: "gateway", host, port: 8443, nbdPort: 10809}),
-        ([$source // empty, (range($storage | length) as $index | ($storage + $storage)[$index:$index + 3])]
+        ([($source // [] | range(0; length; 3) as $index | .[$index:$index + 3]),
+          (range($storage | length) as $index | ($storage + $storage)[$index:$index + 3])]
           | to_entries[] | (.key + 1) as $number | .value | create_namespace($number))
       ]
     }' --args "$@"

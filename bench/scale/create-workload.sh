@@ -2,18 +2,10 @@
 # Prints a variant of the full-scale workload; see docs/scale.md. Needs jq in PATH.
 set -euo pipefail
 
-USAGE="usage: create-workload.sh fleet | faults | capacity NAMESPACE_COUNT"
+USAGE="usage: create-workload.sh faults | capacity NAMESPACE_COUNT"
 FULL_SCALE_WORKLOAD="$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/../workloads/full-scale.json"
 
 case "${1:-}" in
-  fleet)
-    # The source also holds the bytes of the fleet workload, whose traffic applies. The other
-    # namespaces get only the repositories that receive traffic; add the rest with --empty-repositories.
-    jq --slurpfile fleet "${FULL_SCALE_WORKLOAD%/*}/fleet.json" '
-      .repositories[1].count = 59 * 200 | del(.volumes[1])
-      | .repositories += [$fleet[0].repositories[] | select(.placement == "SOURCE")] | .volumes += $fleet[0].volumes
-      | .traffic = $fleet[0].traffic + {pushRate: 4000, warmupSeconds: 90}' "$FULL_SCALE_WORKLOAD"
-    ;;
   faults)
     # Six shards offer ns-1 the same traffic as twelve do at full scale.
     jq '.namespaceCount = 6 | .repositories[1].count = 5000 | .volumes[1].count = 200

@@ -6,13 +6,15 @@ import dev.mover.bench.load.OperationKind;
 import dev.mover.runtime.text.Sizes;
 import java.util.Locale;
 
-/** Formats a fleet run. The last line has every headline value as {@code key=value}. */
+/** Formats a fleet run. The last two lines have every headline value as {@code key=value}. */
 record FleetReport(ReportBuilder report, FleetResult result) {
   private static final double MIB = 1 << 20;
 
   void addSections() {
     report.addWindow("Without a drain", result.reference());
     report.addWindow("During the drain", result.duringDrain());
+    TimeTableReport timeTable = new TimeTableReport(report, result);
+    timeTable.addSections();
     addMembers();
     addRates();
     addFaults();
@@ -20,6 +22,12 @@ record FleetReport(ReportBuilder report, FleetResult result) {
     report.addCorrectness(result.correctness());
     report.addField("Verdict", "%s", result.valid() ? "VALID" : "INVALID");
     result.violations().forEach(violation -> report.addField("", "%s", violation));
+    report.addLine(
+        "DETAIL %s source_push_p99_ms=%s source_read_p99_ms=%s other_push_p99_ms=%s",
+        timeTable.formatHeadlineValues(),
+        formatP99(OperationKind.SOURCE_PUSH),
+        formatP99(OperationKind.SOURCE_READ),
+        formatP99(OperationKind.OTHER_NAMESPACE_PUSH));
     addSummaryLine();
   }
 

@@ -46,6 +46,7 @@ import picocli.CommandLine.Option;
       ShardCommands.Drain.class,
       ShardCommands.Sweep.class,
       ShardCommands.Verify.class,
+      PacketDelayCommand.class,
       FleetReportCommand.class
     })
 final class ShardCommands {
@@ -229,7 +230,7 @@ final class ShardCommands {
     @Option(
         names = "--start-drain",
         description =
-            "After the reference window, drain the first --source and repeat sweeps. Use it on one shard.")
+            "After the reference window, drain each --source and repeat sweeps. Use it on one shard.")
     boolean startsDrain;
 
     @Override

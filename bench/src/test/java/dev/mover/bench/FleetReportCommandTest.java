@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import dev.mover.bench.drain.CutoverResult;
+import dev.mover.bench.drain.MovePhases;
 import dev.mover.bench.drain.ShardDrainLoad;
 import dev.mover.bench.fleet.FaultImpact;
 import dev.mover.bench.fleet.FleetResult;
+import dev.mover.bench.load.OperationKind;
 import dev.mover.bench.load.Timeline;
 import dev.mover.bench.load.WindowResult;
 import dev.mover.bench.resource.Correctness;
@@ -24,12 +26,20 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The reference window lasts from second 0 to 10, and the drain moves 1,000 MB by second 18. */
 class FleetReportCommandTest {
   private static final Timeline.Phase FAST_PHASE = createPhase(PUSH, 0, Duration.ZERO);
   private static final Correctness CORRECT =
       new Correctness(new ReadBack(5, 0, List.of()), 0, List.of());
+
+  private static final MovePhases MOVES =
+      MovePhases.fromMoves(
+          List.of(
+              new MovePhases.Move("small", "ns-2", 4096, 0, 2, 10),
+              new MovePhases.Move("large", "ns-3", 1 << 30, 2, 8, 9)));
 
   @TempDir Path directory;
 
@@ -81,6 +91,64 @@ class FleetReportCommandTest {
     assertThat(runReport()).contains("valid=false", "volume write: 99.850% of 2000");
     writeShard(1, createPhase(PUSH, 3, Duration.ofSeconds(3)), CORRECT);
     assertThat(runReport()).contains("valid=false", "push: 99.850% of 2000");
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {
+        "SOURCE_PUSH",
+        "OTHER_NAMESPACE_PUSH",
+        "SOURCE_READ",
+        "OTHER_NAMESPACE_READ",
+        "VOLUME_READ"
+      })
+  void deadlineAppliesToEachSideAlone(OperationKind kind) throws IOException {
+    writeShard(1, createPhase(kind, 1, Duration.ofSeconds(3)), CORRECT);
+    assertThat(runReport()).contains("valid=true");
+    writeShard(1, createPhase(kind, 2, Duration.ofSeconds(3)), CORRECT);
+    assertThat(runReport()).contains("valid=false", kind.getLabel() + ": 99.800% of 1000");
+  }
+
+  @Test
+  void limitIsThatOfTheScarcestResourceLessHalfOfTheClientsUse() throws IOException {
+    assertThat(runReport())
+        .contains(
+            "source's links 3.3 s, from its disks 1.1 s", "limit_seconds=3.3 times_limit=3.00");
+
+    // Clients use 8 of 10 operations a second, so 9 copies of 8 operations need 72 / (10 - 4) s.
+    JsonFiles.write(
+        directory.resolve("member-b.json"),
+        new FleetResult.MemberHost(
+            "b", "ns-1", 150_000_000, 100_000_000, 10, 9, 1_000_000_000, false, 0));
+    Files.writeString(
+        directory.resolve("samples-source-b.txt"),
+        "TIME_MILLIS DISK_READS DISK_WRITES COPY_COUNT\n0 0 0 1\n10000 20 60 1\n36000 90 90 0\n");
+    assertThat(runReport())
+        .contains("without the clients' share 8.2 s", "limit_seconds=13.0 times_limit=2.00");
+  }
+
+  @Test
+  void timeTableHasThePhasesAndEachRolesUsage() throws IOException {
+    Files.writeString(
+        directory.resolve("samples-destination-c.txt"),
+        """
+        TIME_MILLIS CPU_MILLIS COMPILER_MILLIS HOST_TOTAL_MILLIS HOST_STOLEN_MILLIS DISK_READ_BYTES
+        0 0 0 0 0 0
+        10000 10000 0 40000 0 0
+        18000 34000 8000 72000 8000 3000000000
+        20000 36000 8000 80000 8000 3000000000
+        """);
+
+    assertThat(runReport())
+        .containsPattern("Moves switched +2.0 +8.0 +8.0 +0.0")
+        .containsPattern(
+            "Until 90% had switched \\(8.0 s\\)\n.*\n +1 destination +3.0 +1.0 +4 +0% +25%")
+        .contains(
+            "large, 1 GiB to ns-3: queued for 2.0 s, moved in 6.0 s, deleted 1.0 s later",
+            // The source's 20 s less 1 s, and the destination's 26 s less 8 s and 10 s.
+            "27 s on all nodes",
+            "stolen_percent=20.0",
+            "destination_reads_per_byte=3.00");
   }
 
   @Test
@@ -154,6 +222,7 @@ class FleetReportCommandTest {
             duringDrain.createSnapshots(),
             Maps.transformValues(seconds, Timeline.Phase::createSnapshots),
             new ShardDrainLoad.ObservedDrain("COMPLETED", 9, 1_100_000_000, 10_000, 18_000),
+            MOVES,
             new CutoverResult(1, 0, 0, 0, Map.of(), 0, 0),
             List.of(40.0 + index),
             correctness));
@@ -163,7 +232,10 @@ class FleetReportCommandTest {
       throws IOException {
     JsonFiles.write(
         directory.resolve("member-" + host + ".json"),
-        new FleetResult.MemberHost(host, uplinkRate, diskRate, 1_000_000_000, false, 0));
-    Files.writeString(directory.resolve("samples-" + host + ".txt"), samples);
+        new FleetResult.MemberHost(
+            host, "ns-1", uplinkRate, diskRate, 0, 9, 1_000_000_000, false, 0));
+    Files.writeString(
+        directory.resolve("samples-source-" + host + ".txt"),
+        "TIME_MILLIS SENT_BYTES CPU_MILLIS COPY_COUNT\n" + samples);
   }
 }

@@ -154,39 +154,66 @@ public final class SmartHttpClient implements Closeable {
   public Map<String, String> push(
       String repository, List<RefCommand> commands, PackSource pack, boolean atomic)
       throws IOException {
-    ClassicHttpRequest request =
-        createPost(
-            repository,
-            Service.RECEIVE_PACK,
-            /* chunked= */ !(pack instanceof BufferedPack),
-            body -> {
-              PacketLineOut lines = new PacketLineOut(body);
-              lines.setFlushOnEnd(false);
-              String capabilities = atomic ? "\0report-status atomic" : "\0report-status";
-              for (RefCommand command : commands) {
-                lines.writeString(
-                    command.oldId().name()
-                        + " "
-                        + command.newId().name()
-                        + " "
-                        + command.refName()
-                        + capabilities);
-                capabilities = "";
-              }
-              lines.end();
-              pack.writeTo(body);
-            });
-    return sendRequest(request, body -> parseReport(body, commands));
+    return sendRequest(
+        createPush(repository, commands, pack, atomic ? " atomic" : ""),
+        body -> parseReport(body, commands));
+  }
+
+  /**
+   * Like {@link #push}, but with a side band, on which the server sends keepalives while it
+   * validates the pack. The read timeout therefore does not limit the duration of the push.
+   */
+  public Map<String, String> pushWithKeepalives(
+      String repository, List<RefCommand> commands, PackSource pack) throws IOException {
+    return sendRequest(
+        createPush(repository, commands, pack, " side-band-64k"),
+        body -> {
+          ByteString.Output report = ByteString.newOutput();
+          var _ = copyDataChannel(body, report);
+          return parseReport(report.toByteString().newInput(), commands);
+        });
+  }
+
+  private ClassicHttpRequest createPush(
+      String repository, List<RefCommand> commands, PackSource pack, String extraCapabilities)
+      throws IOException {
+    return createPost(
+        repository,
+        Service.RECEIVE_PACK,
+        /* chunked= */ !(pack instanceof BufferedPack),
+        body -> {
+          PacketLineOut lines = new PacketLineOut(body);
+          lines.setFlushOnEnd(false);
+          String capabilities = "\0report-status" + extraCapabilities;
+          for (RefCommand command : commands) {
+            lines.writeString(
+                command.oldId().name()
+                    + " "
+                    + command.newId().name()
+                    + " "
+                    + command.refName()
+                    + capabilities);
+            capabilities = "";
+          }
+          lines.end();
+          pack.writeTo(body);
+        });
   }
 
   /** Downloads and discards a thin pack of what {@code wantId} adds to {@code haveId}. */
   public void fetch(String repository, ObjectId wantId, ObjectId haveId) throws IOException {
-    requestPack(repository, List.of(wantId), haveId, " thin-pack", OutputStream.nullOutputStream());
+    requestPack(
+        repository,
+        List.of(wantId),
+        haveId,
+        " thin-pack",
+        /* isShallow= */ false,
+        OutputStream.nullOutputStream());
   }
 
   /** Writes the pack of a clone of {@code wantId} to {@code pack} as it arrives. */
   public void streamPack(String repository, ObjectId wantId, OutputStream pack) throws IOException {
-    requestPack(repository, List.of(wantId), ObjectId.zeroId(), "", pack);
+    requestPack(repository, List.of(wantId), ObjectId.zeroId(), "", /* isShallow= */ false, pack);
   }
 
   /**
@@ -195,7 +222,15 @@ public final class SmartHttpClient implements Closeable {
   public ByteString fetchPack(String repository, Collection<ObjectId> wantIds, ObjectId haveId)
       throws IOException {
     ByteString.Output pack = ByteString.newOutput();
-    requestPack(repository, wantIds, haveId, "", pack);
+    requestPack(repository, wantIds, haveId, "", /* isShallow= */ false, pack);
+    return pack.toByteString();
+  }
+
+  /** Returns the pack of a clone of {@code wantId} with a depth of 1. */
+  public ByteString fetchShallowPack(String repository, ObjectId wantId) throws IOException {
+    ByteString.Output pack = ByteString.newOutput();
+    requestPack(
+        repository, List.of(wantId), ObjectId.zeroId(), " shallow", /* isShallow= */ true, pack);
     return pack.toByteString();
   }
 
@@ -204,6 +239,7 @@ public final class SmartHttpClient implements Closeable {
       Collection<ObjectId> wantIds,
       ObjectId haveId,
       String extraCapabilities,
+      boolean isShallow,
       OutputStream pack)
       throws IOException {
     ClassicHttpRequest request =
@@ -219,13 +255,16 @@ public final class SmartHttpClient implements Closeable {
                 lines.writeString("want " + wantId.name() + capabilities + "\n");
                 capabilities = "";
               }
+              if (isShallow) {
+                lines.writeString("deepen 1\n");
+              }
               lines.end();
               if (!haveId.equals(ObjectId.zeroId())) {
                 lines.writeString("have " + haveId.name() + "\n");
               }
               lines.writeString("done\n");
             });
-    if (sendRequest(request, body -> copyPack(body, pack)) == 0) {
+    if (sendRequest(request, body -> copyPack(body, isShallow, pack)) == 0) {
       throw new IOException("the fetch response has no pack");
     }
   }
@@ -335,28 +374,42 @@ public final class SmartHttpClient implements Closeable {
     return rejections;
   }
 
-  private static long copyPack(InputStream body, OutputStream pack) throws IOException {
-    String acknowledgement = new PacketLineIn(body).readString();
+  private static long copyPack(InputStream body, boolean isShallow, OutputStream pack)
+      throws IOException {
+    PacketLineIn lines = new PacketLineIn(body);
+    if (isShallow) {
+      for (String line : lines.readStrings()) {
+        if (!line.startsWith("shallow ")) {
+          throw new IOException("expected a shallow line, received: " + line);
+        }
+      }
+    }
+    String acknowledgement = lines.readString();
     if (!acknowledgement.equals("NAK") && !acknowledgement.startsWith("ACK ")) {
       throw new IOException("expected ACK or NAK, received: " + acknowledgement);
     }
+    return copyDataChannel(body, pack);
+  }
+
+  /** Copies the side band's data channel to {@code output}, and returns the number of bytes. */
+  private static long copyDataChannel(InputStream body, OutputStream output) throws IOException {
     DataInputStream input = new DataInputStream(body);
-    long packBytes = 0;
+    long dataBytes = 0;
     for (int length = readPacketLength(input); length > 0; length = readPacketLength(input)) {
       int channel = input.readUnsignedByte();
       int payloadBytes = length - PACKET_LENGTH_BYTES - 1;
       if (channel == SideBandOutputStream.CH_ERROR) {
         throw new IOException(
-            "the fetch failed: " + new String(input.readNBytes(payloadBytes), UTF_8));
+            "the server reported an error: " + new String(input.readNBytes(payloadBytes), UTF_8));
       }
       byte[] payload = new byte[payloadBytes];
       input.readFully(payload);
       if (channel == SideBandOutputStream.CH_DATA) {
-        pack.write(payload);
-        packBytes += payloadBytes;
+        output.write(payload);
+        dataBytes += payloadBytes;
       }
     }
-    return packBytes;
+    return dataBytes;
   }
 
   private static int readPacketLength(DataInputStream input) throws IOException {

@@ -3,11 +3,12 @@ package dev.mover.bench.drain;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.cli.api.ApiClient;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Starts a drain of an existing cluster, and repeats sweeps until it is closed. */
+/** Starts drains of an existing cluster, and repeats sweeps until it is closed. */
 final class DrainOperator implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DrainOperator.class);
 
@@ -15,9 +16,19 @@ final class DrainOperator implements AutoCloseable {
   private final Thread sweepThread;
   private volatile boolean closed;
 
-  DrainOperator(ApiClient api, String namespace) throws IOException {
+  DrainOperator(ApiClient api, List<String> namespaces) throws IOException {
     this.api = api;
-    var _ = api.post("/drains", Map.of("namespace", namespace));
+    // The first drain would otherwise fill the namespaces that are not closed yet.
+    List<String> destinations =
+        namespaces.size() == 1
+            ? List.of()
+            : api.list("/namespaces", Map.of()).stream()
+                .map(namespace -> namespace.required("name").asText())
+                .filter(name -> !namespaces.contains(name))
+                .toList();
+    for (String namespace : namespaces) {
+      var _ = api.post("/drains", Map.of("namespace", namespace, "to", destinations));
+    }
     sweepThread = Thread.ofPlatform().name("sweeps").daemon().start(this::repeatSweeps);
   }
 

@@ -20,12 +20,14 @@ import dev.mover.runtime.concurrent.PeriodicTask;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,22 +46,21 @@ public record ShardDrainLoad(
   /**
    * How the shard takes part in the drain.
    *
-   * @param startsDrain whether this shard drains and sweeps the first source namespace itself
+   * @param startsDrain whether this shard drains and sweeps the source namespaces itself
    * @param timeout limits the wait for the drain's start, and separately for its end
    * @param sweepTimeout ends the traffic this long after the drain, although copies remain
    */
   public record Options(boolean startsDrain, Duration timeout, Duration sweepTimeout) {}
 
-  /**
-   * The drain of the first source namespace as the shard observed it. Times are since the epoch.
-   */
+  /** The drains of all source namespaces as the shard observed them. Times are since the epoch. */
   public record ObservedDrain(
       String state, long movedCount, long movedBytes, long startMillis, long lastSwitchMillis) {}
 
   /**
    * The probes follow the moves of the first source namespace. The snapshots and {@code
    * cutoverDelaysMillis}, which has one value per probed move, give percentiles over all shards.
-   * Client errors exclude the warm-up.
+   * Client errors exclude the warm-up. Only the shard that starts the drain lists its {@code
+   * moves}.
    */
   public record Result(
       WindowResult reference,
@@ -68,6 +69,7 @@ public record ShardDrainLoad(
       Map<OperationKind, LatencyRecorder.Snapshot> drainSnapshots,
       Map<Long, Map<OperationKind, LatencyRecorder.Snapshot>> snapshotsBySecond,
       ObservedDrain drain,
+      @Nullable MovePhases moves,
       CutoverResult cutover,
       List<Double> cutoverDelaysMillis,
       Correctness correctness) {}
@@ -119,6 +121,9 @@ public record ShardDrainLoad(
         duringDrain.createSnapshots(),
         series.createSnapshots(),
         drain,
+        options.startsDrain()
+            ? MovePhases.collectMoves(api, sourceNamespaces, drain.startMillis())
+            : null,
         probes.createResult(),
         probes.getDelaysMillis(),
         population.readBack(
@@ -143,18 +148,23 @@ public record ShardDrainLoad(
   }
 
   private ObservedDrain followDrain(Options options) throws IOException {
-    String namespace = sourceNamespaces.getFirst();
-    console.printStep("Waiting for the drain of " + namespace + " to end");
+    console.printStep(
+        "Waiting for the drain of " + String.join(", ", sourceNamespaces) + " to end");
     long startMillis = System.currentTimeMillis();
-    try (DrainOperator _ = options.startsDrain() ? new DrainOperator(api, namespace) : null) {
-      JsonNode drain =
-          pollItem(
-                  "/drains",
-                  namespace,
-                  state -> !Set.of("RUNNING", "PAUSED").contains(state.required("state").asText()),
-                  POLL_INTERVAL,
-                  options.timeout())
-              .orElseThrow(() -> createTimeoutException("end", options));
+    try (DrainOperator _ =
+        options.startsDrain() ? new DrainOperator(api, sourceNamespaces) : null) {
+      List<JsonNode> drains = new ArrayList<>();
+      for (String namespace : sourceNamespaces) {
+        drains.add(
+            pollItem(
+                    "/drains",
+                    namespace,
+                    state ->
+                        !Set.of("RUNNING", "PAUSED").contains(state.required("state").asText()),
+                    POLL_INTERVAL,
+                    options.timeout())
+                .orElseThrow(() -> createTimeoutException("end", options)));
+      }
       long lastSwitchMillis = System.currentTimeMillis();
       console.printStep("Waiting for sweeps to empty " + String.join(", ", sourceNamespaces));
       for (String source : sourceNamespaces) {
@@ -169,9 +179,12 @@ public record ShardDrainLoad(
         }
       }
       return new ObservedDrain(
-          drain.path("state").asText(),
-          drain.path("movedCount").asLong(),
-          drain.path("movedBytes").asLong(),
+          drains.stream()
+              .map(drain -> drain.path("state").asText())
+              .distinct()
+              .collect(Collectors.joining(", ")),
+          drains.stream().mapToLong(drain -> drain.path("movedCount").asLong()).sum(),
+          drains.stream().mapToLong(drain -> drain.path("movedBytes").asLong()).sum(),
           startMillis,
           lastSwitchMillis);
     }

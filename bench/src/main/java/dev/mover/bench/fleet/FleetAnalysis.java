@@ -1,10 +1,13 @@
 package dev.mover.bench.fleet;
 
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import dev.mover.bench.drain.CutoverResult;
+import dev.mover.bench.drain.MovePhases;
 import dev.mover.bench.drain.ShardDrainLoad;
 import dev.mover.bench.fleet.FleetResult.Member;
 import dev.mover.bench.fleet.FleetResult.MemberHost;
-import dev.mover.bench.fleet.MemberSamples.Sample;
 import dev.mover.bench.load.LatencyRecorder;
 import dev.mover.bench.load.OperationKind;
 import dev.mover.bench.load.WindowResult;
@@ -18,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -28,15 +32,27 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** Combines the files that the hosts of one run wrote; bench/fleet/machine.sh lists them. */
 public final class FleetAnalysis {
+  /** The operations of which a valid run completes 99.9% within the deadline. */
+  private static final List<OperationKind> DEADLINE_KINDS =
+      List.of(
+          OperationKind.PUSH,
+          OperationKind.SOURCE_PUSH,
+          OperationKind.OTHER_NAMESPACE_PUSH,
+          OperationKind.SOURCE_READ,
+          OperationKind.OTHER_NAMESPACE_READ,
+          OperationKind.VOLUME_WRITE,
+          OperationKind.VOLUME_READ);
+
   private record PeerTime(String peer, long elapsedMillis) {}
 
   private final Path directory;
   private final List<ShardDrainLoad.Result> shards = new ArrayList<>();
-  private final Map<MemberHost, MemberSamples> samplesByHost = new LinkedHashMap<>();
+  private final Map<MemberHost, MachineSamples> samplesByHost = new LinkedHashMap<>();
 
   private final List<FaultImpact.Fault> faults = new ArrayList<>();
 
@@ -51,7 +67,8 @@ public final class FleetAnalysis {
     for (Path file : requireFiles("member-*.json")) {
       MemberHost host = JsonFiles.read(file, MemberHost.class);
       samplesByHost.put(
-          host, MemberSamples.readFile(directory.resolve("samples-" + host.host() + ".txt")));
+          host,
+          MachineSamples.readFile(directory.resolve("samples-source-" + host.host() + ".txt")));
     }
   }
 
@@ -73,22 +90,25 @@ public final class FleetAnalysis {
     List<Member> members = new ArrayList<>();
     double roofline = 0;
     double referenceSentRate = 0;
-    for (Map.Entry<MemberHost, MemberSamples> entry : samplesByHost.entrySet()) {
+    for (Map.Entry<MemberHost, MachineSamples> entry : samplesByHost.entrySet()) {
       MemberHost host = entry.getKey();
-      MemberSamples samples = entry.getValue();
+      MachineSamples samples = entry.getValue();
       members.add(
           new Member(
               host,
-              samples.computeRate(Sample::sentBytes, startMillis, endMillis),
-              samples.computeRate(Sample::cpuMillis, referenceStartMillis, startMillis) / 1000,
-              samples.computeRate(Sample::cpuMillis, startMillis, endMillis) / 1000));
+              samples.computeRate(Counter.SENT_BYTES, startMillis, endMillis),
+              samples.computeRate(Counter.CPU_MILLIS, referenceStartMillis, startMillis) / 1000,
+              samples.computeRate(Counter.CPU_MILLIS, startMillis, endMillis) / 1000));
       roofline += Math.min(host.uplinkBytesPerSecond(), host.diskBytesPerSecond());
       referenceSentRate +=
-          samples.computeRate(Sample::sentBytes, referenceStartMillis, startMillis);
+          samples.computeRate(Counter.SENT_BYTES, referenceStartMillis, startMillis);
     }
     double sentRate = members.stream().mapToDouble(Member::sentBytesPerSecond).sum();
     double elapsedSeconds = (endMillis - startMillis) / 1e3;
-    long movedBytes = members.getFirst().host().copyBytes();
+    long movedBytes =
+        groupByNamespace().stream()
+            .mapToLong(hosts -> hosts.keySet().iterator().next().copyBytes())
+            .sum();
     double movedRate = movedBytes / elapsedSeconds;
     Correctness correctness = mergeCorrectness();
     List<String> violations = findViolations(drain, duringDrain, correctness);
@@ -105,6 +125,7 @@ public final class FleetAnalysis {
         sentRate / movedRate,
         (sentRate - referenceSentRate) / movedRate,
         members,
+        createTimeTable(referenceStartMillis, startMillis, endMillis),
         readPeerSeconds(),
         reference,
         duringDrain,
@@ -116,9 +137,56 @@ public final class FleetAnalysis {
         violations);
   }
 
+  private TimeTable createTimeTable(long referenceStartMillis, long startMillis, long endMillis)
+      throws IOException {
+    MovePhases moves =
+        Objects.requireNonNullElseGet(
+            shards.getFirst().moves(), () -> MovePhases.fromMoves(List.of()));
+    ListMultimap<String, MachineSamples> samplesByRole = LinkedListMultimap.create();
+    for (String role : TimeTable.ROLES) {
+      for (Path file : listFiles("samples-" + role + "-*.txt")) {
+        samplesByRole.put(role, MachineSamples.readFile(file));
+      }
+    }
+    Map<String, Double> emptySecondsByMember = new LinkedHashMap<>();
+    samplesByHost.forEach(
+        (host, samples) ->
+            samples
+                .findEmptyMillis()
+                .ifPresent(
+                    millis -> emptySecondsByMember.put(host.host(), (millis - startMillis) / 1e3)));
+    long mostSwitchedMillis =
+        Math.min(endMillis, startMillis + Math.round(moves.switched().p90() * 1000));
+    return new TimeTable(
+        findLongestLimit(
+            (samples, counter) -> samples.computeRate(counter, referenceStartMillis, startMillis)),
+        findLongestLimit((_, _) -> 0.0),
+        moves,
+        emptySecondsByMember,
+        TimeTable.Period.measurePeriod(samplesByRole, referenceStartMillis, startMillis),
+        TimeTable.Period.measurePeriod(samplesByRole, startMillis, mostSwitchedMillis),
+        TimeTable.Period.measurePeriod(samplesByRole, mostSwitchedMillis, endMillis));
+  }
+
+  private DrainLimit findLongestLimit(BiFunction<MachineSamples, Counter, Double> getClientRate) {
+    return groupByNamespace().stream()
+        .map(members -> DrainLimit.computeLimit(members, getClientRate))
+        .max(Comparator.comparingDouble(DrainLimit::findMaxSeconds))
+        .orElseThrow();
+  }
+
+  private List<Map<MemberHost, MachineSamples>> groupByNamespace() {
+    return samplesByHost.keySet().stream()
+        .map(MemberHost::namespace)
+        .distinct()
+        .map(
+            namespace -> Maps.filterKeys(samplesByHost, host -> host.namespace().equals(namespace)))
+        .toList();
+  }
+
   private OptionalLong findEmptyMillis() {
     List<OptionalLong> times =
-        samplesByHost.values().stream().map(MemberSamples::findEmptyMillis).toList();
+        samplesByHost.values().stream().map(MachineSamples::findEmptyMillis).toList();
     return times.contains(OptionalLong.empty())
         ? OptionalLong.empty()
         : times.stream().flatMapToLong(OptionalLong::stream).max();
@@ -134,7 +202,7 @@ public final class FleetAnalysis {
     if (findEmptyMillis().isEmpty()) {
       violations.add("copies remain on the source's disks");
     }
-    for (OperationKind kind : List.of(OperationKind.PUSH, OperationKind.VOLUME_WRITE)) {
+    for (OperationKind kind : DEADLINE_KINDS) {
       LatencyRecorder.Summary summary = duringDrain.getSummary(kind);
       if (summary.offeredCount() == 0) {
         continue;
@@ -216,7 +284,7 @@ public final class FleetAnalysis {
           samplesByHost.values().stream()
               .mapToDouble(
                   samples ->
-                      samples.computeRate(Sample::sentBytes, startMillis, startMillis + 1000))
+                      samples.computeRate(Counter.SENT_BYTES, startMillis, startMillis + 1000))
               .sum();
       seconds.add(new FleetResult.Second(second.getKey(), sentBytes, operations));
     }

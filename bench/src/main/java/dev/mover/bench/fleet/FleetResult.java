@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * last switch if it never was.
  *
  * @param emptySeconds the main number; null if a copy remained on a live member's disk
- * @param movedBytes the size of one member's replica files before the traffic
+ * @param movedBytes the size of the replica files of one member of each source, before the traffic
  * @param reportedBytes the drain's own count, on which no rate depends
  * @param sentBytesPerMovedByte by the interface counters, so it includes the clients' traffic
  * @param netSentBytesPerMovedByte the same without the sending rate of the reference window
@@ -35,6 +35,7 @@ public record FleetResult(
     double sentBytesPerMovedByte,
     double netSentBytesPerMovedByte,
     List<Member> members,
+    TimeTable timeTable,
     Map<String, Double> peerSeconds,
     WindowResult reference,
     WindowResult duringDrain,
@@ -47,12 +48,16 @@ public record FleetResult(
   /**
    * What a source member's host measured before the traffic, the load average included.
    *
+   * @param diskOperationsPerSecond the disk's limit, or 0 if it has none
    * @param copyBytes the size of its replicas' files, without holes
    */
   public record MemberHost(
       String host,
+      String namespace,
       long uplinkBytesPerSecond,
       long diskBytesPerSecond,
+      long diskOperationsPerSecond,
+      long copyCount,
       long copyBytes,
       boolean supportsReflinks,
       double loadAverage) {}

@@ -1,5 +1,6 @@
 package dev.mover.bench.load;
 
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.bench.load.OpenLoop.Arrival;
 import dev.mover.bench.resource.Population;
@@ -19,21 +20,33 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 
 /** Runs the traffic of a workload until it is closed. */
 public final class LoadGenerator implements AutoCloseable {
   private static final Duration STOCK_GIT_INTERVAL = Duration.ofMillis(100);
-  private static final Set<OperationKind> SOURCE_PUSH_KINDS = Set.of(OperationKind.PUSH);
-  private static final Set<OperationKind> OTHER_PUSH_KINDS =
-      Set.of(OperationKind.PUSH, OperationKind.OTHER_NAMESPACE_PUSH);
+
+  /** The client holds a shallow clone in memory, and checks every object. */
+  private static final long MAX_CLONED_REPOSITORY_BYTES = 1 << 20;
+
+  private interface RepositoryRead {
+    void readFrom(TrackedRepository repository) throws IOException;
+  }
+
+  /**
+   * Repositories with loops of their own, so that their backlog never keeps the generator from
+   * sending to others. Their operations are also recorded under the given kinds.
+   */
+  private record Target(
+      List<TrackedRepository> repositories,
+      Set<OperationKind> pushKinds,
+      Set<OperationKind> readKinds) {}
 
   private final Population population;
   private final Traffic traffic;
   private final Timeline timeline;
   private final SplittableRandom seeds;
-  private final ZipfSampler<TrackedRepository> sourceSampler;
-  private final ZipfSampler<TrackedRepository> otherSampler;
   private final List<OpenLoop> loops = new ArrayList<>();
   private final List<Thread> stockGitThreads = new ArrayList<>();
   private Duration rampDuration = Duration.ZERO;
@@ -44,17 +57,6 @@ public final class LoadGenerator implements AutoCloseable {
     this.traffic = traffic;
     this.timeline = timeline;
     seeds = new SplittableRandom(seed).split();
-    sourceSampler =
-        new ZipfSampler<>(
-            population.getResources(TrackedRepository.class, Placement.SOURCE),
-            traffic.zipfExponent(),
-            seeds.nextLong());
-    List<TrackedRepository> others =
-        population.getResources(TrackedRepository.class, Placement.OTHERS);
-    otherSampler =
-        others.isEmpty()
-            ? sourceSampler
-            : new ZipfSampler<>(others, traffic.zipfExponent(), seeds.nextLong());
   }
 
   /**
@@ -68,29 +70,24 @@ public final class LoadGenerator implements AutoCloseable {
   /** Starts all clients. Reads are offered in proportion to {@code pushRate}. */
   public void startClients(double pushRate, Path scratchDirectory) throws IOException {
     startStockGitClients(scratchDirectory);
-    startLoop(pushRate, this::createPush);
-    startLoop(
-        pushRate * traffic.listingsPerPush(),
-        (random, offsetNanos) ->
-            new Arrival(
-                Set.of(OperationKind.REF_LISTING),
-                selectRepository(random, offsetNanos)::listRefs));
-    startLoop(
-        pushRate * traffic.fetchesPerPush(),
-        (random, offsetNanos) ->
-            new Arrival(
-                Set.of(OperationKind.FETCH),
-                selectRepository(random, offsetNanos)::fetchLatestCommit));
-    List<TrackedVolume> volumes =
-        population.getResources(TrackedVolume.class, Placement.SOURCE).stream()
-            .limit(traffic.writtenVolumeCount())
-            .toList();
-    startLoop(
-        volumes.size() * traffic.volumeWriteRate(),
-        (random, _) ->
-            new Arrival(
-                Set.of(OperationKind.VOLUME_WRITE),
-                volumes.get(random.nextInt(volumes.size()))::writeBlock));
+    List<TrackedRepository> sources =
+        population.getResources(TrackedRepository.class, Placement.SOURCE);
+    List<TrackedRepository> others =
+        population.getResources(TrackedRepository.class, Placement.OTHERS);
+    double sourceRate = others.isEmpty() ? pushRate : pushRate * traffic.sourceFraction();
+    startGitLoops(
+        new Target(sources, Set.of(OperationKind.SOURCE_PUSH), Set.of(OperationKind.SOURCE_READ)),
+        sourceRate);
+    startGitLoops(
+        new Target(
+            others,
+            Set.of(OperationKind.OTHER_NAMESPACE_PUSH),
+            Set.of(OperationKind.OTHER_NAMESPACE_READ)),
+        pushRate - sourceRate);
+    if (traffic.busyRepositories() != null) {
+      startBusyLoops(sources, traffic.busyRepositories());
+    }
+    startVolumeLoops();
   }
 
   /** Returns when no operation is in progress. */
@@ -106,22 +103,115 @@ public final class LoadGenerator implements AutoCloseable {
     loops.add(new OpenLoop(ratePerSecond, rampDuration, seeds.nextLong(), timeline, factory));
   }
 
-  private Arrival createPush(RandomGenerator random, long offsetNanos) {
-    TrackedRepository repository = selectRepository(random, offsetNanos);
-    int packBytes = Math.toIntExact(traffic.pushSize().getSizeBytes(random.nextDouble()));
-    long contentSeed = random.nextLong();
-    return new Arrival(
-        population.getPlacement(repository) == Placement.SOURCE
-            ? SOURCE_PUSH_KINDS
-            : OTHER_PUSH_KINDS,
-        () -> repository.pushCommit(packBytes, contentSeed));
+  private void startGitLoops(Target target, double pushRate) {
+    long rankSeed = seeds.nextLong();
+    startPushes(target, rankSeed, pushRate);
+    startReads(
+        target,
+        rankSeed,
+        pushRate * traffic.listingsPerPush(),
+        OperationKind.REF_LISTING,
+        TrackedRepository::listRefs);
+    startReads(
+        target,
+        rankSeed,
+        pushRate * traffic.fetchesPerPush(),
+        OperationKind.FETCH,
+        TrackedRepository::fetchLatestCommit);
+    List<TrackedRepository> smallRepositories =
+        target.repositories().stream()
+            .filter(repository -> repository.getInitialBytes() <= MAX_CLONED_REPOSITORY_BYTES)
+            .toList();
+    startReads(
+        new Target(smallRepositories, target.pushKinds(), target.readKinds()),
+        rankSeed,
+        pushRate * traffic.clonesPerPush(),
+        OperationKind.SHALLOW_CLONE,
+        TrackedRepository::cloneLatestCommit);
   }
 
-  private TrackedRepository selectRepository(RandomGenerator random, long offsetNanos) {
+  private void startBusyLoops(List<TrackedRepository> sources, Traffic.BusyRepositories busy) {
+    for (TrackedRepository repository : sources) {
+      if (repository.getIdentity().group().equals(busy.group())) {
+        Target target =
+            new Target(
+                List.of(repository),
+                Set.of(OperationKind.SOURCE_PUSH, OperationKind.BUSY_REPOSITORY_PUSH),
+                Set.of(OperationKind.SOURCE_READ, OperationKind.BUSY_REPOSITORY_READ));
+        startPushes(target, 0, busy.pushRate());
+        startReads(
+            target, 0, busy.fetchRate(), OperationKind.FETCH, TrackedRepository::fetchLatestCommit);
+        startReads(
+            target,
+            0,
+            busy.cloneRate(),
+            OperationKind.SHALLOW_CLONE,
+            TrackedRepository::cloneLatestCommit);
+      }
+    }
+  }
+
+  private void startVolumeLoops() {
+    List<TrackedVolume> volumes =
+        population.getResources(TrackedVolume.class, Placement.SOURCE).stream()
+            .limit(traffic.writtenVolumeCount())
+            .toList();
+    startLoop(
+        volumes.size() * traffic.volumeWriteRate(),
+        (random, _) ->
+            new Arrival(
+                Set.of(OperationKind.VOLUME_WRITE),
+                volumes.get(random.nextInt(volumes.size()))::writeBlock));
+    startLoop(
+        volumes.size() * traffic.volumeReadRate(),
+        (random, _) ->
+            new Arrival(
+                Set.of(OperationKind.VOLUME_READ),
+                volumes.get(random.nextInt(volumes.size()))::readBlock));
+  }
+
+  private void startPushes(Target target, long rankSeed, double ratePerSecond) {
+    Set<OperationKind> kinds =
+        Sets.union(Set.of(OperationKind.PUSH), target.pushKinds()).immutableCopy();
+    startRepositoryLoop(
+        target,
+        rankSeed,
+        ratePerSecond,
+        (repository, random) -> {
+          int packBytes = Math.toIntExact(traffic.pushSize().getSizeBytes(random.nextDouble()));
+          long contentSeed = random.nextLong();
+          return new Arrival(kinds, () -> repository.pushCommit(packBytes, contentSeed));
+        });
+  }
+
+  private void startReads(
+      Target target, long rankSeed, double ratePerSecond, OperationKind kind, RepositoryRead read) {
+    Set<OperationKind> kinds = Sets.union(Set.of(kind), target.readKinds()).immutableCopy();
+    startRepositoryLoop(
+        target,
+        rankSeed,
+        ratePerSecond,
+        (repository, _) -> new Arrival(kinds, () -> read.readFrom(repository)));
+  }
+
+  /** Loops with the same repositories and {@code rankSeed} have the same hot set. */
+  private void startRepositoryLoop(
+      Target target,
+      long rankSeed,
+      double ratePerSecond,
+      BiFunction<TrackedRepository, RandomGenerator, Arrival> createArrival) {
+    if (target.repositories().isEmpty()) {
+      return;
+    }
     ZipfSampler<TrackedRepository> sampler =
-        random.nextDouble() < traffic.sourceFraction() ? sourceSampler : otherSampler;
-    return sampler.sampleItem(
-        random, TimeUnit.NANOSECONDS.toSeconds(offsetNanos) / traffic.hotSetShiftSeconds());
+        new ZipfSampler<>(target.repositories(), traffic.zipfExponent(), rankSeed);
+    startLoop(
+        ratePerSecond,
+        (random, offsetNanos) -> {
+          long hotSetIndex =
+              TimeUnit.NANOSECONDS.toSeconds(offsetNanos) / traffic.hotSetShiftSeconds();
+          return createArrival.apply(sampler.sampleItem(random, hotSetIndex), random);
+        });
   }
 
   /** Uses the smallest repositories, because each client needs a clone. */

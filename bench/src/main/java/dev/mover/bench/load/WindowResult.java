@@ -19,8 +19,10 @@ public record WindowResult(
     double serverCpuMillisPerPush,
     double loadGeneratorCores) {
   public long countFailedOperations() {
-    return operations.values().stream().mapToLong(LatencyRecorder.Summary::failedCount).sum()
-        - getSummary(OperationKind.OTHER_NAMESPACE_PUSH).failedCount();
+    return operations.entrySet().stream()
+        .filter(entry -> !entry.getKey().isSubset())
+        .mapToLong(entry -> entry.getValue().failedCount())
+        .sum();
   }
 
   public String describeFailures() {

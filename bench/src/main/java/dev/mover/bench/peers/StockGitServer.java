@@ -68,7 +68,14 @@ public final class StockGitServer implements AutoCloseable {
       }
       String status = Objects.toString(headers.getFirst("Status"), "200");
       exchange.sendResponseHeaders(Integer.parseInt(status.substring(0, 3)), 0);
-      output.transferTo(exchange.getResponseBody());
+      byte[] buffer = new byte[16 << 10];
+      for (int length = output.read(buffer); length >= 0; length = output.read(buffer)) {
+        exchange.getResponseBody().write(buffer, 0, length);
+        if (output.available() == 0) {
+          // A keepalive would otherwise stay in the buffer.
+          exchange.getResponseBody().flush();
+        }
+      }
     }
   }
 

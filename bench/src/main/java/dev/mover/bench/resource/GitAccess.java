@@ -47,6 +47,11 @@ public record GitAccess(
     return retryPolicy.callWithRetries(() -> selectClient().fetchPack(repository, wantIds, haveId));
   }
 
+  /** Calls {@link SmartHttpClient#fetchShallowPack} with retries. */
+  ByteString fetchShallowPack(String repository, ObjectId wantId) throws IOException {
+    return retryPolicy.callWithRetries(() -> selectClient().fetchShallowPack(repository, wantId));
+  }
+
   /** Also closes the idle connections to an unready gateway, which its restart would invalidate. */
   void checkGatewayHealth(TlsTrust trust) {
     loadBalancer.checkHealth(trust);

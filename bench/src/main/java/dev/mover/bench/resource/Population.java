@@ -61,6 +61,7 @@ public final class Population implements Closeable {
   private final Path manifestDirectory;
   private final Shard shard;
   private final int namespaceCount;
+  private final int sourceCount;
   private final GitAccess access;
   private final List<TrackedResource> resources = new ArrayList<>();
 
@@ -97,6 +98,7 @@ public final class Population implements Closeable {
     this.scratchDirectory = scratchDirectory;
     this.shard = shard;
     namespaceCount = workload.namespaceCount();
+    sourceCount = workload.sourceCount();
     access = GitAccess.create(api);
     SplittableRandom seeds = new SplittableRandom(workload.seed());
     workload.repositories().forEach(group -> addRepositories(group, seeds));
@@ -392,8 +394,8 @@ public final class Population implements Closeable {
   private Identity createIdentity(String group, Placement placement, long seed, int resourceIndex) {
     String namespace =
         switch (placement) {
-          case SOURCE -> SOURCE_NAMESPACE;
-          case OTHERS -> "ns-" + (2 + resourceIndex % (namespaceCount - 1));
+          case SOURCE -> "ns-" + (1 + resourceIndex % sourceCount);
+          case OTHERS -> "ns-" + (1 + sourceCount + resourceIndex % (namespaceCount - sourceCount));
         };
     return new Identity("bench/%016x-%s".formatted(seed, group), group, namespace);
   }

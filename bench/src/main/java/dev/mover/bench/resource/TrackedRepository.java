@@ -100,7 +100,15 @@ public final class TrackedRepository implements TrackedResource {
   @Override
   public void importContent() throws IOException {
     history.pushHistory(
-        (commands, pack) -> access.retryPolicy().runWithRetries(() -> sendPack(commands, pack)));
+        (commands, pack) ->
+            access
+                .retryPolicy()
+                .runWithRetries(
+                    () ->
+                        checkAccepted(
+                            access
+                                .selectClient()
+                                .pushWithKeepalives(identity.name(), commands, pack))));
   }
 
   /** Computes or reads the ids of the imported history, which would delay the first operation. */
@@ -168,6 +176,17 @@ public final class TrackedRepository implements TrackedResource {
     List<ObjectId> boundary = new ArrayList<>(range.inheritedTrees());
     boundary.add(range.parent());
     PackVerifier.findDefect(access.fetchPack(identity.name(), tips, range.parent()), tips, boundary)
+        .ifPresent(defect -> wrongAnswer = identity.name() + ": " + defect);
+  }
+
+  /** Lists the refs, fetches the latest commit with a depth of 1, and checks the pack. */
+  public void cloneLatestCommit() throws IOException {
+    CommitRange range = Objects.requireNonNullElseGet(latestPush, this::getImportedRange);
+    listRefs();
+    PackVerifier.findDefect(
+            access.fetchShallowPack(identity.name(), range.commit()),
+            List.of(range.commit()),
+            List.of(range.parent()))
         .ifPresent(defect -> wrongAnswer = identity.name() + ": " + defect);
   }
 
@@ -243,9 +262,13 @@ public final class TrackedRepository implements TrackedResource {
               if (readAdvertisement) {
                 checkAdvertisement(branch);
               }
-              sendPack(
-                  List.of(new RefCommand(branch.getRefName(), tip, commit.commitId())),
-                  new SmartHttpClient.BufferedPack(commit.pack()));
+              checkAccepted(
+                  access
+                      .selectClient()
+                      .push(
+                          identity.name(),
+                          List.of(new RefCommand(branch.getRefName(), tip, commit.commitId())),
+                          new SmartHttpClient.BufferedPack(commit.pack())));
             });
     branch.acknowledgeAttempt();
     latestPush = new CommitRange(parent, commit.commitId(), List.of(history.getRootTree()));
@@ -265,9 +288,7 @@ public final class TrackedRepository implements TrackedResource {
     }
   }
 
-  private void sendPack(List<RefCommand> commands, SmartHttpClient.PackSource pack)
-      throws IOException {
-    Map<String, String> rejections = access.selectClient().push(identity.name(), commands, pack);
+  private void checkAccepted(Map<String, String> rejections) throws IOException {
     if (!rejections.isEmpty()) {
       throw new IOException(
           "a push to %s was rejected: %s"

@@ -16,13 +16,14 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Writes to one sparse volume over NBD. Concurrent writes use different blocks. */
+/** Reads and writes one sparse volume over NBD. Concurrent requests use different blocks. */
 public final class TrackedVolume implements TrackedResource, Closeable {
   /** The initial data consists of evenly spaced extents of this many blocks. */
   private static final int EXTENT_BLOCKS = 256;
@@ -47,6 +48,9 @@ public final class TrackedVolume implements TrackedResource, Closeable {
   private final Semaphore queuePermits = new Semaphore(QUEUE_DEPTH, true);
   private final Striped<Lock> blockLocks = Striped.lazyWeakLock(1 << 20);
   private final AtomicLong lastGeneration = new AtomicLong();
+
+  /** Blocks that a read returned with unexpected content. No later read removes one. */
+  private final Set<Long> mismatches = new ConcurrentSkipListSet<>();
 
   public TrackedVolume(
       Identity identity,
@@ -118,9 +122,7 @@ public final class TrackedVolume implements TrackedResource, Closeable {
   /** Writes one block in or just after an initial extent, so it overwrites data or fills a hole. */
   @Override
   public void writeProbe() throws IOException {
-    long block =
-        (getFirstBlock(random.nextLong(extentCount)) + random.nextInt(2 * EXTENT_BLOCKS))
-            % blockCount;
+    long block = selectBlock();
     Lock lock = blockLocks.get(block);
     lock.lock();
     try {
@@ -130,13 +132,34 @@ public final class TrackedVolume implements TrackedResource, Closeable {
     }
   }
 
+  /** Reads one block that a write may have chosen, through the same queue, and checks it. */
+  public void readBlock() throws IOException {
+    queuePermits.acquireUninterruptibly();
+    long block = selectBlock();
+    Lock lock = blockLocks.get(block);
+    lock.lock();
+    try {
+      byte[] content =
+          retryPolicy.callWithRetries(() -> connection.read(block * BLOCK_BYTES, BLOCK_BYTES));
+      if (!model.isPermittedContent(block, content)) {
+        mismatches.add(block);
+      }
+    } finally {
+      lock.unlock();
+      queuePermits.release();
+    }
+  }
+
+  private long selectBlock() {
+    return (getFirstBlock(random.nextLong(extentCount)) + random.nextInt(2 * EXTENT_BLOCKS))
+        % blockCount;
+  }
+
   @Override
   public ReadBack readBack(Path scratchDirectory) {
     int writeCount = model.getAcknowledgedBlocks().size();
     try {
-      // Shared by all attempts, so that a retry cannot hide a wrong answer.
-      Set<Long> mismatches = new TreeSet<>();
-      retryPolicy.runWithRetries(() -> collectMismatches(mismatches));
+      retryPolicy.runWithRetries(this::collectMismatches);
       return new ReadBack(
           writeCount,
           mismatches.stream().filter(model.getAcknowledgedBlocks()::contains).count(),
@@ -151,7 +174,7 @@ public final class TrackedVolume implements TrackedResource, Closeable {
     }
   }
 
-  private void collectMismatches(Set<Long> mismatches) throws IOException {
+  private void collectMismatches() throws IOException {
     try (NbdClient reader = NbdClient.connect(attacher.attachVolume(), trust)) {
       for (long rangeIndex : findRangesWithData(reader)) {
         mismatches.addAll(findMismatches(reader, rangeIndex * EXTENT_BLOCKS));

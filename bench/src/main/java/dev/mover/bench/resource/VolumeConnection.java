@@ -8,8 +8,12 @@ import java.io.IOException;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
-/** The NBD connection that a volume's concurrent writes share. Thread-safe. */
+/** The NBD connection that a volume's concurrent requests share. Thread-safe. */
 final class VolumeConnection implements Closeable {
+  private interface Request<T> {
+    T sendOn(NbdClient client) throws IOException;
+  }
+
   private final TrackedVolume.Attacher attacher;
   private final TlsTrust trust;
   private final LongAdder errorCount = new LongAdder();
@@ -22,9 +26,22 @@ final class VolumeConnection implements Closeable {
 
   /** After a failure the next write attaches again, which fences the failed one. */
   void write(long offset, byte[] data) throws IOException {
+    var _ =
+        sendRequest(
+            client -> {
+              client.write(offset, data);
+              return true;
+            });
+  }
+
+  byte[] read(long offset, int lengthBytes) throws IOException {
+    return sendRequest(client -> client.read(offset, lengthBytes));
+  }
+
+  private <T> T sendRequest(Request<T> request) throws IOException {
     NbdClient client = getClient();
     try {
-      client.write(offset, data);
+      return request.sendOn(client);
     } catch (IOException e) {
       errorCount.increment();
       discardClient(client);

@@ -19,6 +19,7 @@ public record Workload(
     int formatVersion,
     long seed,
     int namespaceCount,
+    int sourceCount,
     int gatewayCount,
     boolean coldCache,
     List<RepositoryGroup> repositories,
@@ -28,7 +29,7 @@ public record Workload(
 
   /** Where a group's resources are created. */
   public enum Placement {
-    /** In the namespace that is drained. */
+    /** Evenly in the first {@code sourceCount} namespaces, which are drained. */
     SOURCE,
     /** Evenly in all other namespaces. */
     OTHERS
@@ -89,6 +90,11 @@ public record Workload(
         namespaceCount >= 2 && gatewayCount >= 1,
         "namespaceCount must be at least 2 and gatewayCount at least 1");
     checkArgument(
+        sourceCount >= 0 && sourceCount < namespaceCount,
+        "sourceCount must be below namespaceCount, but is %s",
+        sourceCount);
+    sourceCount = Math.max(1, sourceCount);
+    checkArgument(
         repositories != null && volumes != null && traffic != null,
         "repositories, volumes and traffic are required");
     checkArgument(
@@ -101,6 +107,14 @@ public record Workload(
             .toList();
     checkArgument(
         Set.copyOf(names).size() == names.size(), "group names must be unique, but are %s", names);
+    Traffic.BusyRepositories busy = traffic.busyRepositories();
+    checkArgument(
+        busy == null
+            || repositories.stream()
+                .anyMatch(
+                    group ->
+                        group.name().equals(busy.group()) && group.placement() == Placement.SOURCE),
+        "busyRepositories.group must name a repository group with placement SOURCE");
     repositories = List.copyOf(repositories);
     volumes = List.copyOf(volumes);
   }
@@ -127,6 +141,7 @@ public record Workload(
         formatVersion,
         seed,
         namespaceCount,
+        sourceCount,
         gatewayCount,
         coldCache,
         repositories.stream().filter(group -> group.placement() == Placement.SOURCE).toList(),
@@ -139,6 +154,7 @@ public record Workload(
         formatVersion,
         newSeed,
         namespaceCount,
+        sourceCount,
         gatewayCount,
         coldCache,
         repositories,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mover.bench.client.CommitPack;
 import dev.mover.bench.client.GitCommand;
+import dev.mover.bench.client.PackDecoder;
 import dev.mover.bench.client.SmartHttpClient;
 import dev.mover.bench.client.SmartHttpClient.RefCommand;
 import dev.mover.bench.harness.LoadBalancer;
@@ -17,6 +18,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +80,7 @@ class TrackedRepositoryTest {
   @Test
   void stockGitAcceptsEveryOperation() throws IOException {
     repository.fetchLatestCommit();
+    repository.cloneLatestCommit();
     ParallelTasks.runAll(
         List.of(400, 1500, 6000, 65_536, 3 << 20),
         4,
@@ -85,10 +88,38 @@ class TrackedRepositoryTest {
     repository.writeProbe();
     repository.createStockGitWriter(directory.resolve("writer")).pushCommit();
     repository.fetchLatestCommit();
+    repository.cloneLatestCommit();
     git.run(bare, "fsck", "--strict");
     git.run(bare, "repack", "-adf"); // The read-back then receives deltas.
     assertThat(repository.readBack(directory)).isEqualTo(new ReadBack(10 + 7, 0, List.of()));
     assertThat(repository.readBackInMemory()).isEqualTo(new ReadBack(10 + 7, 0, List.of()));
+  }
+
+  @Test
+  void shallowCloneOmitsTheParent() throws IOException {
+    repository.pushCommit(1000, 1);
+    ObjectId tip = ObjectId.fromString(git.run(bare, "rev-parse", BRANCH));
+    assertThat(PackDecoder.decodePack(client.fetchShallowPack("web", tip)))
+        .containsKey(tip)
+        .doesNotContainKey(ObjectId.fromString(git.run(bare, "rev-parse", BRANCH + "~1")));
+  }
+
+  @Test
+  void keepalivesExtendAPushBeyondTheReadTimeout() throws IOException {
+    git.run(bare, "config", "receive.keepAlive", "1");
+    Path hook = Files.createDirectories(bare.resolve("hooks")).resolve("pre-receive");
+    Files.writeString(hook, "#!/bin/sh\nsleep 7\n");
+    Files.setPosixFilePermissions(hook, PosixFilePermissions.fromString("rwx------"));
+    CommitPack commit =
+        CommitPack.create(ObjectId.zeroId(), ObjectId.zeroId(), new byte[] {1}, "Root");
+    List<RefCommand> commands =
+        List.of(new RefCommand("refs/heads/extra", ObjectId.zeroId(), commit.commitId()));
+
+    try (SmartHttpClient shortTimeoutClient =
+        new SmartHttpClient(server.getUrl(), "token", Duration.ofSeconds(6))) {
+      assertThat(shortTimeoutClient.pushWithKeepalives("web", commands, commit.pack()::writeTo))
+          .isEmpty();
+    }
   }
 
   @Test

@@ -42,6 +42,11 @@ class WorkloadTest {
     assertRejected("\"formatVersion\": 1", "\"formatVersion\": 2", "formatVersion is 2");
     assertRejected("\"pushRate\"", "\"pushrate\": 1, \"pushRate\"", "unknown field 'pushrate'");
     assertRejected("\"probeCount\": ", "\"probeCount\": -", "probeCount must not be negative");
+    assertRejected("\"seed\"", "\"sourceCount\": 2, \"seed\"", "sourceCount must be below");
+    assertRejected(
+        "\"pushRate\"",
+        "\"busyRepositories\": {\"group\": \"other\"}, \"pushRate\"",
+        "busyRepositories.group must name");
     assertRejected("\"0\": \"400B\", ", "", "quantiles must start at 0");
   }
 

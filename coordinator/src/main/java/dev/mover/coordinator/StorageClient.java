@@ -1,22 +1,24 @@
 package dev.mover.coordinator;
 
 import com.google.protobuf.MessageLite;
+import dev.mover.directory.Topology;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyIds;
 import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.ListCopiesRequest;
 import dev.mover.protocol.ListCopiesResponse;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcMethod;
 import dev.mover.rpc.client.GroupClient;
-import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.service.StorageMethods;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** A coordinator's calls to the leaders of namespaces. Thread-safe. */
 final class StorageClient {
@@ -24,26 +26,44 @@ final class StorageClient {
 
   private static final int PAGE_SIZE = 2_000;
 
+  /** On dedicated connections, each move in progress would need a handshake and a thread. */
+  private static final Set<RpcMethod<?, ?>> MULTIPLEXED_METHODS =
+      Set.of(
+          StorageMethods.EXECUTE,
+          StorageMethods.GET_COPIES,
+          StorageMethods.TRANSFER_ROUND,
+          StorageMethods.INSPECT);
+
   @FunctionalInterface
   interface PageConsumer {
     void acceptPage(ListCopiesResponse page) throws IOException;
   }
 
-  private final NamespaceLocator locator;
+  private final Topology topology;
 
-  StorageClient(NamespaceLocator locator) {
-    this.locator = locator;
+  StorageClient(Topology topology) {
+    this.topology = topology;
+  }
+
+  /** Returns whether every member of {@code namespace} is known to run version 0.4.0 or later. */
+  boolean isUpgraded(String namespace) {
+    return topology.getNamespaces().stream()
+        .filter(status -> status.getRecord().getName().equals(namespace))
+        .flatMap(status -> status.getReportsList().stream())
+        .anyMatch(report -> report.getBackup().getFeatureLevel() >= FeatureLevel.RELEASE_0_4);
   }
 
   <Q extends MessageLite, R extends MessageLite> R callLeader(
       String namespace, RpcMethod<Q, R> method, Q request, Duration timeout) throws RpcException {
-    return locator.getClient(namespace).call(method, request, timeout);
+    return topology.getClient(namespace).call(selectTransport(namespace, method), request, timeout);
   }
 
   /** Waits for as long as the leader is working, but retries failures only during a failover. */
   <Q extends MessageLite, R extends MessageLite> R callBulkMethod(
       String namespace, RpcMethod<Q, R> method, Q request) throws RpcException {
-    return locator.getClient(namespace).callBulkMethod(method, request);
+    return topology
+        .getClient(namespace)
+        .callBulkMethod(selectTransport(namespace, method), request);
   }
 
   List<CopyRecord> readCopies(String namespace, List<CopyId> ids) throws RpcException {
@@ -81,5 +101,12 @@ final class StorageClient {
           }
         });
     return sizesBytes;
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> selectTransport(
+      String namespace, RpcMethod<Q, R> method) {
+    return MULTIPLEXED_METHODS.contains(method) && isUpgraded(namespace)
+        ? method.toMultiplexed()
+        : method;
   }
 }

@@ -3,6 +3,19 @@ package dev.mover.rpc;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 
-/** The name and message types of a remote procedure. The name is part of the wire format. */
+/**
+ * The name and message types of a remote procedure. The name is part of the wire format.
+ *
+ * @param isMultiplexed a call without bodies shares one connection with all others to its address
+ */
 public record RpcMethod<Q extends MessageLite, R extends MessageLite>(
-    String name, Parser<Q> requestParser, Parser<R> responseParser) {}
+    String name, Parser<Q> requestParser, Parser<R> responseParser, boolean isMultiplexed) {
+  public RpcMethod(String name, Parser<Q> requestParser, Parser<R> responseParser) {
+    this(name, requestParser, responseParser, /* isMultiplexed= */ false);
+  }
+
+  /** Returns this method for the clients of a server that uses {@code registerPooled} for it. */
+  public RpcMethod<Q, R> toMultiplexed() {
+    return new RpcMethod<>(name, requestParser, responseParser, /* isMultiplexed= */ true);
+  }
+}

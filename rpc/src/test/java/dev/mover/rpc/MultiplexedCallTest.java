@@ -56,6 +56,42 @@ class MultiplexedCallTest extends RpcFixture {
                 }));
   }
 
+  @Test
+  void pooledMethodServesBothTransportsAndABlockedCallDelaysNoOther() throws Exception {
+    RpcMethod<StringValue, StringValue> method =
+        new RpcMethod<>("test.pooled", StringValue.parser(), StringValue.parser());
+    HandlerPool singleThread = new HandlerPool(new HandlerPool.Limits(1, 1, 4));
+    server.registerPooled(
+        method,
+        request -> request.getValue().equals("blocked") ? singleThread : pool,
+        StringValue::getValue,
+        request -> {
+          if (request.getValue().equals("blocked")) {
+            startedHandlers.release();
+            handlersReleased.await();
+          } else if (request.getValue().isEmpty()) {
+            throw new RpcException(RpcException.Status.INVALID, "the value is empty");
+          }
+          return request;
+        });
+    String address = server.getAddress();
+    StringValue blocked = StringValue.of("blocked");
+    var blockedCall = client.callMultiplexed(address, method, blocked, ByteString.EMPTY, ONE_HOUR);
+    startedHandlers.acquire();
+
+    for (RpcMethod<StringValue, StringValue> variant : List.of(method, method.toMultiplexed())) {
+      StringValue request = StringValue.of("other");
+      assertThat(client.call(address, variant, request, ONE_HOUR)).isEqualTo(request);
+      assertThatThrownBy(() -> client.call(address, variant, StringValue.of(""), ONE_HOUR))
+          .isInstanceOfSatisfying(
+              RpcException.class,
+              failure -> assertThat(failure.getStatus()).isEqualTo(RpcException.Status.INVALID));
+    }
+    assertThat(blockedCall).isNotDone();
+    handlersReleased.countDown();
+    assertThat(blockedCall.get().message()).isEqualTo(blocked);
+  }
+
   @AfterEach
   void releaseHandlers() {
     handlersReleased.countDown();

@@ -35,6 +35,7 @@ import dev.mover.storage.payload.PayloadReplicator;
 import dev.mover.storage.payload.PayloadStore;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
+import dev.mover.storage.peer.StepDispatcher;
 import dev.mover.storage.reclaim.DivergenceService;
 import dev.mover.storage.reclaim.InspectionService;
 import dev.mover.storage.reclaim.ReconcileService;
@@ -285,17 +286,17 @@ public final class StorageNode implements Closeable {
     server.registerMultiplexed(StorageMethods.READ, readBatcher::enqueueRead);
     CommandService commands =
         new CommandService(group, state, reports, namespaces, retentionTimers);
-    server.register(StorageMethods.EXECUTE, commands::handleCommand);
-    server.register(StorageMethods.GET_COPIES, queries::getCopies);
+    StepDispatcher steps = new StepDispatcher(server);
+    steps.registerExecute(commands::handleCommand);
+    steps.registerGetCopies(queries::getCopies);
     server.register(StorageMethods.LIST_COPIES, queries::listCopies);
     server.register(StorageMethods.LIST_CHANGED_COPIES, queries::listChangedCopies);
     server.register(StorageMethods.READ_BACKUP, queries::readBackup);
     server.register(StorageMethods.LIST_PENDING_DELETIONS, queries::listPendingDeletions);
-    server.register(
-        StorageMethods.TRANSFER_ROUND,
+    steps.registerTransferRound(
         new TransferRoundService(group, state, replicas, relays, namespaces, diskSpace)
             ::handleTransferRound);
-    server.register(StorageMethods.INSPECT, reports::inspectCopy);
+    steps.registerInspect(reports::inspectCopy);
     server.register(StorageMethods.RECONCILE, reconciliation::reconcileNamespace);
     server.register(
         StorageMethods.HAND_OVER_LEADERSHIP, new HandoverService(group, state)::handleHandover);

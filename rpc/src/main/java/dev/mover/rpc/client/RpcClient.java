@@ -1,6 +1,7 @@
 package dev.mover.rpc.client;
 
 import com.google.common.base.Preconditions;
+import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
@@ -17,7 +18,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import javax.net.ssl.SSLContext;
@@ -66,6 +69,16 @@ public final class RpcClient implements Closeable {
   @CanIgnoreReturnValue
   public <Q extends MessageLite, R extends MessageLite> R call(
       String address, RpcMethod<Q, R> method, Q request, Duration timeout) throws RpcException {
+    if (method.isMultiplexed()) {
+      try {
+        return callMultiplexed(address, method, request, ByteString.EMPTY, timeout)
+            .join()
+            .message();
+      } catch (CompletionException e) {
+        Throwables.throwIfInstanceOf(Objects.requireNonNull(e.getCause()), RpcException.class);
+        throw e;
+      }
+    }
     long deadlineNanos = System.nanoTime() + Connection.toBoundedNanos(timeout);
     try (RpcCall<R> call = startCall(address, method, request, () -> deadlineNanos)) {
       return call.awaitResponse();

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -141,6 +142,25 @@ public final class RpcServer implements Closeable {
   public <Q extends MessageLite, R extends MessageLite> void registerMultiplexed(
       RpcMethod<Q, R> method, MultiplexedHandler<Q, R> handler) {
     methods.registerMultiplexed(method, handler);
+  }
+
+  /**
+   * Serves calls without bodies on dedicated connections, and multiplexed ones on the pool that
+   * {@code poolSelector} returns. {@code keySelector} returns a request's fairness key.
+   */
+  public <Q extends MessageLite, R extends MessageLite> void registerPooled(
+      RpcMethod<Q, R> method,
+      Function<Q, HandlerPool> poolSelector,
+      Function<Q, String> keySelector,
+      Handler<Q, R> handler) {
+    StreamingHandler<Q, R> responder =
+        (request, exchange) -> exchange.respond(handler.handle(request));
+    registerStreaming(method, responder);
+    registerMultiplexed(
+        method,
+        (request, exchange) ->
+            exchange.submitHandler(
+                poolSelector.apply(request), keySelector.apply(request), request, responder));
   }
 
   /** Applies {@code guard} to every later call. */

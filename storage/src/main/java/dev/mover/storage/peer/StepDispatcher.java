@@ -1,0 +1,65 @@
+package dev.mover.storage.peer;
+
+import dev.mover.protocol.CommandResult;
+import dev.mover.protocol.CopyIds;
+import dev.mover.protocol.CopyRecords;
+import dev.mover.protocol.InspectRequest;
+import dev.mover.protocol.InspectResponse;
+import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.TransferRoundRequest;
+import dev.mover.protocol.TransferRoundResponse;
+import dev.mover.rpc.server.HandlerPool;
+import dev.mover.rpc.server.RpcServer;
+import dev.mover.rpc.service.StorageMethods;
+
+/**
+ * Registers the methods that a coordinator calls for each copy. A drain has thousands of such calls
+ * in progress, which share one connection. Each kind of wait has its own threads, so that no
+ * transfer or inspection delays a cutover.
+ */
+public final class StepDispatcher {
+  private static final HandlerPool.Limits COMMIT_LIMITS = new HandlerPool.Limits(256, 64, 32_768);
+  private static final HandlerPool.Limits BULK_LIMITS = new HandlerPool.Limits(1_024, 64, 32_768);
+
+  private final RpcServer server;
+  private final HandlerPool commitPool = new HandlerPool(COMMIT_LIMITS);
+  private final HandlerPool transferPool = new HandlerPool(BULK_LIMITS);
+  private final HandlerPool inspectionPool = new HandlerPool(BULK_LIMITS);
+
+  public StepDispatcher(RpcServer server) {
+    this.server = server;
+  }
+
+  public void registerExecute(RpcServer.Handler<NamespaceCommand, CommandResult> handler) {
+    server.registerPooled(
+        StorageMethods.EXECUTE,
+        command -> command.hasReclaim() || command.hasRecover() ? inspectionPool : commitPool,
+        command -> command.getCopy().getResourceId(),
+        handler);
+  }
+
+  public void registerGetCopies(RpcServer.Handler<CopyIds, CopyRecords> handler) {
+    server.registerPooled(
+        StorageMethods.GET_COPIES,
+        _ -> commitPool,
+        ids -> ids.getIdsCount() == 0 ? "" : ids.getIds(0).getResourceId(),
+        handler);
+  }
+
+  public void registerTransferRound(
+      RpcServer.Handler<TransferRoundRequest, TransferRoundResponse> handler) {
+    server.registerPooled(
+        StorageMethods.TRANSFER_ROUND,
+        _ -> transferPool,
+        request -> request.getCopy().getResourceId(),
+        handler);
+  }
+
+  public void registerInspect(RpcServer.Handler<InspectRequest, InspectResponse> handler) {
+    server.registerPooled(
+        StorageMethods.INSPECT,
+        _ -> inspectionPool,
+        request -> request.getCopy().getResourceId(),
+        handler);
+  }
+}

@@ -42,6 +42,7 @@ public final class CoordinatorNode implements Closeable {
   private final ClusterAccess cluster;
   private final MoveRegistry moves;
   private final WorkDispatcher dispatcher;
+  private final DrainReclaimer reclaimer;
   private final SweepService sweeps;
   private final LeaderBalancer leaders;
   private final ReachabilityProbe reachability;
@@ -54,9 +55,11 @@ public final class CoordinatorNode implements Closeable {
     StorageClient storage = new StorageClient(topology);
     StepExecutor executor = new StepExecutor(storage, directory, config.id());
     cluster = new ClusterAccess(directory, topology, storage, executor);
-    moves = new MoveRegistry(createMovePolicy(settings), executor);
+    SweepQueue sweepQueue = new SweepQueue();
+    reclaimer = new DrainReclaimer(cluster, createSweepPolicy(settings), sweepQueue);
+    moves = new MoveRegistry(createMovePolicy(settings), executor, reclaimer::acceptOutcome);
     reachability = new ReachabilityProbe(client);
-    dispatcher = new WorkDispatcher(config.id(), cluster, moves);
+    dispatcher = new WorkDispatcher(config.id(), cluster, moves, reclaimer);
     leaders =
         new LeaderBalancer(config.id(), cluster, settings.get(Settings.LEADERS_STABILITY_PERIOD));
     sweeps =
@@ -64,6 +67,7 @@ public final class CoordinatorNode implements Closeable {
             config.id(),
             cluster,
             createSweepPolicy(settings),
+            sweepQueue,
             settings.get(Settings.SWEEP_INTERVAL));
   }
 
@@ -122,6 +126,12 @@ public final class CoordinatorNode implements Closeable {
             ReachabilityProbe.ROUND_INTERVAL,
             () -> reachability.runRound(cluster.topology().getNamespaces())));
     tasks.add(PeriodicTask.start("dispatch-work", MIN_DISPATCH_INTERVAL, dispatcher::dispatchWork));
+    tasks.add(
+        PeriodicTask.start(
+            "list-old-copies", DrainReclaimer.POLL_INTERVAL, reclaimer::listOldCopiesIfDue));
+    tasks.add(
+        PeriodicTask.start(
+            "reclaim-old-copies", DrainReclaimer.POLL_INTERVAL, reclaimer::startDueAttempts));
     if (settings.get(Settings.LEADERS_STABILITY_PERIOD).isPositive()) {
       tasks.add(
           PeriodicTask.start("balance-leaders", LeaderBalancer.ROUND_INTERVAL, leaders::runRound));

@@ -8,6 +8,7 @@ import dev.mover.protocol.MoveProgress;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.plan.MoveOutcome;
 import dev.mover.protocol.plan.MovePolicy;
 import dev.mover.protocol.plan.MoveProcedure;
 import dev.mover.protocol.plan.Plan;
@@ -100,6 +101,10 @@ final class MoveDriver {
   void requestStop() {
     stopRequested = true;
     wakeup.sendSignal();
+  }
+
+  synchronized MoveOutcome getOutcome() {
+    return procedure.getOutcome();
   }
 
   MoveRecord getMove() {

@@ -6,6 +6,7 @@ import dev.mover.protocol.LiveMovesRequest;
 import dev.mover.protocol.LiveMovesResponse;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.TransferRoundRequest;
+import dev.mover.protocol.plan.MoveOutcome;
 import dev.mover.protocol.plan.MovePolicy;
 import java.io.Closeable;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The moves that this coordinator is driving, each on its own virtual thread. Thread-safe. */
@@ -28,6 +30,7 @@ final class MoveRegistry implements Closeable {
   private final Map<String, RunningMove> movesById = new ConcurrentHashMap<>();
   private final MovePolicy policy;
   private final StepExecutor executor;
+  private final Consumer<MoveOutcome> outcomeListener;
 
   /**
    * The value of {@link #finishedCount} after each recent move. A listing that was in flight when a
@@ -38,7 +41,8 @@ final class MoveRegistry implements Closeable {
   private long finishedCount;
   private boolean closed;
 
-  MoveRegistry(MovePolicy policy, StepExecutor executor) {
+  MoveRegistry(MovePolicy policy, StepExecutor executor, Consumer<MoveOutcome> outcomeListener) {
+    this.outcomeListener = outcomeListener;
     this.policy = policy;
     this.executor = executor;
   }
@@ -118,6 +122,9 @@ final class MoveRegistry implements Closeable {
     boolean finished = false;
     try {
       finished = driver.runMove();
+      if (finished) {
+        outcomeListener.accept(driver.getOutcome());
+      }
     } finally {
       removeDriver(driver.getMove().getId(), finished).exitListeners().forEach(Runnable::run);
     }

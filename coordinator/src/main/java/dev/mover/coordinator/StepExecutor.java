@@ -11,12 +11,14 @@ import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.plan.Reply;
 import dev.mover.protocol.plan.Step;
+import dev.mover.protocol.plan.SweepProcedure;
 import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.concurrent.RequestBatcher;
 import dev.mover.runtime.failure.Failpoints;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Sends the steps that planners decide. It makes no decision itself. Thread-safe. */
@@ -25,6 +27,11 @@ final class StepExecutor {
   private static final Duration BATCH_INTERVAL = Duration.ofMillis(25);
 
   private static final int MAX_BATCH_SIZE = 256;
+
+  @FunctionalInterface
+  interface StepSender {
+    Reply sendStep(Step step) throws IOException;
+  }
 
   private final StorageClient storage;
   private final RequestBatcher<DirectoryCommand, DirectoryResult> directory;
@@ -50,6 +57,15 @@ final class StepExecutor {
       return reply;
     } catch (IOException e) {
       return new Reply.Failure(describeStep(step) + " failed: " + e.getMessage());
+    }
+  }
+
+  /** Sends the steps of {@code procedure} until it has none. */
+  static void runProcedure(SweepProcedure procedure, StepSender sender) throws IOException {
+    Optional<Step> step = procedure.planNext(System.currentTimeMillis());
+    while (step.isPresent()) {
+      procedure.acceptReply(step.get(), sender.sendStep(step.get()));
+      step = procedure.planNext(System.currentTimeMillis());
     }
   }
 

@@ -6,6 +6,8 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryQuery;
+import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.ReconcileRequest;
 import dev.mover.protocol.ResourceRecord;
@@ -24,6 +26,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,13 +41,16 @@ import org.slf4j.LoggerFactory;
  * One sweep: finds the candidates, runs a {@link SweepProcedure} for each, and waits until the
  * namespaces have unlinked what was deleted. Meanwhile it begins a procedure for each further copy
  * that becomes eligible, and does not wait for those. A namespace that stops answering is reported
- * and skipped for the rest of the sweep.
+ * and skipped for the rest of the sweep. It leaves the old copies of a drain to {@link
+ * DrainReclaimer}, which may run on another coordinator, for as long as that makes progress.
  */
 final class Sweep {
   private static final Logger LOG = LoggerFactory.getLogger(Sweep.class);
   private static final int NAMESPACE_CONCURRENCY = 16;
   private static final Duration MIN_LISTING_INTERVAL = Duration.ofMillis(25);
   private static final Duration HEALTH_INTERVAL = Duration.ofSeconds(5);
+
+  private static final Duration DRAIN_PROGRESS_TIMEOUT = Duration.ofSeconds(1);
 
   /** Repeated listings of the leftover copies take at most a tenth of the time. */
   private static final int LISTING_INTERVAL_FACTOR = 9;
@@ -81,11 +87,12 @@ final class Sweep {
     findCandidates(namespaces, candidates);
     refreshHealth();
     try {
-      List<CompletableFuture<Void>> tasks = submitCandidates();
-      if (!dryRun) {
-        Thread.startVirtualThread(() -> followEligibleCopies(namespaces));
-      }
-      awaitTasks(tasks);
+      sweepCandidates(
+          () -> {
+            if (!dryRun) {
+              Thread.startVirtualThread(() -> followEligibleCopies(namespaces));
+            }
+          });
       // The members unlink in the background meanwhile.
       NameReconciler names = new NameReconciler(cluster, report, dryRun);
       forEachNamespace(
@@ -101,7 +108,7 @@ final class Sweep {
   void sweepReservations() throws IOException {
     try {
       candidates.addSubset(DirectoryQuery.Subset.RESERVED);
-      awaitTasks(submitCandidates());
+      sweepCandidates(() -> {});
     } finally {
       isFinished = true;
     }
@@ -129,10 +136,61 @@ final class Sweep {
     }
   }
 
-  private List<CompletableFuture<Void>> submitCandidates() {
-    return candidates.getResources().stream()
-        .map(resource -> submitResource(resource, candidates.getRecords(resource)))
-        .toList();
+  /** {@code onSubmitted} runs once the candidates that no drain reclaims are queued. */
+  private void sweepCandidates(Runnable onSubmitted) throws IOException {
+    Map<String, MoveRecord> moves = cluster.readLatestMoves(candidates.getResources());
+    List<CompletableFuture<Void>> tasks = new ArrayList<>();
+    List<String> drainedIds = new ArrayList<>();
+    for (ResourceRecord resource : candidates.getResources()) {
+      if (!dryRun && isReclaimedByDrain(resource, moves)) {
+        drainedIds.add(resource.getId());
+      } else {
+        tasks.add(submitResource(resource, candidates.getRecords(resource), moves));
+      }
+    }
+    onSubmitted.run();
+    awaitDrainReclaims(drainedIds, moves);
+    for (ResourceRecord resource : cluster.readResources(drainedIds)) {
+      tasks.add(submitResource(resource, Map.of(), moves));
+    }
+    awaitTasks(tasks);
+  }
+
+  private static boolean isReclaimedByDrain(
+      ResourceRecord resource, Map<String, MoveRecord> moves) {
+    return DrainReclaimer.isReclaimedByDrain(getMove(resource, moves));
+  }
+
+  private static MoveRecord getMove(ResourceRecord resource, Map<String, MoveRecord> moves) {
+    return moves.getOrDefault(resource.getId(), MoveRecord.getDefaultInstance());
+  }
+
+  /** Returns when the old copies of {@code resourceIds} are deleted, or no longer become fewer. */
+  private void awaitDrainReclaims(List<String> resourceIds, Map<String, MoveRecord> moves)
+      throws IOException {
+    Stopwatch sinceProgress = Stopwatch.createStarted();
+    List<String> pendingIds = resourceIds;
+    while (!pendingIds.isEmpty()) {
+      Stopwatch listingTime = Stopwatch.createStarted();
+      List<String> remainingIds =
+          cluster.readResources(pendingIds).stream()
+              .filter(resource -> hasOldCopy(resource, getMove(resource, moves)))
+              .map(ResourceRecord::getId)
+              .toList();
+      if (remainingIds.size() < pendingIds.size()) {
+        sinceProgress.reset().start();
+      }
+      if (remainingIds.isEmpty() || sinceProgress.elapsed().compareTo(DRAIN_PROGRESS_TIMEOUT) > 0) {
+        return;
+      }
+      pendingIds = remainingIds;
+      sleepUninterruptibly(computeListingInterval(listingTime));
+    }
+  }
+
+  private static boolean hasOldCopy(ResourceRecord resource, MoveRecord move) {
+    return resource.getCopiesList().stream()
+        .anyMatch(copy -> copy.getRoute().equals(move.getSource()));
   }
 
   private static void awaitTasks(List<CompletableFuture<Void>> tasks) throws IOException {
@@ -157,20 +215,20 @@ final class Sweep {
           healthAge.reset().start();
           listingTime.reset().start();
         }
-        cluster.forEachResource(
-            DirectoryQuery.newBuilder()
-                .setResourceSubset(DirectoryQuery.Subset.WITH_LEFTOVER_COPIES),
-            this::submitIfEligible);
+        submitEligibleCopies();
         if (queue.takeRescanRequest()) {
           submitAllCandidates(namespaces);
         }
       } catch (IOException e) {
         LOG.debug("Cannot list the leftover copies", e);
       }
-      interval =
-          Comparators.max(
-              listingTime.elapsed().multipliedBy(LISTING_INTERVAL_FACTOR), MIN_LISTING_INTERVAL);
+      interval = computeListingInterval(listingTime);
     }
+  }
+
+  private static Duration computeListingInterval(Stopwatch listingTime) {
+    return Comparators.max(
+        listingTime.elapsed().multipliedBy(LISTING_INTERVAL_FACTOR), MIN_LISTING_INTERVAL);
   }
 
   /** Starts the work of a later sweep, whose own run waits for this one's largest copy. */
@@ -178,31 +236,47 @@ final class Sweep {
     SweepCandidates latest = new SweepCandidates(cluster, report);
     findCandidates(namespaces, latest);
     refreshHealth();
-    latest.getResources().forEach(this::submitUnlessQueued);
+    submitUnlessQueued(latest.getResources());
   }
 
-  private void submitIfEligible(ResourceRecord resource) {
-    if (report.needsProcedure(resource, System.currentTimeMillis())) {
-      submitUnlessQueued(resource);
-    }
+  private void submitEligibleCopies() throws IOException {
+    List<ResourceRecord> resources = new ArrayList<>();
+    cluster.forEachResource(
+        DirectoryQuery.newBuilder().setResourceSubset(DirectoryQuery.Subset.WITH_LEFTOVER_COPIES),
+        resource -> {
+          if (report.needsProcedure(resource, System.currentTimeMillis())
+              && !queue.hasTask(resource.getId())) {
+            resources.add(resource);
+          }
+        });
+    submitUnlessQueued(resources);
   }
 
-  private void submitUnlessQueued(ResourceRecord resource) {
-    if (!queue.hasTask(resource.getId())) {
-      var _ =
-          submitResource(resource, Map.of())
-              .exceptionally(
-                  failure -> {
-                    LOG.warn("Cannot sweep {}: {}", resource.getName(), failure.toString());
-                    return null;
-                  });
+  private void submitUnlessQueued(Collection<ResourceRecord> resources) throws IOException {
+    Map<String, MoveRecord> moves = cluster.readLatestMoves(resources);
+    for (ResourceRecord resource : resources) {
+      if (!queue.hasTask(resource.getId()) && !isReclaimedByDrain(resource, moves)) {
+        var _ =
+            submitResource(resource, Map.of(), moves)
+                .exceptionally(
+                    failure -> {
+                      LOG.warn("Cannot sweep {}: {}", resource.getName(), failure.toString());
+                      return null;
+                    });
+      }
     }
   }
 
   private CompletableFuture<Void> submitResource(
-      ResourceRecord resource, Map<Route, CopyRecord> records) {
+      ResourceRecord resource, Map<Route, CopyRecord> records, Map<String, MoveRecord> moves) {
+    MoveRecord move = getMove(resource, moves);
+    String currentNamespace = resource.getRoute().getNamespace();
     return queue.submitTask(
         resource.getId(),
+        new SweepLanes.Demand(
+            move.hasSource() ? move.getSource().getNamespace() : currentNamespace,
+            currentNamespace,
+            move.getProgress().getTotalBytes()),
         () -> {
           if (isFinished) {
             return Optional.empty();
@@ -210,29 +284,16 @@ final class Sweep {
           // Records from before another procedure would repeat its inspections and its report.
           return Optional.of(
               report.hasProcedure(resource.getId())
-                  ? runProcedure(readResource(resource), Map.of())
+                  ? runProcedure(
+                      cluster.readResources(List.of(resource.getId())).getFirst(), Map.of())
                   : runProcedure(resource, records));
         });
-  }
-
-  private ResourceRecord readResource(ResourceRecord listed) throws IOException {
-    DirectoryQuery query =
-        DirectoryQuery.newBuilder()
-            .setResourceIds(DirectoryQuery.Ids.newBuilder().addIds(listed.getId()))
-            .build();
-    return cluster.directory().query(query).getResourcesList().stream()
-        .findAny()
-        .orElseGet(() -> listed.toBuilder().clearCopies().build());
   }
 
   private SweepProcedure runProcedure(ResourceRecord resource, Map<Route, CopyRecord> records)
       throws IOException {
     SweepProcedure procedure = new SweepProcedure(resource, records, policy, health, dryRun);
-    Optional<Step> step = procedure.planNext(System.currentTimeMillis());
-    while (step.isPresent()) {
-      procedure.acceptReply(step.get(), executeStep(step.get()));
-      step = procedure.planNext(System.currentTimeMillis());
-    }
+    StepExecutor.runProcedure(procedure, this::executeStep);
     return procedure;
   }
 

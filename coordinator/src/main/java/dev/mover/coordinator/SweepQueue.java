@@ -2,29 +2,26 @@ package dev.mover.coordinator;
 
 import dev.mover.protocol.RunSweepResponse;
 import dev.mover.protocol.plan.SweepProcedure;
-import dev.mover.runtime.concurrent.WorkerThreads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /**
- * Runs the procedures of consecutive sweeps, one for each resource at a time. A procedure may
- * outlast the sweep that began it, and is then part of the next sweep's report. Thread-safe.
+ * Runs the procedures of consecutive sweeps and of {@link DrainReclaimer}, one for each resource at
+ * a time. A procedure may outlast the sweep that began it, and is then part of the next sweep's
+ * report. Thread-safe.
  */
 final class SweepQueue {
-  private static final int CONCURRENCY = 128;
-
-  /** Returns the procedure that it has run to its end, if any. */
+  /** Returns the procedure that it has run to its end, if a sweep is to report it. */
   @FunctionalInterface
   interface Task {
     Optional<SweepProcedure> runTask() throws IOException;
   }
 
-  private final Executor executor = WorkerThreads.createBoundedExecutor("sweep", CONCURRENCY);
+  private final SweepLanes lanes = new SweepLanes();
   private final Map<String, CompletableFuture<Void>> lastTasksByResourceId = new HashMap<>();
   private SweepReport report = new SweepReport();
   private boolean isRescanRequested;
@@ -58,14 +55,15 @@ final class SweepQueue {
   }
 
   /** Runs {@code task} after the resource's earlier tasks, whether or not they fail. */
-  synchronized CompletableFuture<Void> submitTask(String resourceId, Task task) {
+  synchronized CompletableFuture<Void> submitTask(
+      String resourceId, SweepLanes.Demand demand, Task task) {
     CompletableFuture<Void> result = new CompletableFuture<>();
     CompletableFuture<Void> previous = lastTasksByResourceId.put(resourceId, result);
     Runnable action = () -> runTask(resourceId, task, result);
     if (previous == null) {
-      executor.execute(action);
+      lanes.submitTask(demand, action);
     } else {
-      var _ = previous.whenComplete((_, _) -> executor.execute(action));
+      var _ = previous.whenComplete((_, _) -> lanes.submitTask(demand, action));
     }
     return result;
   }

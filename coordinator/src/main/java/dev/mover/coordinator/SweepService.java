@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,10 +39,18 @@ final class SweepService {
   private final Duration interval;
   private final CoalescingCall<RunSweepResponse> sweeps;
   private final CoalescingCall<RunSweepResponse> dryRuns;
-  private final SweepQueue sweepQueue = new SweepQueue();
+  private final SweepQueue sweepQueue;
+  private final AtomicBoolean isScheduledSweepRunning = new AtomicBoolean();
   private final Stopwatch sinceScheduledSweep = Stopwatch.createStarted();
+  private volatile boolean hasScheduledSweepFailed;
 
-  SweepService(String nodeId, ClusterAccess cluster, SweepPolicy policy, Duration interval) {
+  SweepService(
+      String nodeId,
+      ClusterAccess cluster,
+      SweepPolicy policy,
+      SweepQueue sweepQueue,
+      Duration interval) {
+    this.sweepQueue = sweepQueue;
     this.nodeId = nodeId;
     this.cluster = cluster;
     this.policy = policy;
@@ -58,12 +67,32 @@ final class SweepService {
     return sweeps.runTask();
   }
 
-  /** One thread calls this. The directory's history keeps restarts from postponing the sweep. */
+  /**
+   * One thread calls this. The directory's history keeps restarts from postponing the sweep. A
+   * sweep that still waits for one namespace takes over the next one's work in the others.
+   */
   void sweepIfDue() throws IOException {
     if (isOwner()
-        && (sinceScheduledSweep.elapsed().compareTo(interval) >= 0 || isHistoryOverdue())) {
-      sweeps.runTask();
+        && (sinceScheduledSweep.elapsed().compareTo(interval) >= 0
+            || (!isScheduledSweepRunning.get()
+                && (hasScheduledSweepFailed || isHistoryOverdue())))) {
+      hasScheduledSweepFailed = false;
       sinceScheduledSweep.reset().start();
+      sweepQueue.requestRescan();
+      if (!isScheduledSweepRunning.getAndSet(true)) {
+        Thread.startVirtualThread(this::runScheduledSweep);
+      }
+    }
+  }
+
+  private void runScheduledSweep() {
+    try {
+      var _ = sweeps.runTask();
+    } catch (IOException e) {
+      LOG.warn("The scheduled sweep failed: {}", e.getMessage());
+      hasScheduledSweepFailed = true;
+    } finally {
+      isScheduledSweepRunning.set(false);
     }
   }
 

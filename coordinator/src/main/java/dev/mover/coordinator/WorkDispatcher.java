@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Starts and stops drivers so that they match this coordinator's share of the directory's
@@ -26,12 +27,15 @@ final class WorkDispatcher implements Closeable {
   private final String nodeId;
   private final ClusterAccess cluster;
   private final MoveRegistry moves;
+  private final DrainReclaimer reclaimer;
   private final Map<String, DrainDriver> drainsById = new HashMap<>();
   private long workToken;
   private boolean hasQueuedMoves;
   private boolean closed;
 
-  WorkDispatcher(String nodeId, ClusterAccess cluster, MoveRegistry moves) {
+  WorkDispatcher(
+      String nodeId, ClusterAccess cluster, MoveRegistry moves, DrainReclaimer reclaimer) {
+    this.reclaimer = reclaimer;
     this.nodeId = nodeId;
     this.cluster = cluster;
     this.moves = moves;
@@ -70,10 +74,13 @@ final class WorkDispatcher implements Closeable {
   @Override
   public synchronized void close() {
     closed = true;
+    reclaimer.setOwnedNamespaces(Set.of());
     drainsById.values().forEach(DrainDriver::requestStop);
   }
 
   private void dispatchDrains(List<DrainRecord> drains) {
+    reclaimer.setOwnedNamespaces(
+        drains.stream().map(DrainRecord::getNamespace).collect(Collectors.toSet()));
     Set<String> obsoleteIds = new HashSet<>(drainsById.keySet());
     for (DrainRecord drain : drains) {
       if (drain.getState() == DrainRecord.State.RUNNING

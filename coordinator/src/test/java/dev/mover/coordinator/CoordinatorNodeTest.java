@@ -63,6 +63,7 @@ final class CoordinatorNodeTest {
   private FakeNamespace source;
   private List<FakeNamespace> destinations;
   private Coordinator coordinator;
+  private Duration oldCopyRetention = Duration.ZERO;
 
   @BeforeEach
   void startCluster() throws Exception {
@@ -98,9 +99,9 @@ final class CoordinatorNodeTest {
                 .getDrainFailuresList())
         .extracting(DrainFailure::getReason)
         .containsExactly("no source replica is intact");
-    assertThat(runSweep(true).getReclaimedCopyCount()).isEqualTo(119);
-    assertThat(source.listStates()).hasSize(120);
-    assertThat(runSweep(false).getReclaimedCopyCount()).isEqualTo(119);
+    waitUntil(() -> source.listStates().equals(List.of(CopyState.ACTIVE)));
+    waitUntil(() -> countLeftoverResources() == 1);
+    assertThat(runSweep(false).getReclaimedCopyCount()).isZero();
     assertThat(source.listStates()).containsExactly(CopyState.ACTIVE);
     destinations.forEach(
         namespace -> assertThat(namespace.listStates()).containsOnly(CopyState.ACTIVE));
@@ -156,7 +157,57 @@ final class CoordinatorNodeTest {
 
     destinations.forEach(namespace -> namespace.transfersBlocked = false);
     waitUntil(() -> readDrain().getState() == DrainRecord.State.COMPLETED);
-    assertThat(source.listStates()).hasSize(10).containsOnly(CopyState.RETIRED);
+    assertThat(readDrain().getMovedCount()).isEqualTo(10);
+    waitUntil(() -> source.listStates().isEmpty());
+  }
+
+  @Test
+  void drainReclaimsEachOldCopyOnlyWhenItsRetentionHasEnded() throws Exception {
+    coordinator.node().close();
+    oldCopyRetention = Duration.ofSeconds(2);
+    coordinator = startCoordinator("coordinator-1", "1h");
+    createResources(5);
+    startDrain(0, 0);
+
+    waitUntil(() -> source.listStates().isEmpty());
+
+    assertThat(source.quarantineAges)
+        .hasSize(5)
+        .allSatisfy(age -> assertThat(age).isGreaterThanOrEqualTo(oldCopyRetention));
+  }
+
+  @Test
+  void drainRetriesAnOldCopyWhoseCheckFailed() throws Exception {
+    destinations.forEach(namespace -> namespace.isDamaged = true);
+    String id = createResources(1).getFirst();
+    startDrain(0, 0);
+    waitUntil(
+        () ->
+            destinations.stream()
+                .anyMatch(namespace -> namespace.inspectedResourceIds.count(id) >= 2));
+    assertThat(source.listStates()).containsExactly(CopyState.RETIRED);
+
+    destinations.forEach(namespace -> namespace.isDamaged = false);
+
+    waitUntil(() -> source.listStates().isEmpty());
+  }
+
+  @Test
+  void scheduledSweepsContinueWhileOneWaitsForAHungInspection() throws Exception {
+    String hungId = createResources(1).getFirst();
+    FakeNamespace destination = destinations.getFirst();
+    destination.blockedInspectionIds.add(hungId);
+    moveResource(hungId);
+    coordinator.node().close();
+    coordinator = startCoordinator("coordinator-1", "100ms");
+    waitUntil(() -> destination.inspectedResourceIds.contains(hungId));
+
+    // Only a search of the namespaces finds a copy whose closing the directory does not know.
+    String closedId = createResources(1).getFirst();
+    source.closeCopy(closedId);
+
+    waitUntil(() -> directory.findResourceByName("acme/" + closedId).orElseThrow().getClosed());
+    destination.blockedInspectionIds.clear();
   }
 
   @Test
@@ -168,7 +219,8 @@ final class CoordinatorNodeTest {
         new DrainDriver(
             DrainRecord.newBuilder().setId("forgotten").setNamespace("ns-1").build(),
             new ClusterAccess(directory, topology, storage, executor),
-            new MoveRegistry(CoordinatorNode.createMovePolicy(Settings.DEFAULTS), executor));
+            new MoveRegistry(
+                CoordinatorNode.createMovePolicy(Settings.DEFAULTS), executor, _ -> {}));
 
     driver.confirmIfEmpty();
 
@@ -360,7 +412,12 @@ final class CoordinatorNodeTest {
   private Coordinator startCoordinator(String id, String sweepInterval) throws IOException {
     RpcServer server = closer.register(RpcServer.start("127.0.0.1:0", secret));
     Settings settings =
-        Settings.parse(Map.of("sweep.oldCopyRetention", "0", "sweep.interval", sweepInterval));
+        Settings.parse(
+            Map.of(
+                "sweep.oldCopyRetention",
+                oldCopyRetention.toMillis() + "ms",
+                "sweep.interval",
+                sweepInterval));
     NodeConfig config =
         createConfig(id, NodeRole.COORDINATOR, server).setSettings(settings).build();
     return new Coordinator(

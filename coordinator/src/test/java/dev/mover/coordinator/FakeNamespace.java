@@ -1,5 +1,7 @@
 package dev.mover.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
@@ -32,6 +34,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A one-member namespace without files: the production state machine behind the storage calls. */
 final class FakeNamespace implements Closeable {
@@ -41,6 +44,10 @@ final class FakeNamespace implements Closeable {
   final Set<String> unreadableResourceIds = ConcurrentHashMap.newKeySet();
   final Set<String> blockedInspectionIds = ConcurrentHashMap.newKeySet();
   final Multiset<String> inspectedResourceIds = ConcurrentHashMultiset.create();
+
+  /** The time between Retire and each Quarantine. */
+  final List<Duration> quarantineAges = new CopyOnWriteArrayList<>();
+
   volatile boolean transfersBlocked;
   volatile boolean isDamaged;
   volatile long requestedBytesPerSecond;
@@ -84,6 +91,13 @@ final class FakeNamespace implements Closeable {
     return executeCommand(create.setCreate(NamespaceCommand.Create.getDefaultInstance()).build());
   }
 
+  void closeCopy(String resourceId) {
+    NamespaceCommand.Builder close =
+        NamespaceCommand.newBuilder().setCopy(Copies.createId(resourceId, 1));
+    close.getWriteBuilder().addChangesBuilder().getAttributesBuilder().setClosed(true);
+    assertThat(executeCommand(close.build()).getRejection()).isEmpty();
+  }
+
   List<CopyState> listStates() {
     return listCopies().getRecordsList().stream().map(CopyRecord::getState).toList();
   }
@@ -95,8 +109,12 @@ final class FakeNamespace implements Closeable {
   }
 
   private synchronized CommandResult executeCommand(NamespaceCommand request) {
-    NamespaceCommand.Builder command = request.toBuilder();
-    if (request.hasSeal()) {
+    NamespaceCommand.Builder command =
+        request.toBuilder().setTimeMillis(System.currentTimeMillis());
+    if (request.hasQuarantine()) {
+      long retiredAtMillis = state.getRecord(request.getCopy()).getRetiredAtMillis();
+      quarantineAges.add(Duration.ofMillis(command.getTimeMillis() - retiredAtMillis));
+    } else if (request.hasSeal()) {
       command.getSealBuilder().setSourceDigest(DIGEST);
     } else if (request.hasReclaim()) {
       command.getReclaimBuilder().addMembers(name).addReports(createReport(command.getCopy()));

@@ -14,14 +14,18 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One {@code drain finish}: waits for the verdict EMPTY, and sweeps whenever that would help. A
- * status lists every old copy, so it is read only after a sweep or a change.
+ * One {@code drain finish}: waits for the verdict EMPTY, and sweeps if old copies remain that the
+ * drain itself does not reclaim. A status lists every old copy, so it is read only after a sweep or
+ * a change.
  */
 final class DrainFinisher {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   /** The interval between sweeps that retry a copy that the previous one kept. */
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(30);
+
+  /** A drain reclaims its own old copies, so a sweep starts only once their count is constant. */
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(1);
 
   /** These blockers end only by an operator's decision. */
   private static final Set<String> FINAL_KINDS =
@@ -32,6 +36,9 @@ final class DrainFinisher {
   private final @Nullable Duration timeout;
   private final Stopwatch sinceStart = Stopwatch.createStarted();
   private final Stopwatch sinceSweep = Stopwatch.createUnstarted();
+  private final Stopwatch sinceProgress = Stopwatch.createStarted();
+  private long oldCopyCount;
+  private @Nullable Thread sweepThread;
   private @Nullable List<String> reportedKinds;
 
   DrainFinisher(ApiClient client, Output output, @Nullable Duration timeout) {
@@ -76,14 +83,13 @@ final class DrainFinisher {
       DrainReport.formatBlockers(drain).forEach(output::printNotice);
       reportedKinds = kinds;
     }
-    if (isSweepDue(kinds)) {
+    if (drain.path("oldCopyCount").asLong() != oldCopyCount) {
+      oldCopyCount = drain.path("oldCopyCount").asLong();
+      sinceProgress.reset().start();
+    } else if (isSweepDue(kinds)) {
       sinceSweep.reset().start();
-      // A sweep can take hours, during which the timeout must still apply.
-      Thread sweepThread = Thread.startVirtualThread(this::runSweep);
-      do {
-        Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-      } while (sweepThread.isAlive() && !isTimedOut());
-      return;
+      // A sweep can take hours, and the namespace may be empty long before it ends.
+      sweepThread = Thread.startVirtualThread(this::runSweep);
     }
     do {
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
@@ -93,7 +99,9 @@ final class DrainFinisher {
   }
 
   private boolean isSweepDue(List<String> kinds) {
-    if (kinds.contains("NO_COORDINATOR")) {
+    if (kinds.contains("NO_COORDINATOR")
+        || (sweepThread != null && sweepThread.isAlive())
+        || sinceProgress.elapsed().compareTo(PROGRESS_TIMEOUT) < 0) {
       return false;
     }
     return kinds.contains("KEPT_BY_SWEEP")

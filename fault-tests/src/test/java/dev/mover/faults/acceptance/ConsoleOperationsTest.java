@@ -138,9 +138,6 @@ class ConsoleOperationsTest {
   }
 
   private void finishDrain() {
-    cluster.runMover("drain", "start", "ns-1", "--wait");
-    browser.waitForText("#resource", "acme/web is in ns-2");
-    assertThat(browser.getText("#resource")).contains("ABORTED");
     JsonNode member =
         listNodes("namespace", "ns-1").stream()
             .filter(node -> !node.get("leader").asBoolean())
@@ -148,6 +145,9 @@ class ConsoleOperationsTest {
             .orElseThrow();
     String memberId = member.get("id").asText();
     cluster.killNodes(List.of(member));
+    cluster.runMover("drain", "start", "ns-1", "--wait");
+    browser.waitForText("#resource", "acme/web is in ns-2");
+    assertThat(browser.getText("#resource")).contains("ABORTED");
     browser.waitForText("#drains", "If it is gone for good, run `mover node remove " + memberId);
     assertThat(browser.getText("#drains")).contains("Next: mover node run");
     assertThat(browser.getText("#drains .summary"))

@@ -34,8 +34,11 @@ class MonitoringAcceptanceTest extends ClusterTestBase {
     description =
         new YAMLMapper().readTree(gateway.sendRequest("GET", "/api/v1/openapi.yaml", "").body());
     createRepository("acme/web").pushCommit(100);
+    // A drain would reclaim the old copy before the edit.
+    moveId =
+        cluster.runMover("move", "start", "acme/web", "--to", "ns-2", "--wait").get("id").asText();
+    createRepository("acme/drained").pushCommit(100);
     cluster.runMover("drain", "start", "ns-1", "--wait");
-    moveId = gateway.getJson("/moves").at("/items/0/id").asText();
     new GitClient(cluster.getReplicaPaths("repo", "acme/web", "ns-1").getFirst())
         .runGit("branch", "extra");
     gateway.postJson("/sweeps", Map.of());

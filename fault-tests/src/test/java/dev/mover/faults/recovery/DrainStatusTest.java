@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.mover.faults.injection.NodeFailpoints;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +13,8 @@ import org.junit.jupiter.api.Test;
 
 /** The commands that a drain's status names take an operator to an empty namespace. */
 final class DrainStatusTest extends RecoveryTestBase {
+  private static final String RECLAIM_FAILPOINT = "coordinator.reclaimDrainedCopy";
+
   @Test
   void theNamedCommandsEmptyANamespaceWithADeadMember() throws IOException {
     List<TestResource> resources = createResources(source, 4096);
@@ -21,6 +24,10 @@ final class DrainStatusTest extends RecoveryTestBase {
     Path divergedReplica = locateReplica(diverged, survivorId);
     cluster.killNode(deadId);
     cluster.killNode("coordinator-1");
+    // The drain would reclaim the old copies before their status is read.
+    cluster
+        .getFailpoints("coordinator-1")
+        .setAction(RECLAIM_FAILPOINT, NodeFailpoints.Action.THROW);
 
     runMover("drain start ns-1");
     assertThat(assertStatus("BLOCKED", "NO_COORDINATOR").get("blockers").toString())

@@ -55,7 +55,7 @@ public final class ClusterHealth {
   }
 
   /** Returns why not every member of {@code namespace} can report its files. */
-  Optional<Blocker> findMissingReport(String namespace) {
+  public Optional<Blocker> findMissingReport(String namespace) {
     return findOutage(namespace).or(() -> Optional.ofNullable(downMembers.get(namespace)));
   }
 

@@ -7,9 +7,13 @@ import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.MoveProgress;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.ResourceRecord;
+import dev.mover.protocol.Route;
 import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.directory.Moves;
 import dev.mover.protocol.namespace.Copies;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * One coordinator's attempt to finish a move. It folds replies into a {@link MoveView} for {@link
@@ -24,6 +28,7 @@ public final class MoveProcedure {
   private MoveRecord move;
   private CopyRecord source = CopyRecord.getDefaultInstance();
   private CopyRecord destination = CopyRecord.getDefaultInstance();
+  private ResourceRecord resource = ResourceRecord.getDefaultInstance();
   private boolean caughtUp;
   private boolean cannotConverge;
   private boolean transferFailed;
@@ -85,6 +90,7 @@ public final class MoveProcedure {
       case Reply.DirectoryReply(DirectoryResult result) -> {
         failure = result.getRejection();
         purgeReported |= ((Step.UpdateDirectory) step).command().hasRecordDeleted();
+        resource = result.getResource();
         if (result.hasMove() || result.getNotFound()) {
           acceptMove(result.getMove());
         }
@@ -148,6 +154,18 @@ public final class MoveProcedure {
 
   public MoveProgress getProgress() {
     return progress.build();
+  }
+
+  /** Call after {@link Plan.Done}. */
+  public MoveOutcome getOutcome() {
+    Map<Route, CopyRecord> records = new HashMap<>();
+    if (source.hasId()) {
+      records.put(move.getSource(), source);
+    }
+    if (Copies.wasActivated(destination)) {
+      records.put(move.getDestination(), destination);
+    }
+    return new MoveOutcome(move, resource, records);
   }
 
   private long getPauseBudgetMillis(long nowMillis) {

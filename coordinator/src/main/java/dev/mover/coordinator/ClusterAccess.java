@@ -23,6 +23,10 @@ record ClusterAccess(
     DirectoryClient directory, Topology topology, StorageClient storage, StepExecutor executor) {
   private static final int PAGE_SIZE = 5_000;
 
+  boolean isDirectoryUpgraded() {
+    return topology.getClusterView().getDirectoryFeatureLevel() >= FeatureLevel.RELEASE_0_4;
+  }
+
   WorkOwnership getOwnership(String nodeId) {
     return new WorkOwnership(nodeId, topology.getClusterView().getCoordinatorsList());
   }

@@ -2,15 +2,10 @@ package dev.mover.coordinator;
 
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
-import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.NodeHeartbeat;
-import dev.mover.protocol.PlanDrainRequest;
-import dev.mover.protocol.PlanDrainResponse;
-import dev.mover.protocol.plan.DrainEstimator;
 import dev.mover.protocol.plan.MovePolicy;
 import dev.mover.protocol.plan.SweepPolicy;
-import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.server.RpcServer;
 import dev.mover.rpc.service.CoordinatorMethods;
@@ -20,14 +15,10 @@ import dev.mover.runtime.config.NodeConfig;
 import dev.mover.runtime.config.Setting;
 import dev.mover.runtime.config.Settings;
 import java.io.Closeable;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 
 /**
  * A coordinator: drives moves, drains and sweeps. It stores nothing, so any number may run and any
@@ -77,7 +68,7 @@ public final class CoordinatorNode implements Closeable {
   public static CoordinatorNode start(NodeConfig config, RpcServer server, RpcClient client) {
     CoordinatorNode node = new CoordinatorNode(config, client);
     server.register(CoordinatorMethods.RUN_SWEEP, node.sweeps::runSweep);
-    server.register(CoordinatorMethods.PLAN_DRAIN, node::planDrain);
+    server.register(CoordinatorMethods.PLAN_DRAIN, new DrainPlanService(node.cluster)::planDrain);
     server.register(CoordinatorMethods.GET_LIVE_MOVES, node.moves::describeMoves);
     NodeMetrics.registerMethod(server, node::addMetrics);
     node.startTasks(config);
@@ -144,25 +135,6 @@ public final class CoordinatorNode implements Closeable {
   private void startSchedule(String name, Setting<Duration> period, PeriodicTask.Action action) {
     Duration interval = Collections.min(List.of(settings.get(period), MAX_SCHEDULE_INTERVAL));
     tasks.add(PeriodicTask.start(name, interval, interval, action));
-  }
-
-  private PlanDrainResponse planDrain(PlanDrainRequest request) throws IOException {
-    List<NamespaceStatus> namespaces =
-        cluster.directory().getCompleteClusterView().getNamespacesList();
-    List<String> requestedNames = new ArrayList<>(request.getDestinationsList());
-    requestedNames.addFirst(request.getNamespace());
-    for (String name : requestedNames) {
-      if (namespaces.stream().noneMatch(status -> status.getRecord().getName().equals(name))) {
-        throw new RpcException(
-            RpcException.Status.INVALID, "namespace '" + name + "' does not exist");
-      }
-    }
-    Map<String, Long> sizesBytes =
-        new HashMap<>(cluster.storage().readSizes(request.getNamespace()));
-    if (request.getResourceIdsCount() > 0) {
-      sizesBytes.keySet().retainAll(new HashSet<>(request.getResourceIdsList()));
-    }
-    return DrainEstimator.planDrain(request, sizesBytes.values(), namespaces);
   }
 
   static MovePolicy createMovePolicy(Settings settings) {

@@ -1,8 +1,11 @@
 package dev.mover.coordinator;
 
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Stopwatch;
-import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.collect.Lists;
+import dev.mover.protocol.BusyCopies;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResult;
@@ -27,29 +30,32 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs one {@link DrainScheduler}. A move that ends begins the next at once; a periodic task lists
- * the remaining resources whenever the queue is empty, and asks the namespace itself once none
- * remains. The scheduler is guarded by this object's monitor, which is never held during I/O.
+ * Runs one {@link DrainScheduler}. A move that ends begins the next at once. The first candidates
+ * are the source's busy copies, and then each page of its listing as it arrives; the directory
+ * rejects any that is not the drain's. Whenever the queue is empty after that, the directory lists
+ * the remaining resources, and the namespace itself is asked once none remains. The scheduler is
+ * guarded by this object's monitor, which is never held during I/O.
  */
-final class DrainDriver {
+final class DrainDriver implements MoveObserver {
   private static final Logger LOG = LoggerFactory.getLogger(DrainDriver.class);
   private static final Duration LISTING_INTERVAL = Duration.ofMillis(250);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-  private static final int MAX_PENDING_COMMANDS = 256;
+  private static final Duration LOAD_INTERVAL = Duration.ofSeconds(1);
 
   private final DrainScheduler scheduler = new DrainScheduler();
   private final ClusterAccess cluster;
   private final MoveRegistry moves;
-  private final Map<String, Long> sizesBytes = new HashMap<>();
+  private final Map<String, Long> sizesBytes = new ConcurrentHashMap<>();
   private final Stopwatch sinceStart = Stopwatch.createStarted();
   private final Wakeup wakeup = new Wakeup();
   private volatile DrainRecord drain;
   private volatile boolean stopRequested;
-  private int pendingCommandCount;
+  private boolean hasListedSource;
 
   DrainDriver(DrainRecord drain, ClusterAccess cluster, MoveRegistry moves) {
     this.drain = drain;
@@ -59,6 +65,7 @@ final class DrainDriver {
 
   /** Returns after {@link #requestStop}. */
   void runDrain() {
+    Thread.startVirtualThread(this::followLoad);
     boolean failing = false;
     while (!stopRequested) {
       try {
@@ -80,8 +87,9 @@ final class DrainDriver {
     }
   }
 
-  void acceptDrain(DrainRecord record) {
+  synchronized void acceptDrain(DrainRecord record, List<MoveRecord> unfinishedMoves) {
     drain = record;
+    scheduler.refreshClusterMoves(record, unfinishedMoves);
     beginMoves();
   }
 
@@ -89,7 +97,7 @@ final class DrainDriver {
   synchronized void driveMove(MoveRecord move) {
     scheduler.adoptMove(move);
     Stopwatch moveTime = Stopwatch.createStarted();
-    moves.startDriver(move, this::getBandwidth, () -> finishMove(move.getId(), moveTime.elapsed()));
+    moves.startDriver(move, this, () -> finishMove(move.getId(), moveTime.elapsed()));
   }
 
   void requestStop() {
@@ -129,34 +137,124 @@ final class DrainDriver {
   }
 
   private void refillQueue() throws IOException {
+    if (!hasListedSource && !drain.getPartial()) {
+      streamSourceListing();
+      hasListedSource = true;
+      return;
+    }
     Map<String, Long> epochs = new HashMap<>();
     cluster.forEachResource(
         DirectoryQuery.newBuilder().setDrainCandidates(drain.getNamespace()),
         resource -> epochs.put(resource.getId(), resource.getRoute().getEpoch()));
+    if (epochs.isEmpty()) {
+      return;
+    }
     if (!sizesBytes.keySet().containsAll(epochs.keySet())) {
-      sizesBytes.putAll(cluster.storage().readSizes(drain.getNamespace()));
+      cluster.storage().listCandidates(drain.getNamespace(), this::recordSizes);
     }
-    if (!epochs.isEmpty()) {
-      // An operator may have opened a destination just before starting or resuming the drain.
-      cluster.topology().refresh();
-    }
+    // An operator may have opened a destination just before starting or resuming the drain.
+    cluster.topology().refresh();
     List<Candidate> candidates = new ArrayList<>();
     epochs.forEach(
         (id, epoch) -> candidates.add(new Candidate(id, epoch, sizesBytes.getOrDefault(id, 0L))));
+    Map<String, Double> requestRates = getRequestRates(readBusyCopies());
     synchronized (this) {
       scheduler.replaceCandidates(candidates);
+      scheduler.setRequestRates(requestRates);
     }
+  }
+
+  private void streamSourceListing() throws IOException {
+    cluster.topology().refresh();
+    long movedBytes = drain.getMovedBytes();
+    queueBusyCopies();
+    boolean isComplete =
+        cluster
+            .storage()
+            .listCandidates(
+                drain.getNamespace(),
+                page -> {
+                  addCandidates(page);
+                  beginMoves();
+                  return !stopRequested;
+                });
+    if (isComplete && cluster.isDirectoryUpgraded()) {
+      DirectoryCommand.Builder command = DirectoryCommand.newBuilder();
+      command
+          .getUpdateDrainBuilder()
+          .setNamespace(drain.getNamespace())
+          .setDrainId(drain.getId())
+          .setPlannedBytes(
+              movedBytes + sizesBytes.values().stream().mapToLong(Long::longValue).sum());
+      cluster.directory().execute(command.build());
+    }
+  }
+
+  /** Adds the copies that no earlier listing has had. The directory lists the others again. */
+  private synchronized void addCandidates(List<Candidate> candidates) {
+    scheduler.addCandidates(
+        candidates.stream()
+            .filter(copy -> sizesBytes.putIfAbsent(copy.resourceId(), copy.sizeBytes()) == null)
+            .toList());
+  }
+
+  /** Returns true, so that a listing continues. */
+  private boolean recordSizes(List<Candidate> candidates) {
+    candidates.forEach(copy -> sizesBytes.put(copy.resourceId(), copy.sizeBytes()));
+    return true;
+  }
+
+  private void followLoad() {
+    for (sleepUninterruptibly(LOAD_INTERVAL); !stopRequested; sleepUninterruptibly(LOAD_INTERVAL)) {
+      if (drain.getState() == DrainRecord.State.RUNNING) {
+        queueBusyCopies();
+      }
+    }
+  }
+
+  private void queueBusyCopies() {
+    List<BusyCopies.BusyCopy> copies = readBusyCopies();
+    synchronized (this) {
+      if (!drain.getPartial()) {
+        addCandidates(
+            Lists.transform(
+                copies,
+                copy ->
+                    new Candidate(
+                        copy.getId().getResourceId(),
+                        copy.getId().getEpoch(),
+                        copy.getSizeBytes())));
+      }
+      scheduler.setRequestRates(getRequestRates(copies));
+      beginMoves();
+    }
+  }
+
+  /** The load only orders the moves, so a drain continues without it. */
+  private List<BusyCopies.BusyCopy> readBusyCopies() {
+    try {
+      return cluster.storage().listBusyCopies(drain.getNamespace());
+    } catch (IOException e) {
+      LOG.debug("Cannot read the load of {}", drain.getNamespace(), e);
+      return List.of();
+    }
+  }
+
+  private static Map<String, Double> getRequestRates(List<BusyCopies.BusyCopy> copies) {
+    Map<String, Double> ratesById = new HashMap<>();
+    copies.forEach(
+        copy -> ratesById.put(copy.getId().getResourceId(), copy.getRequestsPerSecond()));
+    return ratesById;
   }
 
   private synchronized void beginMoves() {
     List<NamespaceStatus> namespaces = cluster.topology().getNamespaces();
-    while (!stopRequested && pendingCommandCount < MAX_PENDING_COMMANDS) {
+    while (!stopRequested) {
       Optional<DirectoryCommand> command =
-          scheduler.planNext(drain, namespaces, RandomIds.generateId(), sinceStart.elapsed());
+          scheduler.planNext(drain, namespaces, RandomIds::generateId);
       if (command.isEmpty()) {
         return;
       }
-      pendingCommandCount++;
       Thread.startVirtualThread(() -> sendCommand(command.get()));
     }
   }
@@ -165,10 +263,9 @@ final class DrainDriver {
     Reply reply = cluster.executor().executeStep(new Step.UpdateDirectory(command));
     if (!(reply instanceof Reply.DirectoryReply(DirectoryResult result))
         || !result.getRejection().isEmpty()) {
-      Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+      sleepUninterruptibly(RETRY_DELAY);
     }
     synchronized (this) {
-      pendingCommandCount--;
       Optional<MoveRecord> move = scheduler.acceptReply(command, reply);
       if (!stopRequested) {
         move.ifPresent(this::driveMove);
@@ -178,7 +275,14 @@ final class DrainDriver {
   }
 
   private synchronized void finishMove(String moveId, Duration duration) {
+    int windowSize = scheduler.getWindowSize();
     scheduler.recordDuration(moveId, duration);
+    if (scheduler.getWindowSize() != windowSize) {
+      LOG.debug(
+          "The drain of {} has a window of {} moves",
+          drain.getNamespace(),
+          scheduler.getWindowSize());
+    }
     scheduler.finishMove(moveId);
     beginMoves();
     if (isIdle()) {
@@ -186,7 +290,16 @@ final class DrainDriver {
     }
   }
 
-  private synchronized TransferRoundRequest getBandwidth() {
+  @Override
+  public synchronized void recordStep(String moveId, Step step, Reply reply, Duration latency) {
+    scheduler.recordStep(moveId, step, reply, latency, sinceStart.elapsed());
+    if (reply instanceof Reply.TransferReply) {
+      beginMoves();
+    }
+  }
+
+  @Override
+  public TransferRoundRequest getBandwidth() {
     return TransferRoundRequest.newBuilder()
         .setBandwidthGroup(drain.getId())
         .setGroupMaxBytesPerSecond(drain.getMaxBytesPerSecond())

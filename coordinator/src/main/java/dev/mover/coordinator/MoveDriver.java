@@ -17,7 +17,6 @@ import dev.mover.protocol.plan.Step;
 import dev.mover.runtime.text.Sizes;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +34,7 @@ final class MoveDriver {
 
   private final MoveRecord move;
   private final StepExecutor executor;
-  private final Supplier<TransferRoundRequest> bandwidth;
+  private final MoveObserver observer;
   private final MoveProcedure procedure;
   private final Wakeup wakeup = new Wakeup();
   private final long startedAtMillis = System.currentTimeMillis();
@@ -46,15 +45,10 @@ final class MoveDriver {
   private String failure = "";
   private long retryDelayMillis;
 
-  /** {@code bandwidth} supplies the bandwidth fields of each TransferRound request. */
-  MoveDriver(
-      MoveRecord move,
-      MovePolicy policy,
-      StepExecutor executor,
-      Supplier<TransferRoundRequest> bandwidth) {
+  MoveDriver(MoveRecord move, MovePolicy policy, StepExecutor executor, MoveObserver observer) {
     this.move = move;
     this.executor = executor;
-    this.bandwidth = bandwidth;
+    this.observer = observer;
     this.procedure = new MoveProcedure(move, policy, startedAtMillis);
   }
 
@@ -178,7 +172,9 @@ final class MoveDriver {
   }
 
   private void executeStep(Step step) {
+    Stopwatch latency = Stopwatch.createStarted();
     Reply reply = executor.executeStep(step, this::readBandwidth);
+    observer.recordStep(move.getId(), step, reply, latency.elapsed());
     synchronized (this) {
       procedure.acceptReply(step, reply, getTimeMillis());
     }
@@ -192,7 +188,7 @@ final class MoveDriver {
   }
 
   private TransferRoundRequest readBandwidth() {
-    TransferRoundRequest request = bandwidth.get();
+    TransferRoundRequest request = observer.getBandwidth();
     maxBytesPerSecond = request.getGroupMaxBytesPerSecond();
     return request;
   }

@@ -5,7 +5,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.protocol.LiveMovesRequest;
 import dev.mover.protocol.LiveMovesResponse;
 import dev.mover.protocol.MoveRecord;
-import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.plan.MoveOutcome;
 import dev.mover.protocol.plan.MovePolicy;
 import java.io.Closeable;
@@ -18,12 +17,11 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** The moves that this coordinator is driving, each on its own virtual thread. Thread-safe. */
 final class MoveRegistry implements Closeable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
-  private static final int MAX_FINISHED_IDS = 4_096;
+  private static final int MAX_FINISHED_IDS = 32_768;
 
   private record RunningMove(MoveDriver driver, Thread thread, List<Runnable> exitListeners) {}
 
@@ -52,8 +50,7 @@ final class MoveRegistry implements Closeable {
    *
    * @param onExit runs on another thread once the move has no driver
    */
-  synchronized void startDriver(
-      MoveRecord move, Supplier<TransferRoundRequest> bandwidth, Runnable onExit) {
+  synchronized void startDriver(MoveRecord move, MoveObserver observer, Runnable onExit) {
     if (closed) {
       return;
     }
@@ -63,7 +60,7 @@ final class MoveRegistry implements Closeable {
     } else if (finishedCountsById.containsKey(move.getId())) {
       Thread.startVirtualThread(onExit);
     } else {
-      MoveDriver driver = new MoveDriver(move, policy, executor, bandwidth);
+      MoveDriver driver = new MoveDriver(move, policy, executor, observer);
       Thread thread =
           Thread.ofVirtual().name("move-" + move.getId()).start(() -> runDriver(driver));
       movesById.put(

@@ -1,7 +1,10 @@
 package dev.mover.coordinator;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.mover.directory.Topology;
+import dev.mover.protocol.BusyCopies;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyIds;
 import dev.mover.protocol.CopyRecord;
@@ -9,22 +12,24 @@ import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.ListCopiesRequest;
 import dev.mover.protocol.ListCopiesResponse;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.plan.DrainScheduler.Candidate;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcMethod;
 import dev.mover.rpc.client.GroupClient;
 import dev.mover.rpc.service.StorageMethods;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** A coordinator's calls to the leaders of namespaces. Thread-safe. */
 final class StorageClient {
   static final Duration FAILOVER_TIMEOUT = GroupClient.FAILOVER_TIMEOUT;
 
   private static final int PAGE_SIZE = 2_000;
+  private static final int FIRST_PAGE_SIZE = 64;
 
   /** On dedicated connections, each move in progress would need a handshake and a thread. */
   private static final Set<RpcMethod<?, ?>> MULTIPLEXED_METHODS =
@@ -86,21 +91,45 @@ final class StorageClient {
     }
   }
 
-  /** Returns the size of one replica of each current copy, by resource id. */
-  Map<String, Long> readSizes(String namespace) throws IOException {
-    Map<String, Long> sizesBytes = new HashMap<>();
-    listCopies(
-        namespace,
-        ListCopiesRequest.newBuilder().setIncludeSizes(true),
-        page -> {
-          for (int index = 0; index < page.getRecordsCount(); index++) {
-            CopyRecord record = page.getRecords(index);
-            if (Copies.isCurrent(record)) {
-              sizesBytes.put(record.getId().getResourceId(), page.getSizeBytes(index));
-            }
-          }
-        });
-    return sizesBytes;
+  /**
+   * Passes pages of the current copies, in the order of their random ids, to {@code consumer} until
+   * it returns false. The first pages are small, because a size may need reads from the disk.
+   *
+   * @return whether every page was passed
+   */
+  @CanIgnoreReturnValue
+  boolean listCandidates(String namespace, Predicate<List<Candidate>> consumer) throws IOException {
+    ListCopiesRequest.Builder request =
+        ListCopiesRequest.newBuilder().setIncludeSizes(true).setLimit(FIRST_PAGE_SIZE);
+    while (true) {
+      ListCopiesResponse page =
+          callBulkMethod(namespace, StorageMethods.LIST_COPIES, request.build());
+      List<Candidate> candidates = new ArrayList<>();
+      for (int index = 0; index < page.getRecordsCount(); index++) {
+        CopyId id = page.getRecords(index).getId();
+        request.setAfter(id);
+        if (Copies.isCurrent(page.getRecords(index))) {
+          candidates.add(
+              new Candidate(id.getResourceId(), id.getEpoch(), page.getSizeBytes(index)));
+        }
+      }
+      if (!consumer.test(candidates) || !page.getHasMore()) {
+        return !page.getHasMore();
+      }
+      request.setLimit(Math.min(2 * request.getLimit(), PAGE_SIZE));
+    }
+  }
+
+  /** Returns an empty list for a namespace that is not upgraded. */
+  List<BusyCopies.BusyCopy> listBusyCopies(String namespace) throws RpcException {
+    return isUpgraded(namespace)
+        ? callLeader(
+                namespace,
+                StorageMethods.LIST_BUSY_COPIES,
+                Empty.getDefaultInstance(),
+                FAILOVER_TIMEOUT)
+            .getCopiesList()
+        : List.of();
   }
 
   private <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> selectTransport(

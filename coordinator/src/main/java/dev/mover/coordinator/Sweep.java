@@ -6,7 +6,6 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryQuery;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.ReconcileRequest;

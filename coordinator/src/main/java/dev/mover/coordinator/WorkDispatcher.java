@@ -3,7 +3,6 @@ package dev.mover.coordinator;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.MoveRecord;
-import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.runtime.failure.ThreadFailures;
 import java.io.Closeable;
 import java.io.IOException;
@@ -63,7 +62,7 @@ final class WorkDispatcher implements Closeable {
     WorkOwnership ownership = cluster.getOwnership(nodeId);
     synchronized (this) {
       if (!closed) {
-        dispatchDrains(drains.stream().filter(ownership::ownsDrain).toList());
+        dispatchDrains(drains.stream().filter(ownership::ownsDrain).toList(), unfinishedMoves);
         dispatchMoves(
             unfinishedMoves.stream().filter(move -> ownership.ownsMove(move, drains)).toList(),
             driversById);
@@ -78,7 +77,7 @@ final class WorkDispatcher implements Closeable {
     drainsById.values().forEach(DrainDriver::requestStop);
   }
 
-  private void dispatchDrains(List<DrainRecord> drains) {
+  private void dispatchDrains(List<DrainRecord> drains, List<MoveRecord> unfinishedMoves) {
     reclaimer.setOwnedNamespaces(
         drains.stream().map(DrainRecord::getNamespace).collect(Collectors.toSet()));
     Set<String> obsoleteIds = new HashSet<>(drainsById.keySet());
@@ -86,14 +85,17 @@ final class WorkDispatcher implements Closeable {
       if (drain.getState() == DrainRecord.State.RUNNING
           || drain.getState() == DrainRecord.State.PAUSED) {
         obsoleteIds.remove(drain.getId());
-        drainsById.computeIfAbsent(drain.getId(), _ -> startDrain(drain)).acceptDrain(drain);
+        drainsById
+            .computeIfAbsent(drain.getId(), _ -> startDrain(drain, unfinishedMoves))
+            .acceptDrain(drain, unfinishedMoves);
       }
     }
     obsoleteIds.forEach(id -> Objects.requireNonNull(drainsById.remove(id)).requestStop());
   }
 
-  private DrainDriver startDrain(DrainRecord drain) {
+  private DrainDriver startDrain(DrainRecord drain, List<MoveRecord> unfinishedMoves) {
     DrainDriver driver = new DrainDriver(drain, cluster, moves);
+    driver.acceptDrain(drain, unfinishedMoves);
     Thread.ofVirtual()
         .name("drain-" + drain.getNamespace())
         .start(ThreadFailures.wrapCriticalTask(driver::runDrain));
@@ -116,7 +118,7 @@ final class WorkDispatcher implements Closeable {
       } else if (move.getState() != MoveRecord.State.QUEUED
           || move.getCancelRequested()
           || singleMoveCount++ < MAX_SINGLE_MOVES) {
-        moves.startDriver(move, TransferRoundRequest::getDefaultInstance, () -> {});
+        moves.startDriver(move, MoveObserver.NONE, () -> {});
       }
     }
     hasQueuedMoves = singleMoveCount > MAX_SINGLE_MOVES;

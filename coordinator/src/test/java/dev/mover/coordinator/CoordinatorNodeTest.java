@@ -177,6 +177,20 @@ final class CoordinatorNodeTest {
   }
 
   @Test
+  void drainMovesBeforeItsListingEndsAndThenRecordsTheExactSize() throws Exception {
+    createResources(100);
+    source.laterPagesBlocked = true;
+    startDrain(0, 0);
+
+    waitUntil(() -> readDrain().getMovedCount() > 0);
+    assertThat(readDrain().getPlannedBytes()).isZero();
+    source.laterPagesBlocked = false;
+
+    waitUntil(() -> readDrain().getMovedCount() == 100);
+    waitUntil(() -> readDrain().getPlannedBytes() == 100 * FakeNamespace.COPY_SIZE_BYTES);
+  }
+
+  @Test
   void drainRetriesAnOldCopyWhoseCheckFailed() throws Exception {
     destinations.forEach(namespace -> namespace.isDamaged = true);
     String id = createResources(1).getFirst();

@@ -14,6 +14,7 @@ import dev.mover.protocol.CopyState;
 import dev.mover.protocol.Digest;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
+import dev.mover.protocol.ListCopiesRequest;
 import dev.mover.protocol.ListCopiesResponse;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NodeAddress;
@@ -49,6 +50,7 @@ final class FakeNamespace implements Closeable {
   final List<Duration> quarantineAges = new CopyOnWriteArrayList<>();
 
   volatile boolean transfersBlocked;
+  volatile boolean laterPagesBlocked;
   volatile boolean isDamaged;
   volatile long requestedBytesPerSecond;
   private final String name;
@@ -61,7 +63,7 @@ final class FakeNamespace implements Closeable {
     server = RpcServer.start("127.0.0.1:0", secret);
     server.register(StorageMethods.EXECUTE, this::executeCommand);
     server.register(StorageMethods.TRANSFER_ROUND, this::runRound);
-    server.register(StorageMethods.LIST_COPIES, _ -> listCopies());
+    server.register(StorageMethods.LIST_COPIES, this::listPage);
     server.register(StorageMethods.RECONCILE, _ -> ReconcileResponse.getDefaultInstance());
     server.register(
         StorageMethods.GET_COPIES,
@@ -99,7 +101,10 @@ final class FakeNamespace implements Closeable {
   }
 
   List<CopyState> listStates() {
-    return listCopies().getRecordsList().stream().map(CopyRecord::getState).toList();
+    return state.getRecords().stream()
+        .map(CopyRecord::getState)
+        .filter(copyState -> copyState != CopyState.DELETED)
+        .toList();
   }
 
   @Override
@@ -157,12 +162,20 @@ final class FakeNamespace implements Closeable {
     return response.setRecord(state.getRecord(request.getCopy())).build();
   }
 
-  private ListCopiesResponse listCopies() {
-    ListCopiesResponse.Builder response = ListCopiesResponse.newBuilder();
-    state.getRecords().stream()
-        .filter(record -> record.getState() != CopyState.DELETED)
-        .forEach(record -> response.addRecords(record).addSizeBytes(COPY_SIZE_BYTES));
-    return response.build();
+  private ListCopiesResponse listPage(ListCopiesRequest request) throws InterruptedException {
+    while (laterPagesBlocked && request.hasAfter()) {
+      Thread.sleep(20);
+    }
+    List<CopyRecord> records =
+        state.getRecordsAfter(request.getAfter()).stream()
+            .filter(record -> record.getState() != CopyState.DELETED)
+            .toList();
+    ListCopiesResponse.Builder page =
+        ListCopiesResponse.newBuilder().setHasMore(records.size() > request.getLimit());
+    records.stream()
+        .limit(request.getLimit())
+        .forEach(record -> page.addRecords(record).addSizeBytes(COPY_SIZE_BYTES));
+    return page.build();
   }
 
   private ReplicaReport createReport(CopyId id) {

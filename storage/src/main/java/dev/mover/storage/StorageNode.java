@@ -26,6 +26,7 @@ import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.time.IdleBackoff;
+import dev.mover.storage.access.BusyCopyService;
 import dev.mover.storage.access.ReadBatcher;
 import dev.mover.storage.access.ReadService;
 import dev.mover.storage.access.WriteService;
@@ -291,6 +292,8 @@ public final class StorageNode implements Closeable {
     steps.registerGetCopies(queries::getCopies);
     server.register(StorageMethods.LIST_COPIES, queries::listCopies);
     server.register(StorageMethods.LIST_CHANGED_COPIES, queries::listChangedCopies);
+    BusyCopyService busyCopies = new BusyCopyService(group, replicas);
+    server.register(StorageMethods.LIST_BUSY_COPIES, _ -> busyCopies.listBusyCopies());
     server.register(StorageMethods.READ_BACKUP, queries::readBackup);
     server.register(StorageMethods.LIST_PENDING_DELETIONS, queries::listPendingDeletions);
     steps.registerTransferRound(

@@ -162,8 +162,7 @@ final class SimulatedCoordinator {
     List<NamespaceStatus> namespaces =
         records.stream().map(record -> status.setRecord(record).build()).toList();
     while (true) {
-      Optional<DirectoryCommand> next =
-          scheduler.planNext(drain, namespaces, loop.generateId(), Duration.ofMinutes(1));
+      Optional<DirectoryCommand> next = scheduler.planNext(drain, namespaces, loop::generateId);
       if (next.isEmpty()) {
         return;
       }

@@ -7,13 +7,24 @@ import dev.mover.faults.injection.NodeFailpoints;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 
 /** A drain deletes its old copies without a sweep, under the sweep's checks. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class DrainReclaimTest extends RecoveryTestBase {
   private static final String RECLAIM_FAILPOINT = "coordinator.reclaimDrainedCopy";
 
+  @BeforeEach
+  void openSource() {
+    runMover("namespace open ns-1");
+  }
+
   @Test
+  @Order(1)
   void drainEmptiesItsSourceWithoutASweep() throws IOException {
     List<TestResource> resources = createResources(source, MEBIBYTE);
 
@@ -26,7 +37,9 @@ final class DrainReclaimTest extends RecoveryTestBase {
     }
   }
 
+  /** It leaves a diverged copy. */
   @Test
+  @Order(3)
   void restartedCoordinatorReclaimsTheOldCopiesOfACompletedDrainButKeepsAnEditedOne()
       throws IOException {
     List<TestResource> resources = createResources(source, MEBIBYTE);
@@ -40,7 +53,7 @@ final class DrainReclaimTest extends RecoveryTestBase {
     cluster.getFailpoints(COORDINATOR_ID).clearAction(RECLAIM_FAILPOINT);
     edited.addForeignWrite(editedReplica);
 
-    runMover("cluster start-node " + COORDINATOR_ID);
+    cluster.startNode(COORDINATOR_ID);
 
     waitUntil("no old copy remains", () -> readStatus().get("oldCopyCount").asInt() == 0);
     assertThat(readStatus().get("divergedCount").asInt()).isOne();
@@ -49,6 +62,7 @@ final class DrainReclaimTest extends RecoveryTestBase {
   }
 
   @Test
+  @Order(2)
   void oldCopiesWaitForADeadMemberAndAreReclaimedWhenItReturns() throws IOException {
     int resourceCount = createResources(source, 4096).size();
     cluster.killNode(source.awaitFollower());

@@ -24,16 +24,18 @@ final class DrainStatusTest extends RecoveryTestBase {
     Path divergedReplica = locateReplica(diverged, survivorId);
     cluster.killNode(deadId);
     cluster.killNode("coordinator-1");
-    // The drain would reclaim the old copies before their status is read.
-    cluster
-        .getFailpoints("coordinator-1")
-        .setAction(RECLAIM_FAILPOINT, NodeFailpoints.Action.THROW);
 
     runMover("drain start ns-1");
     assertThat(assertStatus("BLOCKED", "NO_COORDINATOR").get("blockers").toString())
         .contains("`mover cluster start-node coordinator-1`");
     runMover("cluster start-node coordinator-1");
     assertThat(runMover("drain show ns-1 --wait").get("state").asText()).isEqualTo("COMPLETED");
+
+    // The drain would reclaim the old copies before the status RECLAIMING is read. Only the fixture
+    // starts a node with failpoints.
+    cluster.killNode(COORDINATOR_ID);
+    cluster.getFailpoints(COORDINATOR_ID).setAction(RECLAIM_FAILPOINT, NodeFailpoints.Action.THROW);
+    cluster.startNode(COORDINATOR_ID);
 
     JsonNode status = assertStatus("BLOCKED", "MEMBER_DOWN");
     assertThat(status.get("oldCopyCount").asInt()).isEqualTo(2);

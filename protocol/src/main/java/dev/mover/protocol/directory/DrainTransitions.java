@@ -12,6 +12,7 @@ import dev.mover.protocol.DirectoryCommand.StartDrain;
 import dev.mover.protocol.DirectoryCommand.UpdateDrain;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.DrainRecord.State;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.ResourceRecord;
 import java.util.List;
@@ -69,10 +70,7 @@ final class DrainTransitions {
             .setId(start.getDrainId())
             .setNamespace(namespace)
             .addAllDestinations(start.getDestinationsList())
-            .setConcurrency(
-                start.getConcurrency() == 0
-                    ? Moves.DEFAULT_DRAIN_CONCURRENCY
-                    : start.getConcurrency())
+            .setConcurrency(getConcurrency(command))
             .setMaxBytesPerSecond(start.getMaxBytesPerSecond())
             .setPlannedBytes(start.getPlannedBytes())
             .setNeedsConfirmation(start.getNeedsConfirmation() && start.getResourceIdsCount() == 0)
@@ -87,6 +85,15 @@ final class DrainTransitions {
     putDrain(command, "drain.start", drain);
   }
 
+  private static int getConcurrency(DirectoryCommand command) {
+    if (command.getStartDrain().getConcurrency() != 0) {
+      return command.getStartDrain().getConcurrency();
+    }
+    return command.getFeatureLevel() >= FeatureLevel.RELEASE_0_4
+        ? Moves.DEFAULT_DRAIN_CONCURRENCY
+        : Moves.RELEASE_0_3_DRAIN_CONCURRENCY;
+  }
+
   void updateDrain(DirectoryCommand command) throws GuardException {
     UpdateDrain update = command.getUpdateDrain();
     String namespace = namespaces.requireNamespace(update.getNamespace()).getName();
@@ -97,6 +104,10 @@ final class DrainTransitions {
         "drain %s is not the latest drain of %s",
         update.getDrainId(),
         namespace);
+    if (update.hasPlannedBytes() && command.getFeatureLevel() >= FeatureLevel.RELEASE_0_4) {
+      tables.drains.put(namespace, drain.setPlannedBytes(update.getPlannedBytes()).build());
+      return;
+    }
     UpdateDrain.Action action = update.getAction();
     if (action == UpdateDrain.Action.CANCEL && drain.getState() == State.CANCELLED) {
       return;

@@ -11,6 +11,7 @@ import dev.mover.protocol.DirectoryCommand.BeginMove;
 import dev.mover.protocol.DirectoryCommand.CommitMove;
 import dev.mover.protocol.DirectoryCommand.SetClosed;
 import dev.mover.protocol.DirectoryCommand.UpdateMove;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.MoveProgress;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.MoveRecord.State;
@@ -90,6 +91,9 @@ final class MoveTransitions {
             .setHold(begin.getHold())
             .setDrainId(begin.getDrainId())
             .setCreatedAtMillis(command.getTimeMillis());
+    if (command.getFeatureLevel() >= FeatureLevel.RELEASE_0_4 && begin.getSizeBytes() > 0) {
+      move.getProgressBuilder().setTotalBytes(begin.getSizeBytes());
+    }
     tables.putMove(move);
     drainProgress.markChanged(destination.getNamespace());
     if (begin.getDrainId().isEmpty()) {

@@ -4,8 +4,11 @@ import dev.mover.protocol.MoveRecord;
 
 /** Predicates on move records. */
 public final class Moves {
-  /** Enough for the moves of small resources to share commits and file system syncs. */
-  public static final int DEFAULT_DRAIN_CONCURRENCY = 256;
+  /** A ceiling: a drain's windows keep it to what the nodes sustain. */
+  public static final int DEFAULT_DRAIN_CONCURRENCY = 2_048;
+
+  /** The default in a StartDrain below feature level 4. */
+  static final int RELEASE_0_3_DRAIN_CONCURRENCY = 256;
 
   private Moves() {}
 

@@ -3,10 +3,10 @@ package dev.mover.protocol.directory;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.StorageReport;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Chooses namespaces for new copies by free space and load. Not thread-safe.
@@ -26,12 +26,17 @@ public final class Placement {
 
   private static final class Candidate {
     final NamespaceStatus status;
+    final String name;
     final long freeReplicaCount;
     long usableBytes;
     long chosenCount;
 
+    /** As of the latest choice. */
+    double cost;
+
     Candidate(NamespaceStatus status) {
       this.status = status;
+      this.name = status.getRecord().getName();
       this.usableBytes = getUsableBytes(status);
       this.freeReplicaCount =
           status.getReportsList().stream()
@@ -78,35 +83,60 @@ public final class Placement {
         0, status.getFreeBytes() - (long) (status.getCapacityBytes() * RESERVED_CAPACITY_FRACTION));
   }
 
+  /** Returns whether the namespaces together have {@code sizeBytes} and inodes for the copies. */
+  public boolean hasTotalSpace(long sizeBytes, long copyCount) {
+    return candidates.stream().mapToDouble(candidate -> candidate.usableBytes).sum() > sizeBytes
+        && candidates.stream().mapToDouble(candidate -> candidate.freeReplicaCount).sum()
+            >= copyCount;
+  }
+
   /**
    * Returns an {@code eligible} namespace with more than {@code sizeBytes} of usable space, and
    * inodes for another copy.
    */
   public Optional<String> chooseNamespace(long sizeBytes, Predicate<String> eligible) {
-    List<Candidate> fitting =
-        candidates.stream()
-            .filter(
-                candidate ->
-                    candidate.usableBytes > sizeBytes
-                        && candidate.getPendingCount() < candidate.freeReplicaCount
-                        && eligible.test(candidate.status.getRecord().getName()))
-            .toList();
-    double maxCost =
-        COST_TOLERANCE * fitting.stream().mapToDouble(this::computeCost).min().orElse(0);
-    Optional<Candidate> chosen =
-        fitting.stream()
-            .filter(candidate -> computeCost(candidate) <= maxCost)
-            .min(Comparator.comparingLong(Candidate::getResourceCount));
-    chosen.ifPresent(
-        candidate -> {
-          candidate.usableBytes -= sizeBytes;
-          candidate.chosenCount++;
-        });
-    return chosen.map(candidate -> candidate.status.getRecord().getName());
+    return chooseCandidate(
+        sizeBytes,
+        candidate ->
+            eligible.test(candidate.name)
+                ? candidate.getPendingCount() + 1
+                : Double.POSITIVE_INFINITY);
   }
 
-  private double computeCost(Candidate candidate) {
-    double load = 1 + candidate.status.getWritesPerSecond() / referenceWritesPerSecond;
-    return (candidate.getPendingCount() + 1) * load / candidate.usableBytes;
+  /**
+   * Like {@link #chooseNamespace}, with {@code backlogs} in place of the counts of pending copies.
+   * A backlog includes the new copy, and is infinite for a namespace that is not eligible.
+   */
+  public Optional<String> chooseByBacklog(long sizeBytes, ToDoubleFunction<String> backlogs) {
+    return chooseCandidate(sizeBytes, candidate -> backlogs.applyAsDouble(candidate.name));
+  }
+
+  private Optional<String> chooseCandidate(long sizeBytes, ToDoubleFunction<Candidate> backlogs) {
+    double minCost = Double.POSITIVE_INFINITY;
+    for (Candidate candidate : candidates) {
+      boolean fits =
+          candidate.usableBytes > sizeBytes
+              && candidate.getPendingCount() < candidate.freeReplicaCount;
+      double load = 1 + candidate.status.getWritesPerSecond() / referenceWritesPerSecond;
+      candidate.cost =
+          fits
+              ? backlogs.applyAsDouble(candidate) * load / candidate.usableBytes
+              : Double.POSITIVE_INFINITY;
+      minCost = Math.min(minCost, candidate.cost);
+    }
+    Candidate chosen = null;
+    for (Candidate candidate : candidates) {
+      if (Double.isFinite(candidate.cost)
+          && candidate.cost <= COST_TOLERANCE * minCost
+          && (chosen == null || candidate.getResourceCount() < chosen.getResourceCount())) {
+        chosen = candidate;
+      }
+    }
+    if (chosen == null) {
+      return Optional.empty();
+    }
+    chosen.usableBytes -= sizeBytes;
+    chosen.chosenCount++;
+    return Optional.of(chosen.name);
   }
 }

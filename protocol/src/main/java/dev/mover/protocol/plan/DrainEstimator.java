@@ -4,7 +4,6 @@ import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.PlanDrainRequest;
 import dev.mover.protocol.PlanDrainResponse;
-import dev.mover.protocol.directory.Moves;
 import dev.mover.protocol.directory.Placement;
 import dev.mover.protocol.directory.Redundancy;
 import java.util.Collection;
@@ -20,6 +19,7 @@ public final class DrainEstimator {
 
   private static final long ASSUMED_BYTES_PER_SECOND = 200L << 20;
   private static final long ASSUMED_MOVE_OVERHEAD_MILLIS = 150;
+  private static final int MAX_ASSUMED_CONCURRENCY = 256;
 
   /** Keeps the first moments of a drain from dominating its estimate. */
   private static final double SMOOTHING_MILLIS = 1000;
@@ -53,6 +53,35 @@ public final class DrainEstimator {
             describePlan(request, permitted, unplaced) + describeShortages(request, namespaces))
         .addAllDestinations(
             permitted.stream().map(status -> describeDestination(status, placed)).toList())
+        .build();
+  }
+
+  /** Returns whether the destinations have space for all that is on the source's disks. */
+  public static boolean fitsWholeDisk(PlanDrainRequest request, List<NamespaceStatus> namespaces) {
+    Placement placement =
+        new Placement(
+            DrainScheduler.listPermitted(
+                namespaces, request.getNamespace(), request.getDestinationsList()));
+    return namespaces.stream()
+        .anyMatch(
+            source ->
+                source.getRecord().getName().equals(request.getNamespace())
+                    && source.getCapacityBytes() > 0
+                    && placement.hasTotalSpace(
+                        source.getCapacityBytes() - source.getFreeBytes(),
+                        source.getRecord().getResourceCount()));
+  }
+
+  /** Scales the totals of {@code samplePlan} to {@code resourceCount} resources. */
+  public static PlanDrainResponse extrapolatePlan(
+      PlanDrainResponse samplePlan, long resourceCount) {
+    double factor =
+        Math.max(1, (double) resourceCount / Math.max(1, samplePlan.getResourceCount()));
+    return samplePlan.toBuilder()
+        .setResourceCount(resourceCount)
+        .setTotalBytes(Math.round(factor * samplePlan.getTotalBytes()))
+        .setEstimatedMillis(Math.round(factor * samplePlan.getEstimatedMillis()))
+        .clearDestinations()
         .build();
   }
 
@@ -107,7 +136,9 @@ public final class DrainEstimator {
 
   private static long estimateMillis(PlanDrainRequest request, long moveCount, long totalBytes) {
     int concurrency =
-        request.getConcurrency() > 0 ? request.getConcurrency() : Moves.DEFAULT_DRAIN_CONCURRENCY;
+        request.getConcurrency() > 0
+            ? Math.min(request.getConcurrency(), MAX_ASSUMED_CONCURRENCY)
+            : MAX_ASSUMED_CONCURRENCY;
     return Math.ceilDiv(moveCount, concurrency) * ASSUMED_MOVE_OVERHEAD_MILLIS
         + Math.round(1000.0 * totalBytes / getBytesPerSecond(request));
   }

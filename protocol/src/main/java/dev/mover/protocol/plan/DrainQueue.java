@@ -1,100 +1,120 @@
 package dev.mover.protocol.plan;
 
 import dev.mover.protocol.plan.DrainScheduler.Candidate;
-import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.List;
-import java.util.LongSummaryStatistics;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The order of a drain, which proceeds from both ends. The largest resources start only as fast as
- * keeps the links busy. They therefore end one after another, and the sweep checks them while later
- * ones are copied. The smallest get the part of the concurrency that per-move work has in the
- * remaining work, so that it overlaps the transfers and comes in no burst. Small and large moves
- * each have a {@link DrainWindow}.
+ * The order of a drain's small resources, and that of its large ones. Busy resources go first, by
+ * the load that a move removes per unit of its cost. The other large ones go largest first, so that
+ * none becomes the tail. Not thread-safe.
  */
 final class DrainQueue {
   /** The fixed work of a move costs the nodes about as much as copying this. */
   static final long MOVE_COST_BYTES = 1 << 20;
 
-  /** Enough for several destinations to receive at once. */
-  static final int MIN_LARGE_CONCURRENCY = 8;
+  /** A resource with more than this fraction of the remaining bytes risks being the tail. */
+  private static final double CRITICAL_SIZE_FRACTION = 1.0 / 16;
 
-  /** Beyond that count, large moves start only while those in progress have fewer bytes. */
-  static final long MAX_CONCURRENT_BYTES = 512 << 20;
-
-  private final NavigableSet<Candidate> candidates =
+  private final Map<String, Candidate> candidatesById = new HashMap<>();
+  private final NavigableSet<Candidate> candidatesBySize =
       new TreeSet<>(
           Comparator.comparingLong(Candidate::sizeBytes).thenComparing(Candidate::resourceId));
-  private final DrainWindow smallWindow = new DrainWindow(/* initialSize= */ 2);
-  private final DrainWindow largeWindow = new DrainWindow(/* initialSize= */ 1);
+
+  // These may name resources that have left the queue.
+  private final Deque<String> busySmallIds = new ArrayDeque<>();
+  private final Deque<String> busyLargeIds = new ArrayDeque<>();
+
   private long queuedBytes;
 
+  static boolean isSmall(long sizeBytes) {
+    return sizeBytes < MOVE_COST_BYTES;
+  }
+
   void add(Candidate candidate) {
-    if (candidates.add(candidate)) {
+    if (candidatesById.putIfAbsent(candidate.resourceId(), candidate) == null) {
+      candidatesBySize.add(candidate);
       queuedBytes += candidate.sizeBytes();
     }
   }
 
+  void remove(Candidate candidate) {
+    candidatesById.remove(candidate.resourceId());
+    candidatesBySize.remove(candidate);
+    queuedBytes -= candidate.sizeBytes();
+  }
+
   void clear() {
-    candidates.clear();
+    candidatesById.clear();
+    candidatesBySize.clear();
     queuedBytes = 0;
   }
 
   boolean isEmpty() {
-    return candidates.isEmpty();
+    return candidatesById.isEmpty();
   }
 
-  /** Removes the candidate to start beside {@code moving}, or returns null if none may start. */
-  @Nullable Candidate pollNext(List<Candidate> moving, int concurrency, Duration drainAge) {
-    if (candidates.isEmpty()) {
+  /** Replaces the ranking of the busy resources. Those that are not queued are ignored. */
+  void setRequestRates(Map<String, Double> requestRatesById) {
+    busySmallIds.clear();
+    busyLargeIds.clear();
+    requestRatesById.keySet().stream()
+        .map(candidatesById::get)
+        .filter(Objects::nonNull)
+        .sorted(
+            Comparator.comparingDouble(
+                    (Candidate candidate) ->
+                        (candidate.sizeBytes() + MOVE_COST_BYTES)
+                            / requestRatesById.getOrDefault(candidate.resourceId(), 0.0))
+                .thenComparing(Candidate::resourceId))
+        .forEach(
+            candidate ->
+                (isSmall(candidate.sizeBytes()) ? busySmallIds : busyLargeIds)
+                    .add(candidate.resourceId()));
+  }
+
+  @Nullable Candidate peekSmall() {
+    if (isEmpty() || !isSmall(candidatesBySize.first().sizeBytes())) {
       return null;
     }
-    long largestBytes = candidates.last().sizeBytes();
-    LongSummaryStatistics large =
-        moving.stream()
-            .mapToLong(Candidate::sizeBytes)
-            .filter(sizeBytes -> sizeBytes >= largestBytes)
-            .summaryStatistics();
-    double fixedWorkFraction =
-        (double) candidates.size() * MOVE_COST_BYTES / (queuedBytes + large.getSum());
-    boolean hasLarge = !isSmall(candidates.last());
-    Candidate next;
-    if (hasLarge
-        && (large.getCount() < MIN_LARGE_CONCURRENCY || large.getSum() < MAX_CONCURRENT_BYTES)
-        && fitsWindow(candidates.last(), moving, drainAge)) {
-      next = candidates.removeLast();
-    } else if ((!hasLarge || moving.size() - large.getCount() < fixedWorkFraction * concurrency)
-        && fitsWindow(candidates.first(), moving, drainAge)) {
-      next = candidates.removeFirst();
-    } else {
+    return Objects.requireNonNullElse(peekBusy(busySmallIds), candidatesBySize.first());
+  }
+
+  /**
+   * The largest resource precedes the busy ones if it risks being the tail and fewer than two moves
+   * of at least its size are in progress.
+   */
+  @Nullable Candidate peekLarge(Collection<Candidate> largeMoving) {
+    if (isEmpty() || isSmall(candidatesBySize.last().sizeBytes())) {
       return null;
     }
-    queuedBytes -= next.sizeBytes();
-    return next;
+    Candidate largest = candidatesBySize.last();
+    Candidate busiest = peekBusy(busyLargeIds);
+    if (busiest == null) {
+      return largest;
+    }
+    boolean isCritical =
+        largest.sizeBytes() > CRITICAL_SIZE_FRACTION * queuedBytes
+            && !largeMoving.isEmpty()
+            && largeMoving.stream()
+                    .filter(other -> other.sizeBytes() >= largest.sizeBytes())
+                    .count()
+                < 2;
+    return isCritical ? largest : busiest;
   }
 
-  /** Takes the duration of the move of {@code candidate}, which {@code moving} still includes. */
-  void recordDuration(Candidate candidate, Duration duration, List<Candidate> moving) {
-    getWindow(candidate).recordMove(duration, countSizeClass(candidate, moving));
-  }
-
-  private boolean fitsWindow(Candidate candidate, List<Candidate> moving, Duration drainAge) {
-    return countSizeClass(candidate, moving) < getWindow(candidate).getSize(drainAge);
-  }
-
-  private DrainWindow getWindow(Candidate candidate) {
-    return isSmall(candidate) ? smallWindow : largeWindow;
-  }
-
-  private static int countSizeClass(Candidate candidate, List<Candidate> moving) {
-    return (int) moving.stream().filter(each -> isSmall(each) == isSmall(candidate)).count();
-  }
-
-  private static boolean isSmall(Candidate candidate) {
-    return candidate.sizeBytes() < MOVE_COST_BYTES;
+  private @Nullable Candidate peekBusy(Deque<String> busyIds) {
+    while (!busyIds.isEmpty() && !candidatesById.containsKey(busyIds.getFirst())) {
+      busyIds.removeFirst();
+    }
+    return busyIds.isEmpty() ? null : candidatesById.get(busyIds.getFirst());
   }
 }

@@ -4,59 +4,99 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * The number of moves of one size class that a drain runs at once. A move waits in the same queues
- * as clients' writes: for processors, disks and logs. Once more concurrency only lengthens the
- * moves, it adds latency for clients and no throughput. Not thread-safe.
+ * The number of moves that a drain runs at once. It changes once per round of as many moves as ran
+ * at once, by the least of three ratios between a target and a median of the round.
+ *
+ * <ul>
+ *   <li>The duration of small moves. Once more concurrency only lengthens them, it adds no
+ *       throughput. A long round trip raises the target with the base duration.
+ *   <li>The commit latency of the source, and that of the destinations. A move's commands wait in
+ *       the same queues as clients' writes.
+ * </ul>
+ *
+ * Not thread-safe.
  */
 final class DrainWindow {
-  /** The size after the slow start, and from then on the lowest. */
+  /** The initial size, and the lowest. */
   static final int MIN_SIZE = 24;
 
-  /** The first moves cost several times as much, as the nodes compile code and grow their heaps. */
-  private static final double SLOW_START_DOUBLING_SECONDS = 1.5;
+  private static final double MAX_FACTOR = 2;
 
-  /** The window grows while moves take less than this multiple of their base duration. */
-  private static final double TARGET_DURATION_FACTOR = 1.5;
+  /** A target is this multiple of the lowest median, plus a margin. */
+  private static final double TARGET_FACTOR = 1.5;
 
-  private static final double MAX_GROWTH_FACTOR = 1.25;
+  /** Concurrent moves share file system syncs, which start only a few times a second. */
+  private static final Duration DURATION_MARGIN = Duration.ofMillis(250);
 
-  private final int initialSize;
-  private final List<Long> roundDurationsNanos = new ArrayList<>();
-  private long baseDurationNanos;
+  private static final Duration COMMIT_MARGIN = Duration.ofMillis(10);
+
+  private static final class Signal {
+    final Duration margin;
+    final List<Long> samplesNanos = new ArrayList<>();
+    long baseNanos = Long.MAX_VALUE;
+
+    Signal(Duration margin) {
+      this.margin = margin;
+    }
+
+    /** Returns the ratio between the target and the round's median. */
+    double finishRound(boolean resetsBase) {
+      if (samplesNanos.isEmpty()) {
+        return MAX_FACTOR;
+      }
+      Collections.sort(samplesNanos);
+      long medianNanos = Math.max(1, samplesNanos.get(samplesNanos.size() / 2));
+      samplesNanos.clear();
+      baseNanos = resetsBase ? medianNanos : Math.min(baseNanos, medianNanos);
+      return (TARGET_FACTOR * (double) baseNanos + (double) margin.toNanos())
+          / (double) medianNanos;
+    }
+  }
+
+  private final Signal smallDuration = new Signal(DURATION_MARGIN);
+  private final Signal sourceCommit = new Signal(COMMIT_MARGIN);
+  private final Signal destinationCommit = new Signal(COMMIT_MARGIN);
+  private int roundMoveCount;
   private int maxConcurrentCount;
   private int size = MIN_SIZE;
 
-  DrainWindow(int initialSize) {
-    this.initialSize = initialSize;
+  int getSize() {
+    return size;
   }
 
-  int getSize(Duration drainAge) {
-    double doublingCount = drainAge.toMillis() / 1e3 / SLOW_START_DOUBLING_SECONDS;
-    return (int) Math.min(size, initialSize * Math.pow(2, doublingCount));
+  void recordSourceCommit(Duration latency) {
+    sourceCommit.samplesNanos.add(latency.toNanos());
+  }
+
+  void recordDestinationCommit(Duration latency) {
+    destinationCommit.samplesNanos.add(latency.toNanos());
   }
 
   /**
-   * Takes a move that has ended as one of {@code concurrentCount}. The size changes once per round
-   * of that many moves, and grows only as far as it is used.
+   * Takes a move that has ended as one of {@code concurrentCount}. The window grows only as far as
+   * it is used.
    */
-  void recordMove(Duration duration, int concurrentCount) {
-    roundDurationsNanos.add(Math.max(1, duration.toNanos()));
+  void recordMove(long sizeBytes, Duration duration, int concurrentCount) {
+    if (DrainQueue.isSmall(sizeBytes)) {
+      smallDuration.samplesNanos.add(duration.toNanos());
+    }
     maxConcurrentCount = Math.max(maxConcurrentCount, concurrentCount);
-    if (roundDurationsNanos.size() < size) {
+    if (++roundMoveCount < Math.max(MIN_SIZE, maxConcurrentCount)) {
       return;
     }
-    Collections.sort(roundDurationsNanos);
-    long medianNanos = roundDurationsNanos.get(size / 2);
-    // The minimum size measures the base again, in case the cluster is slow for another reason.
-    baseDurationNanos = size == MIN_SIZE ? medianNanos : Math.min(baseDurationNanos, medianNanos);
+    // The minimum size measures the bases again, in case the cluster is slow for another reason.
     double factor =
-        Math.min(
-            TARGET_DURATION_FACTOR * (double) baseDurationNanos / (double) medianNanos,
-            MAX_GROWTH_FACTOR);
+        Stream.of(smallDuration, sourceCommit, destinationCommit)
+            .mapToDouble(
+                signal -> signal.finishRound(/* resetsBase= */ maxConcurrentCount <= MIN_SIZE))
+            .min()
+            .orElseThrow();
+    factor = Math.clamp(factor, 1 / MAX_FACTOR, MAX_FACTOR);
     size = Math.max(MIN_SIZE, (int) (Math.min(size, maxConcurrentCount) * factor));
-    roundDurationsNanos.clear();
+    roundMoveCount = 0;
     maxConcurrentCount = 0;
   }
 }

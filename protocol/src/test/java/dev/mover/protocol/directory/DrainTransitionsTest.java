@@ -20,10 +20,13 @@ import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryCommand.UpdateDrain;
 import dev.mover.protocol.DirectoryCommand.UpdateDrain.Action;
 import dev.mover.protocol.DrainFailure;
+import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.DrainRecord.State;
 import dev.mover.protocol.NamespaceRecord;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DrainTransitionsTest {
   private static final String FIRST = formatId(1);
@@ -51,6 +54,24 @@ class DrainTransitionsTest {
     assertDrain(State.RUNNING, 1);
     directory.assertAccepted(recordRetired("last"));
     assertDrain(State.COMPLETED, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 256, 0", "4, 2048, 5000"})
+  void defaultConcurrencyAndSizesDependOnTheFeatureLevelOfTheEntry(
+      int featureLevel, int expectedConcurrency, long expectedBytes) {
+    directory.createResource(FIRST, "first", "ns-1");
+    directory.assertAccepted(startDrain("drain", "ns-1", 0).setFeatureLevel(featureLevel));
+    DirectoryCommand.Builder begin = beginDrainMove("drain", "move", FIRST, "ns-2");
+    begin.setFeatureLevel(featureLevel).getBeginMoveBuilder().setSizeBytes(5_000);
+    DirectoryCommand.Builder update = DirectoryCommand.newBuilder().setFeatureLevel(featureLevel);
+    update.getUpdateDrainBuilder().setNamespace("ns-1").setPlannedBytes(5_000);
+
+    assertThat(directory.assertAccepted(begin).getMove().getProgress().getTotalBytes())
+        .isEqualTo(expectedBytes);
+    assertThat(directory.assertAccepted(update).getDrain())
+        .returns(expectedConcurrency, DrainRecord::getConcurrency)
+        .returns(expectedBytes, DrainRecord::getPlannedBytes);
   }
 
   @Test

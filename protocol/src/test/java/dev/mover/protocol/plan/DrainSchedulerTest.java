@@ -2,19 +2,26 @@ package dev.mover.protocol.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mover.protocol.CopyId;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryCommand.BeginMove;
 import dev.mover.protocol.DrainRecord;
+import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.PlanDrainRequest;
 import dev.mover.protocol.PlanDrainResponse;
+import dev.mover.protocol.TransferRoundResponse;
+import dev.mover.protocol.directory.Moves;
 import dev.mover.protocol.plan.DrainScheduler.Candidate;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -27,14 +34,15 @@ final class DrainSchedulerTest {
           .setNamespace("ns-1")
           .setState(DrainRecord.State.RUNNING)
           .setConcurrency(4)
-          .setMaxBytesPerSecond(1_000)
           .build();
 
-  private static final Duration DRAIN_AGE = Duration.ofMinutes(1);
+  private static final long MIB = 1 << 20;
+  private static final long GIB = 1 << 30;
+  private static final NamespaceStatus DESTINATION = createStatus("ns-2", 1L << 44, 0);
+  private static final Duration MOVE_DURATION = Duration.ofMillis(100);
 
   private final DrainScheduler scheduler = new DrainScheduler();
   private DrainRecord drain = DRAIN;
-  private Duration drainAge = DRAIN_AGE;
   private int moveCount;
 
   @Test
@@ -53,60 +61,147 @@ final class DrainSchedulerTest {
   }
 
   @Test
-  void smallResourcesGetTheirShareOfTheConcurrencyBesideTheLargeMoves() {
-    DrainQueue queue = new DrainQueue();
-    long largeBytes = DrainQueue.MAX_CONCURRENT_BYTES / 16;
-    LongStream.concat(LongStream.range(1, 61), LongStream.range(largeBytes, largeBytes + 60))
-        .forEach(size -> queue.add(new Candidate(Long.toString(size), 1, size)));
-    int concurrency = (int) (2 * largeBytes / DrainQueue.MOVE_COST_BYTES);
-    List<Candidate> moving = new ArrayList<>();
-    for (Candidate next; (next = queue.pollNext(moving, concurrency, DRAIN_AGE)) != null; ) {
-      moving.add(next);
-    }
+  void largeMovesLeaveHalfOfTheWindowToSmallOnes() {
+    setConcurrency(256);
+    setCandidates(
+        LongStream.concat(LongStream.range(1, 200), LongStream.range(MIB, MIB + 200)).toArray());
 
-    assertThat(moving)
-        .hasSize(16 + 4)
-        .extracting(Candidate::sizeBytes)
-        .startsWith(largeBytes + 59)
-        .endsWith(1L, 2L, 3L, 4L);
-    assertThat(queue.isEmpty()).isFalse();
+    List<BeginMove> moves = beginMoves(DESTINATION);
 
-    Candidate huge = new Candidate("huge", 1, DrainQueue.MAX_CONCURRENT_BYTES);
-    int minCount = DrainQueue.MIN_LARGE_CONCURRENCY;
-    moving = new ArrayList<>(moving.subList(16, 20));
-    moving.addAll(Collections.nCopies(minCount, huge));
-    assertThat(queue.pollNext(moving, concurrency, DRAIN_AGE)).isNull();
-    moving.removeLast();
-    assertThat(queue.pollNext(moving, concurrency, DRAIN_AGE)).isNotNull();
+    assertThat(moves).hasSize(DrainWindow.MIN_SIZE);
+    assertThat(moves.getFirst().getSizeBytes()).isEqualTo(MIB + 199);
+    assertThat(moves)
+        .filteredOn(move -> move.getSizeBytes() < MIB)
+        .hasSize(DrainWindow.MIN_SIZE / 2);
   }
 
   @Test
-  void eachSizeClassStartsSlowlyAndHasItsOwnWindow() {
-    drain = DRAIN.toBuilder().setConcurrency(256).build();
-    long largeBytes = DrainQueue.MOVE_COST_BYTES;
+  void largeMovesIncreaseWithTheMeasuredRate() {
+    setConcurrency(256);
+    setCandidates(LongStream.range(100 * GIB, 100 * GIB + 100).toArray());
+    List<BeginMove> moves = new ArrayList<>(beginMoves(DESTINATION));
+    assertThat(moves).hasSize(8);
+
+    transferForSeconds(moves, /* totalBytesPerSecond= */ 100 * MIB, /* startSeconds= */ 0);
+    assertThat(beginMoves(DESTINATION)).isEmpty();
+
+    transferForSeconds(moves, /* totalBytesPerSecond= */ 500 * MIB, /* startSeconds= */ 10);
+    assertThat(beginMoves(DESTINATION)).hasSizeBetween(8, 12);
+  }
+
+  @Test
+  void largeMoveThatHasCopiedItsBytesLetsAnotherStart() {
+    setConcurrency(256);
+    setCandidates(LongStream.range(100 * MIB, 100 * MIB + 100).toArray());
+    BeginMove move = beginMoves(DESTINATION).getFirst();
+
+    recordTransfer(move, move.getSizeBytes(), Duration.ofMinutes(1));
+
+    assertThat(beginMoves(DESTINATION)).hasSize(1);
+  }
+
+  @Test
+  void lowBandwidthLimitIsSharedByTwoLargeMoves() {
+    drain = DRAIN.toBuilder().setConcurrency(256).setMaxBytesPerSecond(8 * MIB).build();
+    setCandidates(LongStream.range(20 * MIB, 20 * MIB + 100).toArray());
+
+    assertThat(beginMoves(DESTINATION)).hasSize(2);
+  }
+
+  @Test
+  void busyResourcesGoFirstByLoadPerByte() {
     setCandidates(
-        LongStream.concat(LongStream.range(1, 200), LongStream.range(largeBytes, largeBytes + 200))
-            .toArray());
-    NamespaceStatus destination = createStatus("ns-2", 1L << 40, 0);
-    drainAge = Duration.ZERO;
-    List<BeginMove> moves = new ArrayList<>(beginMoves(destination));
-    assertThat(moves)
+        LongStream.concat(LongStream.range(1, 50), LongStream.range(MIB, MIB + 50)).toArray());
+    scheduler.addCandidates(List.of(new Candidate("medium", 1, 2 * MIB)));
+    scheduler.setRequestRates(
+        Map.of("medium", 11.0, Long.toString(MIB), 10.0, "30", 1.0, "40", 5.0, "not queued", 99.0));
+
+    assertThat(beginMoves(DESTINATION))
         .extracting(BeginMove::getResourceId)
-        .containsExactly(Long.toString(largeBytes + 199), "1", "2");
+        .containsExactly(Long.toString(MIB), "medium", "40", "30");
+  }
 
-    drainAge = DRAIN_AGE;
-    moves.addAll(beginMoves(destination));
-    assertThat(moves).hasSize(2 * DrainWindow.MIN_SIZE);
+  @Test
+  void resourceThatWouldBeTheTailStartsBesideTheBusyOnes() {
+    long[] busySizes = LongStream.range(2 * MIB, 2 * MIB + 50).toArray();
+    setCandidates(LongStream.concat(LongStream.of(busySizes), LongStream.of(GIB)).toArray());
+    scheduler.setRequestRates(
+        LongStream.of(busySizes).boxed().collect(Collectors.toMap(String::valueOf, _ -> 1.0)));
 
-    for (BeginMove move : moves) {
-      if (Long.parseLong(move.getResourceId()) < largeBytes) {
-        scheduler.recordDuration(move.getMoveId(), Duration.ofMillis(100));
-        scheduler.finishMove(move.getMoveId());
+    assertThat(beginMoves(DESTINATION))
+        .extracting(BeginMove::getSizeBytes)
+        .containsExactly(2 * MIB, GIB, 2 * MIB + 1, 2 * MIB + 2);
+  }
+
+  @Test
+  void slowDestinationOfSmallMovesReceivesNoLargeOne() {
+    NamespaceStatus[] namespaces = createDestinations(3);
+    setCandidates(LongStream.range(1, 200).toArray());
+    while (scheduler.hasCandidates()) {
+      for (BeginMove move : beginMoves(namespaces)) {
+        finishMove(move, MOVE_DURATION.multipliedBy(move.getDestination().equals("ns-2") ? 10 : 1));
       }
     }
+
+    setCandidates(GIB, GIB + 1, GIB + 2, GIB + 3);
+
+    assertThat(beginMoves(namespaces))
+        .extracting(BeginMove::getDestination)
+        .containsExactlyInAnyOrder("ns-3", "ns-3", "ns-4", "ns-4");
+  }
+
+  @Test
+  void windowGrowsToUseEveryDestinationUpToItsLimit() {
+    setConcurrency(Moves.DEFAULT_DRAIN_CONCURRENCY);
+    setCandidates(LongStream.range(1, 20_000).toArray());
+    assertThat(runRounds(createDestinations(2))).hasSize(2 * DrainDestinations.MAX_MOVE_COUNT);
+
+    assertThat(runRounds(createDestinations(59)))
+        .hasSize(Moves.DEFAULT_DRAIN_CONCURRENCY)
+        .extracting(BeginMove::getDestination)
+        .satisfies(names -> assertThat(Set.copyOf(names)).hasSize(59));
+  }
+
+  @Test
+  void avoidsTheDestinationOfAnotherDrainsLargeMove() {
+    scheduler.refreshClusterMoves(drain, List.of(createOtherMove(10 * GIB)));
+    setCandidates(GIB, GIB + 1);
+
+    assertThat(beginMoves(createDestinations(2)))
+        .extracting(BeginMove::getDestination)
+        .containsExactly("ns-3", "ns-3");
+  }
+
+  @Test
+  void waitsWhileAnotherDrainsMoveNeedsTheDestinationsSpace() {
+    NamespaceStatus destination = createStatus("ns-2", 500 * MIB, 0);
+    scheduler.refreshClusterMoves(drain, List.of(createOtherMove(300 * MIB)));
+    for (int attempt = 0; attempt < 2 * DrainScheduler.MAX_PLACEMENT_ATTEMPTS; attempt++) {
+      setCandidates(300 * MIB);
+      assertThat(planCommands(destination)).isEmpty();
+    }
+
+    scheduler.refreshClusterMoves(drain, List.of());
+    setCandidates(300 * MIB);
+
     assertThat(beginMoves(destination))
-        .hasSizeGreaterThan(DrainWindow.MIN_SIZE)
-        .allMatch(move -> Long.parseLong(move.getResourceId()) < largeBytes);
+        .extracting(BeginMove::getDestination)
+        .containsExactly("ns-2");
+  }
+
+  @Test
+  void planMayBeEstimatedOnlyIfTheWholeSourceDiskFits() {
+    PlanDrainRequest request = PlanDrainRequest.newBuilder().setNamespace("ns-1").build();
+    NamespaceStatus source =
+        createStatus("ns-1", 100, 0).toBuilder().setCapacityBytes(1_000).build();
+
+    assertThat(DrainEstimator.fitsWholeDisk(request, List.of(source, createStatus("ns-2", 901, 0))))
+        .isTrue();
+    assertThat(DrainEstimator.fitsWholeDisk(request, List.of(source, createStatus("ns-2", 899, 0))))
+        .isFalse();
+    assertThat(
+            DrainEstimator.fitsWholeDisk(request, List.of(createStatus("ns-1", 0, 0), DESTINATION)))
+        .isFalse();
   }
 
   @Test
@@ -187,6 +282,59 @@ final class DrainSchedulerTest {
     assertThat(plan.getEstimatedMillis()).isBetween(11_000L, 12_000L);
   }
 
+  private void setConcurrency(int concurrency) {
+    drain = DRAIN.toBuilder().setConcurrency(concurrency).build();
+  }
+
+  /** Returns the moves of the last round. */
+  private List<BeginMove> runRounds(NamespaceStatus... namespaces) {
+    List<BeginMove> moves = List.of();
+    for (int round = 0; round < 8; round++) {
+      moves = beginMoves(namespaces);
+      moves.forEach(move -> finishMove(move, MOVE_DURATION));
+    }
+    return moves;
+  }
+
+  private void finishMove(BeginMove move, Duration duration) {
+    scheduler.recordDuration(move.getMoveId(), duration);
+    scheduler.finishMove(move.getMoveId());
+  }
+
+  private void transferForSeconds(
+      List<BeginMove> moves, long totalBytesPerSecond, int startSeconds) {
+    for (int second = 0; second <= 10; second++) {
+      for (BeginMove move : moves) {
+        long transferredBytes = second * totalBytesPerSecond / moves.size();
+        recordTransfer(move, transferredBytes, Duration.ofSeconds(startSeconds + second));
+      }
+    }
+  }
+
+  private void recordTransfer(BeginMove move, long transferredBytes, Duration drainAge) {
+    scheduler.recordStep(
+        move.getMoveId(),
+        new Step.TransferRound(move.getDestination(), CopyId.getDefaultInstance(), 0),
+        new Reply.TransferReply(
+            TransferRoundResponse.newBuilder().setTransferredBytes(transferredBytes).build()),
+        Duration.ofSeconds(1),
+        drainAge);
+  }
+
+  private static MoveRecord createOtherMove(long sizeBytes) {
+    MoveRecord.Builder move =
+        MoveRecord.newBuilder().setDrainId("other").setState(MoveRecord.State.COPYING);
+    move.getDestinationBuilder().setNamespace("ns-2");
+    move.getProgressBuilder().setTotalBytes(sizeBytes);
+    return move.build();
+  }
+
+  private static NamespaceStatus[] createDestinations(int count) {
+    return IntStream.range(2, count + 2)
+        .mapToObj(index -> createStatus("ns-" + index, 1L << 44, 0))
+        .toArray(NamespaceStatus[]::new);
+  }
+
   private void setCandidates(long... sizesBytes) {
     scheduler.replaceCandidates(
         LongStream.of(sizesBytes)
@@ -200,7 +348,7 @@ final class DrainSchedulerTest {
 
   private List<DirectoryCommand> planCommands(NamespaceStatus... namespaces) {
     return Stream.generate(
-            () -> scheduler.planNext(drain, List.of(namespaces), "move-" + moveCount++, drainAge))
+            () -> scheduler.planNext(drain, List.of(namespaces), () -> "move-" + moveCount++))
         .takeWhile(Optional::isPresent)
         .map(Optional::orElseThrow)
         .toList();

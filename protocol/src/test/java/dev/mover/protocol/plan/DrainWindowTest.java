@@ -4,24 +4,58 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class DrainWindowTest {
   private static final int ROUND_COUNT = 30;
 
-  private final DrainWindow window = new DrainWindow(/* initialSize= */ 1);
+  private final DrainWindow window = new DrainWindow();
 
   @Test
   void sizeSettlesJustAboveWhatSaturatesTheNodes() {
-    runRounds(Duration.ofMillis(200), /* saturatingCount= */ 60, /* concurrency= */ 256);
+    runRounds(Duration.ofMillis(500), /* saturatingCount= */ 60, /* concurrency= */ 256);
 
-    assertThat(getSize()).isBetween(60, 90);
+    assertThat(getSize()).isBetween(60, 120);
+  }
+
+  @Test
+  void sizeGrowsByHalfInEachRoundOnALongPath() {
+    for (int round = 1; round <= 6; round++) {
+      int size = getSize();
+      for (int count = 0; count < size; count++) {
+        window.recordSourceCommit(Duration.ofMillis(80));
+        window.recordMove(/* sizeBytes= */ 1, Duration.ofSeconds(1), size);
+      }
+      assertThat(getSize()).isGreaterThan(size * 3 / 2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sizeSettlesWhereCommitsReachTheirTarget(boolean isSource) {
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      int size = getSize();
+      // Each move beyond 100 adds a tenth of a millisecond to the base of 10 ms.
+      Duration latency = Duration.ofNanos(100_000L * Math.max(size, 100));
+      for (int count = 0; count < size; count++) {
+        if (isSource) {
+          window.recordSourceCommit(latency);
+        } else {
+          window.recordDestinationCommit(latency);
+        }
+        window.recordMove(/* sizeBytes= */ 1, Duration.ofMillis(200), size);
+      }
+    }
+
+    assertThat(getSize()).isBetween(240, 250);
   }
 
   @Test
   void sizeGrowsOnlyAsFarAsItIsUsed() {
     runRounds(Duration.ofMillis(200), /* saturatingCount= */ 1_000, /* concurrency= */ 40);
 
-    assertThat(getSize()).isBetween(40, 50);
+    assertThat(getSize()).isBetween(40, 80);
   }
 
   @Test
@@ -30,7 +64,7 @@ final class DrainWindowTest {
     assertThat(getSize()).isGreaterThanOrEqualTo(256);
 
     runRounds(Duration.ofMillis(200), /* saturatingCount= */ 30, /* concurrency= */ 256);
-    assertThat(getSize()).isBetween(30, 45);
+    assertThat(getSize()).isBetween(30, 85);
   }
 
   @Test
@@ -51,12 +85,12 @@ final class DrainWindowTest {
               .multipliedBy(Math.max(concurrentCount, saturatingCount))
               .dividedBy(saturatingCount);
       for (int count = 0; count < size; count++) {
-        window.recordMove(duration, concurrentCount);
+        window.recordMove(/* sizeBytes= */ 1, duration, concurrentCount);
       }
     }
   }
 
   private int getSize() {
-    return window.getSize(Duration.ofDays(1));
+    return window.getSize();
   }
 }

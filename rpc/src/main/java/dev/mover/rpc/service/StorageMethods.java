@@ -3,6 +3,7 @@ package dev.mover.rpc.service;
 import com.google.protobuf.Empty;
 import com.google.protobuf.StringValue;
 import dev.mover.protocol.AccessResponse;
+import dev.mover.protocol.BusyCopies;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyIds;
@@ -48,6 +49,10 @@ public final class StorageMethods {
               "storage.listChangedCopies",
               ListChangedCopiesRequest.parser(),
               ListChangedCopiesResponse.parser());
+
+  /** Needs feature level 4. */
+  public static final RpcMethod<Empty, BusyCopies> LIST_BUSY_COPIES =
+      new RpcMethod<>("storage.listBusyCopies", Empty.parser(), BusyCopies.parser());
 
   /** Served by any member: the DELETED old and purged copies whose replica it still has. */
   public static final RpcMethod<ListCopiesRequest, ListCopiesResponse> LIST_PENDING_DELETIONS =

@@ -7,8 +7,10 @@ import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.namespace.Admission;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaSet;
+import dev.mover.storage.replica.RequestRate;
 import dev.mover.storage.state.NamespaceState;
 import java.time.Duration;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -26,7 +28,7 @@ final class CopyLookup {
   /** Returns the copy's committed record. */
   static CopyRecord awaitActivation(NamespaceState state, ReplicaSet replicas, CopyId id)
       throws InterruptedException {
-    return awaitRecord(state, replicas, id, _ -> false);
+    return awaitRecord(state, replicas, id, RequestRate::recordRead, _ -> false);
   }
 
   /**
@@ -40,6 +42,7 @@ final class CopyLookup {
         state,
         replicas,
         id,
+        RequestRate::recordWrite,
         activated ->
             Admission.checkWrite(
                     activated,
@@ -53,12 +56,14 @@ final class CopyLookup {
       NamespaceState state,
       ReplicaSet replicas,
       CopyId id,
+      ObjLongConsumer<RequestRate> rateRecorder,
       Predicate<CopyRecord> isUsableBeforeCommit)
       throws InterruptedException {
     Replica replica = replicas.findReplica(id).orElse(null);
     if (replica == null) {
       return state.getRecords().getRecord(id);
     }
+    rateRecorder.accept(replica.getRequestRate(), System.nanoTime());
     CopyRecord record =
         replica.awaitRecord(_ -> !isStaging(replica.getWriteBaseRecord()), PROPOSAL_TIMEOUT);
     CopyRecord baseRecord = replica.getWriteBaseRecord();

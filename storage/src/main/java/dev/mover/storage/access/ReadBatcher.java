@@ -124,6 +124,8 @@ public final class ReadBatcher implements Closeable {
     Optional<Replica> replica = replicas.findReplica(read.request().getCopy());
     if (replica.isEmpty() || !tryServeFromMemory(read, replica.get())) {
       submitHandler(read, reads::serveAfterReadIndex);
+    } else {
+      replica.get().getRequestRate().recordRead(System.nanoTime());
     }
   }
 

@@ -61,6 +61,7 @@ public final class Replica {
   private final ReplicaRewriter rewriter;
 
   private final WriteGate writeGate = new WriteGate();
+  private final RequestRate requestRate = new RequestRate();
   private volatile @Nullable CopyRecord pendingActivation;
   private volatile @Nullable ReplicaFault unrepairedFault;
   private volatile long lastUseNanos;
@@ -113,6 +114,10 @@ public final class Replica {
 
   public WriteGate getWriteGate() {
     return writeGate;
+  }
+
+  public RequestRate getRequestRate() {
+    return requestRate;
   }
 
   public CopyId getId() {

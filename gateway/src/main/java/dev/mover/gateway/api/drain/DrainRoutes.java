@@ -36,8 +36,8 @@ public final class DrainRoutes {
   private static final Logger LOGGER = LoggerFactory.getLogger(DrainRoutes.class);
   private static final Duration PLAN_TIMEOUT = Duration.ofMinutes(5);
 
-  /** A move occupies several threads of its destination's leader. */
-  private static final int MAX_CONCURRENCY = 1_024;
+  /** Coordinators list the unfinished moves every second. */
+  private static final int MAX_CONCURRENCY = 8_192;
 
   private static final int MAX_DESTINATION_COUNT = 1000;
   private static final int MAX_NAME_COUNT = 100_000;
@@ -111,7 +111,9 @@ public final class DrainRoutes {
     DirectoryCommand.StartDrain.Builder start =
         createStart(options)
             .addAllResourceIds(options.getResourceIdsList())
-            .setPlannedBytes(requireFittingPlan(options).getTotalBytes());
+            .setPlannedBytes(
+                requireFittingPlan(options.toBuilder().setAllowsEstimate(true).build())
+                    .getTotalBytes());
     return inspector.describeDrain(
         DirectoryCalls.executeOrThrow(directory, request.createCommand().setStartDrain(start))
             .getDrain());

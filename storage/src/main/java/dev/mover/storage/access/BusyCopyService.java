@@ -1,0 +1,58 @@
+package dev.mover.storage.access;
+
+import dev.mover.protocol.BusyCopies;
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.namespace.Copies;
+import dev.mover.runtime.concurrent.ParallelTasks;
+import dev.mover.storage.peer.NamespaceGroup;
+import dev.mover.storage.replica.Replica;
+import dev.mover.storage.replica.ReplicaSet;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Tells a drain which copies cause the most load on the leader. */
+public final class BusyCopyService {
+  private static final int MAX_COPY_COUNT = 1_000;
+
+  /** More than one recent write. */
+  private static final double MIN_REQUESTS_PER_SECOND = 0.15;
+
+  private static final int SIZE_CONCURRENCY = 16;
+
+  private record Sample(Replica replica, BusyCopies.BusyCopy.Builder copy) {}
+
+  private final NamespaceGroup group;
+  private final ReplicaSet replicas;
+
+  public BusyCopyService(NamespaceGroup group, ReplicaSet replicas) {
+    this.group = group;
+    this.replicas = replicas;
+  }
+
+  public BusyCopies listBusyCopies() throws IOException {
+    group.checkLeader();
+    long nowNanos = System.nanoTime();
+    List<Sample> samples = new ArrayList<>();
+    for (Replica replica : replicas.getReplicas()) {
+      double rate = replica.getRequestRate().getRequestsPerSecond(nowNanos);
+      CopyRecord record = rate < MIN_REQUESTS_PER_SECOND ? null : replica.getRecord();
+      if (record != null && Copies.isCurrent(record) && record.getPinEpoch() == 0) {
+        samples.add(
+            new Sample(
+                replica,
+                BusyCopies.BusyCopy.newBuilder().setId(record.getId()).setRequestsPerSecond(rate)));
+      }
+    }
+    samples.sort(Comparator.comparingDouble(sample -> -sample.copy().getRequestsPerSecond()));
+    List<Sample> busiest = samples.subList(0, Math.min(samples.size(), MAX_COPY_COUNT));
+    ParallelTasks.runAll(
+        busiest,
+        SIZE_CONCURRENCY,
+        sample -> sample.copy().setSizeBytes(sample.replica().getSizeBytes()));
+    BusyCopies.Builder response = BusyCopies.newBuilder();
+    busiest.forEach(sample -> response.addCopies(sample.copy()));
+    return response.build();
+  }
+}

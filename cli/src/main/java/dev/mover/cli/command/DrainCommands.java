@@ -39,7 +39,7 @@ final class DrainCommands extends CommandSupport {
         names = "--concurrency",
         paramLabel = "N",
         converter = CountConverter.class,
-        description = "Concurrent moves (initially 256).")
+        description = "The most concurrent moves (initially 2048).")
     private @Nullable Integer concurrency;
 
     @Option(
@@ -111,7 +111,7 @@ final class DrainCommands extends CommandSupport {
   @Command(
       name = "finish",
       description =
-          "Wait until the namespace is empty and safe to switch off, and sweep whenever old copies are eligible.")
+          "Wait until the namespace is empty and safe to switch off, and sweep if eligible old copies remain.")
   void finishDrain(
       @Parameters(paramLabel = "NS") String namespace,
       @Option(

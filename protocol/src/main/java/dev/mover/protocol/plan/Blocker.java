@@ -17,7 +17,7 @@ public record Blocker(
   static final Blocker SWEEP_PENDING =
       new Blocker(
           Kind.SWEEP_PENDING,
-          "old copies wait for a sweep to check and delete them",
+          "old copies wait for the drain or a sweep to check and delete them",
           "mover sweep run");
 
   /** In the order in which an operator resolves them. */

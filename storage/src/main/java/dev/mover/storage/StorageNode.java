@@ -370,6 +370,7 @@ public final class StorageNode implements Closeable {
               }
               scrubber.scrubReplicas();
             }));
+    startTask("volume-check", HOUSEKEEPING_INTERVAL.multipliedBy(2), scrubber::checkFilledVolumes);
     startTask(
         "retention",
         RetentionTimers.UPDATE_INTERVAL,

@@ -12,19 +12,26 @@ public final class OpenFiles {
   private static final int EACCES = 13;
   private static final int EINVAL = 22;
 
+  /** Whether some process has a writable descriptor or shared mapping of a file. */
+  public enum Writers {
+    NONE,
+    /** This process may not take leases on the file, or its file system has none. */
+    UNKNOWN,
+    SOME
+  }
+
   private OpenFiles() {}
 
   /**
-   * Returns whether any process has a writable descriptor or shared mapping of the regular file
-   * {@code file}, in which case Linux refuses a read lease. Returns false if this process may not
-   * take leases on it, or its file system has none.
+   * Requests a read lease on the regular file {@code file}, which Linux refuses while it has
+   * writers.
    *
    * @throws IOException after any other failure, which says nothing about writers
    */
-  public static boolean isOpenForWriting(Path file) throws IOException {
+  public static Writers findWriters(Path file) throws IOException {
     int descriptor = SystemCalls.open(file, SystemCalls.O_RDONLY);
     if (descriptor == -SystemCalls.ENOENT) {
-      return false;
+      return Writers.NONE;
     }
     SystemCalls.checkResult(descriptor, file);
     try {
@@ -32,10 +39,13 @@ public final class OpenFiles {
       // ignored.
       SystemCalls.checkResult(SystemCalls.fcntl(descriptor, F_SETSIG, SIGURG), file);
       long result = SystemCalls.fcntl(descriptor, F_SETLEASE, F_RDLCK);
-      if (result != -SystemCalls.EAGAIN && result != -EACCES && result != -EINVAL) {
-        SystemCalls.checkResult(result, file);
+      if (result == -SystemCalls.EAGAIN) {
+        return Writers.SOME;
+      } else if (result == -EACCES || result == -EINVAL) {
+        return Writers.UNKNOWN;
       }
-      return result == -SystemCalls.EAGAIN;
+      SystemCalls.checkResult(result, file);
+      return Writers.NONE;
     } finally {
       SystemCalls.close(descriptor);
     }

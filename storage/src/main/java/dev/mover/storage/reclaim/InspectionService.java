@@ -10,9 +10,12 @@ import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.replica.ReplicaFault;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.runtime.file.FileTree;
 import dev.mover.storage.peer.InspectReplicaRequest.Walk;
+import dev.mover.storage.replica.FileStamp;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaHandle;
+import dev.mover.storage.replica.ReplicaScan;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.ReplicaUnavailableException;
 import dev.mover.storage.spi.CopyStore;
@@ -29,6 +32,11 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class InspectionService {
   /** A report about an old copy, and the stamp of its files from before they were read. */
   record StampedReport(ReplicaReport report, FileStamp stamp) {}
+
+  /** Throws unless the replica is intact. */
+  private interface Check {
+    void fillReport(ReplicaReport.Builder report) throws IOException;
+  }
 
   private final String nodeId;
   private final ReplicaSet replicas;
@@ -55,7 +63,8 @@ public final class InspectionService {
         (state == CopyState.QUARANTINED || state == CopyState.DIVERGED)
             && request.getDepth() != InspectRequest.Depth.LOCATION;
     if (!precedesDeletion) {
-      return createReport(replica, request, walk);
+      return createReport(
+          replica, request.getDepth(), report -> checkReplica(replica, request, walk, report));
     }
     ReplicaReport report = createStampedReport(replica, request.getDepth()).report();
     // If every member lacks the last changes, as after a full disk, no repair ever ends.
@@ -82,7 +91,7 @@ public final class InspectionService {
     StampedReport last = lastReports.get(replica.getId());
     if (last != null
         && Files.exists(replica.getPath())
-        && last.stamp().matches(replica.getPath())) {
+        && last.stamp().matches(FileTree.read(replica.getPath()))) {
       return last;
     }
     StampedReport checked = createStampedReport(replica, InspectRequest.Depth.CONTENT);
@@ -109,11 +118,11 @@ public final class InspectionService {
   private StampedReport createStampedReport(Replica replica, InspectRequest.Depth depth)
       throws IOException {
     replicas.relocateReplica(replica);
-    FileStamp stamp = FileStamp.take(replica.getPath());
+    ReplicaScan scan = ReplicaScan.take(replica);
+    FileStamp stamp = scan.stamp();
     StampedReport checked =
         new StampedReport(
-            createReport(
-                replica, InspectRequest.newBuilder().setDepth(depth).build(), Walk.IF_NEEDED),
+            createReport(replica, depth, report -> checkOldCopy(replica, depth, scan, report)),
             stamp);
     lastReports.remove(replica.getId());
     if (stamp.isSettled()
@@ -123,58 +132,88 @@ public final class InspectionService {
     return checked;
   }
 
-  private ReplicaReport createReport(Replica replica, InspectRequest request, Walk walk)
+  private ReplicaReport createReport(Replica replica, InspectRequest.Depth depth, Check check)
       throws IOException {
     ReplicaReport.Builder report = ReplicaReport.newBuilder().setNodeId(nodeId);
     try {
       replicas.relocateReplica(replica);
-      readReplica(replica, request, walk, report);
+      check.fillReport(report);
+      report.setCondition(ReplicaReport.Condition.INTACT);
     } catch (CorruptCopyException | ReplicaUnavailableException e) {
       report
           .setCondition(replica.getState().classifyFailedInspection(replica.hasDirectory()))
           .setDetail(String.valueOf(e.getMessage()));
     }
     if (replica.getRecord().getState() == CopyState.DIVERGED
-        && request.getDepth() != InspectRequest.Depth.LOCATION
+        && depth != InspectRequest.Depth.LOCATION
         && DurableFiles.isDirectory(replica.getPath())) {
       report.setFingerprint(DivergenceService.computeFingerprint(replica));
     }
     return report.setPath(replica.getPath().toAbsolutePath().toString()).build();
   }
 
-  private static void readReplica(
+  /** Checks a replica whose deletion does not follow from this report. */
+  private static void checkReplica(
       Replica replica, InspectRequest request, Walk walk, ReplicaReport.Builder report)
       throws IOException {
     InspectRequest.Depth depth = request.getDepth();
+    boolean isOld = replica.getRecord().hasSuccessor();
+    boolean isReadBack = depth == InspectRequest.Depth.CONTENT && walk != Walk.ONLY && !isOld;
+    FileStamp stamp = isReadBack ? replica.getVolumeStamp().beginCheck() : FileStamp.UNKNOWN;
     try (ReplicaHandle handle = replica.acquireHandle()) {
       CopyStore store = handle.getStore();
-      VersionedDigest storeState = store.getVersionedDigest();
-      if (depth == InspectRequest.Depth.LOCATION || !canVerifyUnflushed(replica)) {
-        replica.flushWithoutWaiting();
-      }
-      report
-          .setVersion(storeState.version())
-          .setDigest(storeState.digest().toBytes())
-          .setSizeBytes(store.getSizeBytes());
-      if (walk == Walk.ONLY && !replica.getRecord().hasSuccessor()) {
+      describeStore(replica, store, depth, report);
+      if (walk == Walk.ONLY) {
         store.findUnwalkedContent().ifPresent(report::setUnwalkedContentId);
         walkObjects(store);
       } else if (depth != InspectRequest.Depth.LOCATION) {
         Failpoints.reach("storage.verifyReplica");
         store.verify(depth == InspectRequest.Depth.CONTENT);
-        if (replica.getRecord().hasSuccessor()) {
+        if (isOld) {
           store.verifyOverwrittenData();
           report.setRefsHash(store.hashRefs());
-        } else if (depth == InspectRequest.Depth.CONTENT) {
+        } else if (isReadBack) {
           // The sweep deletes an old copy, and a repair overwrites a replica, on this report.
           verifyLinks(
               store, request.getAcceptsWalkResults() && replica.getFault().isEmpty(), walk, report);
+          replica.getVolumeStamp().finishCheck(stamp, report.getVersion());
         }
       }
-      report.setCondition(ReplicaReport.Condition.INTACT);
     } catch (IOException e) {
       throw replica.reportReadFailure(e);
     }
+  }
+
+  private static void checkOldCopy(
+      Replica replica, InspectRequest.Depth depth, ReplicaScan scan, ReplicaReport.Builder report)
+      throws IOException {
+    try (ReplicaHandle handle = replica.acquireHandle()) {
+      CopyStore store = handle.getStore();
+      describeStore(replica, store, depth, report);
+      Failpoints.reach("storage.verifyReplica");
+      if (depth == InspectRequest.Depth.CONTENT
+          || !replica.getVolumeStamp().isUnchangedSinceCheck(scan, report.getVersion())) {
+        Failpoints.reach("storage.rereadOldCopy");
+        store.verify(depth == InspectRequest.Depth.CONTENT);
+      }
+      store.verifyOverwrittenData();
+      report.setRefsHash(store.hashRefs());
+    } catch (IOException e) {
+      throw replica.reportReadFailure(e);
+    }
+  }
+
+  private static void describeStore(
+      Replica replica, CopyStore store, InspectRequest.Depth depth, ReplicaReport.Builder report)
+      throws IOException {
+    VersionedDigest storeState = store.getVersionedDigest();
+    if (depth == InspectRequest.Depth.LOCATION || !canVerifyUnflushed(replica)) {
+      replica.flushWithoutWaiting();
+    }
+    report
+        .setVersion(storeState.version())
+        .setDigest(storeState.digest().toBytes())
+        .setSizeBytes(store.getSizeBytes());
   }
 
   private static void verifyLinks(

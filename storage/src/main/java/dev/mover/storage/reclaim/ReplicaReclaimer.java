@@ -10,15 +10,15 @@ import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.namespace.ReclaimRules;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.failure.Failpoints;
+import dev.mover.runtime.file.FileTree;
 import dev.mover.runtime.file.OpenFiles;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaLayout;
+import dev.mover.storage.replica.ReplicaScan;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.ReplicaUnavailableException;
 import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -181,6 +181,11 @@ public final class ReplicaReclaimer {
     if (last.isPresent() && deleteIfPermitted(replica, record, last.get())) {
       return true;
     }
+    // No check could justify the deletion while a writer remains, so none reads the files.
+    ReplicaScan scan = ReplicaScan.take(replica);
+    if (scan.writers() == OpenFiles.Writers.SOME) {
+      checkNoWriter(replica.getPath(), scan.tree().orElseThrow());
+    }
     // A check that has to flush the replica outdates its own stamp. The second one does not.
     for (int attemptCount = 0; attemptCount < 2; attemptCount++) {
       InspectionService.StampedReport checked = inspector.recheckReplica(replica);
@@ -206,17 +211,18 @@ public final class ReplicaReclaimer {
             replica,
             record,
             directory -> {
-              checkNoWriter(directory);
-              return checked.stamp().matches(directory);
+              FileTree tree = FileTree.read(directory);
+              checkNoWriter(directory, tree);
+              return checked.stamp().matches(tree);
             });
   }
 
   /** A write through a descriptor that is already open would follow the comparison of the stamp. */
-  private static void checkNoWriter(Path directory) throws IOException {
-    for (Path path : DivergenceService.listPaths(directory)) {
-      if (Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)
-          && OpenFiles.isOpenForWriting(path)) {
-        throw new IOException("a process has " + directory.relativize(path) + " open for writing");
+  private static void checkNoWriter(Path directory, FileTree tree) throws IOException {
+    for (FileTree.Entry entry : tree.entries()) {
+      if (entry.isRegularFile()
+          && OpenFiles.findWriters(directory.resolve(entry.path())) == OpenFiles.Writers.SOME) {
+        throw new IOException("a process has " + entry.path() + " open for writing");
       }
     }
   }

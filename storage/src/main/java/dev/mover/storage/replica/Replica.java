@@ -62,6 +62,7 @@ public final class Replica {
 
   private final WriteGate writeGate = new WriteGate();
   private final RequestRate requestRate = new RequestRate();
+  private final VolumeStamp volumeStamp = new VolumeStamp(this);
   private volatile @Nullable CopyRecord pendingActivation;
   private volatile @Nullable ReplicaFault unrepairedFault;
   private volatile long lastUseNanos;
@@ -118,6 +119,10 @@ public final class Replica {
 
   public RequestRate getRequestRate() {
     return requestRate;
+  }
+
+  public VolumeStamp getVolumeStamp() {
+    return volumeStamp;
   }
 
   public CopyId getId() {
@@ -283,6 +288,7 @@ public final class Replica {
       return;
     }
     lastChangeNanos = System.nanoTime();
+    volumeStamp.recordChanges(changes);
     if (applier.shouldApplyInline(changes)) {
       applyPendingChanges();
       applier.dropExcessChanges();

@@ -3,7 +3,9 @@ package dev.mover.storage.transfer;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.failure.Failpoints;
 import dev.mover.storage.peer.NamespaceGroup;
+import dev.mover.storage.replica.FileStamp;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaHandle;
 import dev.mover.storage.replica.ReplicaSet;
@@ -46,6 +48,18 @@ public final class Scrubber {
     }
   }
 
+  /** Verifies the volumes that were just filled, so that a later move need not reread them. */
+  public void checkFilledVolumes() {
+    for (Replica replica : replicas.getReplicas()) {
+      CopyRecord record = replica.getRecord();
+      if (Copies.isCurrent(record)
+          && record.getPinEpoch() == 0
+          && replica.getVolumeStamp().isEarlyCheckDue()) {
+        verifyReplica(replica);
+      }
+    }
+  }
+
   /**
    * What a change has overwritten is evidence only in an old copy. This member may not have applied
    * Seal yet, so the leader decides whether the copy is one.
@@ -82,9 +96,13 @@ public final class Scrubber {
   }
 
   private static void verifyReplica(Replica replica, Consumer<IOException> failureListener) {
+    FileStamp stamp = replica.getVolumeStamp().beginCheck();
     try (ReplicaHandle handle = replica.acquireHandle()) {
       replica.flush();
+      long version = handle.getStore().getVersionedDigest().version();
       handle.getStore().verifyInFull();
+      replica.getVolumeStamp().finishCheck(stamp, version);
+      Failpoints.reach("storage.afterFullCheck", replica.getId().getResourceId());
     } catch (ReplicaUnavailableException e) {
       LOG.debug("Verification is skipped", e);
     } catch (IOException e) {

@@ -1,7 +1,10 @@
-package dev.mover.storage.reclaim;
+package dev.mover.storage.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.namespace.Copies;
+import dev.mover.runtime.file.FileTree;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,10 +28,11 @@ final class FileStampTest {
 
   @Test
   void stampSurvivesARenameOfTheDirectory() throws IOException {
-    FileStamp stamp = FileStamp.take(directory);
+    FileStamp stamp = FileStamp.take(directory, FileTree.read(directory));
 
     assertThat(stamp.isSettled()).isTrue();
-    assertThat(stamp.matches(Files.move(directory, root.resolve("renamed")))).isTrue();
+    assertThat(stamp.matches(FileTree.read(Files.move(directory, root.resolve("renamed")))))
+        .isTrue();
   }
 
   /** Each write follows the previous one by less than a tick of the file system's clock. */
@@ -36,28 +40,32 @@ final class FileStampTest {
   void writeThatKeepsSizeAndModificationTimeChangesTheStamp() throws IOException {
     FileTime modificationTime = Files.getLastModifiedTime(file);
     for (int writeIndex = 0; writeIndex < 20; writeIndex++) {
-      FileStamp stamp = FileStamp.take(directory);
+      FileStamp stamp = FileStamp.take(directory, FileTree.read(directory));
 
       Files.writeString(file, "%05d".formatted(writeIndex), StandardOpenOption.WRITE);
       Files.setLastModifiedTime(file, modificationTime);
 
-      assertThat(stamp.matches(directory)).isFalse();
+      assertThat(stamp.matches(FileTree.read(directory))).isFalse();
     }
   }
 
   @Test
   void addedOrRemovedEntryChangesTheStamp() throws IOException {
-    FileStamp stamp = FileStamp.take(directory);
+    FileStamp stamp = FileStamp.take(directory, FileTree.read(directory));
     Files.createDirectory(directory.resolve("added"));
-    assertThat(stamp.matches(directory)).isFalse();
+    assertThat(stamp.matches(FileTree.read(directory))).isFalse();
 
-    stamp = FileStamp.take(directory);
+    stamp = FileStamp.take(directory, FileTree.read(directory));
     Files.delete(file);
-    assertThat(stamp.matches(directory)).isFalse();
+    assertThat(stamp.matches(FileTree.read(directory))).isFalse();
   }
 
   @Test
   void stampOfAnAbsentDirectoryMatchesNoFiles() throws IOException {
-    assertThat(FileStamp.take(root.resolve("absent")).matches(directory)).isFalse();
+    Replica absent =
+        TestReplicas.createReplicaSet(root, new FakeResourceStore())
+            .getOrAddReplica(
+                CopyRecord.newBuilder().setId(Copies.createId("0".repeat(32), 1)).build());
+    assertThat(ReplicaScan.take(absent).stamp().matches(FileTree.read(directory))).isFalse();
   }
 }

@@ -1,0 +1,150 @@
+package dev.mover.faults.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mover.faults.injection.NodeFailpoints.Action;
+import dev.mover.faults.recovery.TestResource.Kind;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The sweep rereads an old volume unless nothing has written it since its last full check. */
+final class IdleVolumeTest extends RecoveryTestBase {
+  private static final String CHECK_FAILPOINT = "storage.afterFullCheck";
+  private static final String REREAD_FAILPOINT = "storage.rereadOldCopy";
+
+  private TestResource volume;
+
+  @BeforeEach
+  void createVolume() throws IOException {
+    for (TestGroup group : List.of(source, destination)) {
+      group.setFailpoint(REREAD_FAILPOINT, Action.PASS);
+    }
+    volume = createResource(Kind.VOLUME, source, 4096);
+  }
+
+  @Test
+  void volumeIsNotRereadAfterItWasFilledOrMovedIn() throws IOException {
+    fillAndAwaitChecks();
+    sweepOldCopy(moveResource(volume), "COMPLETED");
+    assertThat(listRereadingMembers(source)).isEmpty();
+
+    String returnPath = startMove(volume, source);
+    awaitMove(returnPath, "SWITCHED");
+    sweepOldCopy(returnPath, "COMPLETED");
+
+    assertThat(listRereadingMembers(destination)).isEmpty();
+    volume.assertContent();
+  }
+
+  @Test
+  void volumeThatAClientWroteAfterItsCheckIsReread() throws IOException {
+    fillAndAwaitChecks();
+    volume.writeData(4096);
+
+    sweepOldCopy(moveResource(volume), "COMPLETED");
+
+    assertThat(listRereadingMembers(source)).isEqualTo(source.getMemberIds());
+  }
+
+  @Test
+  void restartedMemberRereadsTheVolume() throws IOException {
+    fillAndAwaitChecks();
+    String nodeId = source.awaitFollower();
+    String movePath = moveResource(volume);
+    source.awaitTruncation();
+    cluster.killNode(nodeId);
+    source.startMembers();
+
+    sweepOldCopy(movePath, "COMPLETED");
+
+    assertThat(listRereadingMembers(source)).containsExactly(nodeId);
+  }
+
+  @Test
+  void editThatKeepsTheModificationTimeDiverges() throws IOException {
+    String nodeId = source.awaitFollower();
+    Path replica = locateReplica(volume, nodeId);
+    fillAndAwaitChecks();
+    String movePath = moveResource(volume);
+
+    FileTime modificationTime = Files.getLastModifiedTime(replica.resolve("data"));
+    volume.addForeignWrite(replica);
+    Files.setLastModifiedTime(replica.resolve("data"), modificationTime);
+
+    sweepOldCopy(movePath, "DIVERGED");
+    assertThat(listRereadingMembers(source)).containsExactly(nodeId);
+    assertThat(volume.hasForeignWrite(replica)).isTrue();
+  }
+
+  /** A write through a mapping to a page that is already dirty sets no change time. */
+  @Test
+  void mappingThatExistedAtTheCheckVoidsItsStamp() throws IOException {
+    String nodeId = source.awaitFollower();
+    try (Arena arena = Arena.ofConfined()) {
+      var _ = mapFirstPage(locateReplica(volume, nodeId).resolve("data"), arena);
+      fillAndAwaitChecks();
+    }
+
+    sweepOldCopy(moveResource(volume), "COMPLETED");
+
+    assertThat(listRereadingMembers(source)).containsExactly(nodeId);
+  }
+
+  /** The mapping is gone before the unlink, which therefore finds no writer. */
+  @Test
+  void mappingThatExistsAtTheReportVoidsBothStamps() throws IOException {
+    String reclaimFailpoint = "storage.beforePropose.RECLAIM";
+    String nodeId = source.awaitFollower();
+    Path data = locateReplica(volume, nodeId).resolve("data");
+    fillAndAwaitChecks();
+    String movePath = moveResource(volume);
+    source.setFailpoint(reclaimFailpoint, Action.BLOCK);
+    CompletableFuture<?> sweep;
+    try (Arena arena = Arena.ofConfined()) {
+      var _ = mapFirstPage(data, arena);
+      sweep = CompletableFuture.runAsync(() -> gateway.postJson("/sweeps", Map.of()));
+      awaitFailpoint(source.awaitLeader(), reclaimFailpoint);
+      assertThat(listRereadingMembers(source)).containsExactly(nodeId);
+    }
+    source.setFailpoint(REREAD_FAILPOINT, Action.PASS);
+    source.clearFailpoint(reclaimFailpoint);
+
+    assertThat(sweep).succeedsWithin(Duration.ofMinutes(2));
+    sweepOldCopy(movePath, "COMPLETED");
+    assertThat(listRereadingMembers(source)).containsExactly(nodeId);
+  }
+
+  private static MemorySegment mapFirstPage(Path file, Arena arena) throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      return channel.map(FileChannel.MapMode.READ_WRITE, 0, 4096, arena);
+    }
+  }
+
+  private void fillAndAwaitChecks() throws IOException {
+    String resourceId =
+        gateway.getJson("/volumes/show?name=" + volume.getName()).get("id").asText();
+    String failpoint = CHECK_FAILPOINT + "@" + resourceId;
+    source.setFailpoint(failpoint, Action.PASS);
+    volume.writeData(4 * MEBIBYTE);
+    source.forEachMember(nodeId -> awaitFailpoint(nodeId, failpoint));
+  }
+
+  private List<String> listRereadingMembers(TestGroup group) {
+    return group.getMemberIds().stream()
+        .filter(nodeId -> cluster.getFailpoints(nodeId).isReached(REREAD_FAILPOINT))
+        .toList();
+  }
+}

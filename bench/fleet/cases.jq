@@ -44,6 +44,7 @@ def use_only($repositories; $volumes):
   .repositories = $repositories + [create_repositories("minimal"; 32; create_fixed_size("1KiB"))] | .volumes = $volumes;
 
 # Rates are per second: pushes to each source, pushes to each other namespace, and a factor for the busy repository.
+# At a factor of 1, its clones take about 30 MiB/s, which is too much for a slow link.
 def full_traffic: {sourceRate: 400, otherRate: 100, busyFactor: 1, traffic: {}};
 def short_traffic: {sourceRate: 200, otherRate: 50, busyFactor: 0.2, otherCount: 600, traffic: {warmupSeconds: 15, referenceSeconds: 8, probeCount: 2, gitClientCount: 1}};
 def no_traffic:
@@ -61,7 +62,7 @@ def list_cases($destination_count):
       traffic: {warmupSeconds: 90}, workload: ($large | add_full_count($destination_count))}),
     "uncapped": $full,
     "uncapped-short": $short,
-    "slow-links": ($full + {options: "--link-rate 1gbit"}),
+    "slow-links": ($full + {options: "--link-rate 1gbit", busyFactor: 0.2}),
     "slow-links-short": ($short + {options: "--link-rate 200mbit"}),
     "slow-disk": ($full + {options: "--disk-rate 125"}),
     "slow-disk-short": ($short + {options: "--disk-rate 30 --disk-iops 3000"}),
@@ -69,7 +70,7 @@ def list_cases($destination_count):
       workload: ($large | use_small_resources(35000; 1500; {"0": "1KiB", "0.5": "16KiB", "0.9": "200KiB", "0.99": "2MiB", "1": "32MiB"}))}),
     "small-resources-short": ($short + {options: "--disk-rate 125 --disk-iops 3000", sourceRate: 100,
       workload: ($large | use_small_resources(4000; 170; tiny_sizes))}),
-    "busy-volumes": ($full + {options: "--link-rate 1gbit,1gbit,500mbit", sourceRate: 160,
+    "busy-volumes": ($full + {options: "--link-rate 1gbit,1gbit,500mbit", sourceRate: 160, busyFactor: 0.2,
       traffic: {writtenVolumeCount: 36, volumeWriteRate: 100}, workload: ($large | use_volumes(130; "640MiB"; 200))}),
     "busy-volumes-short": ($short * {options: "--link-rate 400mbit,400mbit,200mbit", sourceRate: 50,
       traffic: {writtenVolumeCount: 12, volumeWriteRate: 100}} + {workload: ($large | use_volumes(12; "128MiB"; 20))}),
@@ -79,7 +80,7 @@ def list_cases($destination_count):
     "slow-member-short": ($short + {options: "--slow-member --sweep-timeout 1m"}),
     "full-source": ($full + {options: "--fill-source"}),
     "full-source-short": ($short + {options: "--fill-source"}),
-    "four-drains": ($full + {options: "--link-rate 1gbit", sourceCount: 4}),
+    "four-drains": ($full + {options: "--link-rate 1gbit", busyFactor: 0.2, sourceCount: 4}),
     "four-drains-short": ($short + {options: "--link-rate 200mbit", sourceCount: 4}),
     "many-resources": ($full + {workload: ($large | use_small_resources(200000; 2000; tiny_sizes))}),
     "cost-packs": (no_traffic + {needsRepositories: true, workload: ($large | use_only([]; []))}),

@@ -6,6 +6,8 @@ FIRST_LOOP_NUMBER=200
 THROTTLE_PREFIX="${MOVER_BLKIO_DIRECTORY:-/sys/fs/cgroup/blkio}/blkio.throttle"
 # Half of the default storage.reservedSpace.
 FULL_DISK_FREE_BYTES=$((512 << 20))
+IDLE_TIMEOUT_SECONDS=120
+IDLE_READ_COUNT=50
 loop_devices=()
 loop_descriptors=()
 
@@ -19,6 +21,11 @@ has_device() {
     destination | directory) "$is_shared_host" ;;
     *) false ;;
   esac
+}
+
+# Prints the name of the file with the counters of the data's disk, which may not exist.
+find_disk_statistics() {
+  if has_device || ! "$is_shared_host"; then echo "/sys/dev/block/$(stat --format=%Hd:%Ld "$data_directory")/stat"; fi
 }
 
 # Limits the reads, and separately the writes, of device $1 to $2 bytes and $3 operations a second. 0 removes a limit.
@@ -84,6 +91,30 @@ evict_caches() {
   else
     sync
     echo 3 >/proc/sys/vm/drop_caches
+  fi
+}
+
+# Returns when the member has read almost nothing for a second, so that its start has no part in the run.
+await_idle_disk() {
+  local deadline=$((SECONDS + IDLE_TIMEOUT_SECONDS)) file read_count previous_count
+  file="$(find_disk_statistics)"
+  [[ -e "$file" ]] || return 0
+  read -r read_count _ <"$file"
+  while ((SECONDS < deadline)); do
+    previous_count=$read_count
+    sleep 1
+    read -r read_count _ <"$file"
+    ((read_count - previous_count > IDLE_READ_COUNT)) || return 0
+  done
+}
+
+# Evicts what a running member has read since evict_caches. A mounted device keeps its inodes and file contents.
+evict_metadata() {
+  if has_device; then
+    mount --options remount "$disk_directory"
+    blockdev --flushbufs "${loop_devices[@]}"
+  else
+    evict_caches
   fi
 }
 

@@ -200,7 +200,7 @@ report_run() {
   "$generator" bench shard report "$directory" | tee "$directory/result.txt"
 }
 
-# Imposes the limits on the stopped cluster, measures the source's links and disks, and evicts its caches.
+# Limits the links of the stopped source, measures them and its disks, and evicts its caches.
 prepare_source() {
   if [[ "$role" == source ]]; then
     ! has_device || fstrim "$disk_directory"
@@ -208,11 +208,8 @@ prepare_source() {
     list_inodes '*' >"$run_directory/inodes-source-$host.txt"
     shape_uplink
     add_delay
-    throttle_disk
   fi
   await_hosts limited
-  [[ "$host" != "${clients[0]}" || -z "$prepare_command" ]] || bash -c "$prepare_command" >&2
-  await_hosts commanded 1
   print_step "Measuring the source's links and disks"
   ! "$is_live_member" || measure_uplink
   await_hosts uplink-measured
@@ -235,9 +232,16 @@ run_benchmark() {
   start_nodes
   [[ "$role" != source ]] || "$is_live_member" || stop_nodes KILL
   ! "$is_live_member" || ! "$fills_source" || fill_disk
-  await_hosts killed
+  if "$is_live_member"; then
+    await_idle_disk
+    evict_metadata
+    throttle_disk
+  fi
+  await_hosts evicted-again
+  [[ "$host" != "${clients[0]}" || -z "$prepare_command" ]] || bash -c "$prepare_command" >&2
   # The sweep keeps every old copy until the operator has removed the dead member.
   [[ "$host" != "${clients[0]}" ]] || ((dead_member == 0)) || "$generator" node remove "ns-1-$dead_member" >&2
+  await_hosts commanded
   slow_down_member
   if [[ "$role" != source ]] || "$is_live_member"; then start_samplers; fi
   read -r load_average _ </proc/loadavg

@@ -22,7 +22,7 @@ namespace that is drained. A later option overrides an earlier one. See docs/ben
   --disk-iops N             limit it to this many operations a second
   --round-trip MILLIS       add this delay between the source's members and all other machines
   --external-limits         the environment imposes those three limits, so only report them
-  --prepare-command TEXT    a shell command that the first client runs after the import, before any limit is measured
+  --prepare-command TEXT    a shell command that the first client runs just before the traffic, such as one that imposes them
   --slow-member             let a follower of the first destination run a tenth of the time
   --fill-source             leave the source's disks less free space than storage.reservedSpace
   --set KEY=VALUE           a setting of the cluster; repeatable
@@ -59,7 +59,7 @@ find_role() {
   ((${#sources[@]} && ${#sources[@]} % 3 == 0 && ${#directory_hosts[@]} == 3 && ${#destinations[@]} >= 3 && ${#gateways[@]} && ${#clients[@]})) ||
     fail "expected a multiple of 3 hosts in --source, 3 in --directory-hosts, at least 3 in --destinations, and at least 1 in --gateways and --clients"
   [[ -z "$case_name" ]] || ((source_count == case_source_count)) || fail "--case $case_name needs $((3 * case_source_count)) hosts in --source"
-  ((source_count == 1)) || ! "$runs_peers" || fail "--peers needs 3 hosts in --source"
+  ! "$runs_peers" || { ((source_count == 1)) && ! "$has_external_limits"; } || fail "--peers needs 3 hosts in --source, and excludes --external-limits"
   [[ -z "$(printf '%s\n' "${all_hosts[@]}" | sort | uniq --repeated)" ]] || fail "a host is listed twice: ${all_hosts[*]}"
   find_index "$host" "${all_hosts[@]}" >/dev/null || fail "--host is in no list"
   if [[ ",$source_list," == *",$host,"* ]]; then

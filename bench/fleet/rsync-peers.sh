@@ -75,7 +75,9 @@ measure_peer() {
 
 run_peers() {
   [[ "$host" != "${sources[0]}" ]] || assign_batches >"$exchange_directory/batches"
+  throttle_disk
   measure_peer rsync-direct run_member_to_member
   measure_peer rsync-relayed run_relayed
+  unthrottle_disk "$work_directory"
   runs_peers=false
 }

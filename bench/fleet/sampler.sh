@@ -36,12 +36,22 @@ sum_ticks() {
   sum_millis=$(((${ticks[*]}) * TICK_MILLIS))
 }
 
+has_copy() {
+  local directory
+  # This is the order in which a copy passes through the directories, so none is missed.
+  for directory in "$data_directory"/*/{copies,quarantine,trash}; do
+    # Unlike find and a glob, this does not read the whole directory.
+    ! read -r _ < <(ls -U --almost-all "$directory") || return 0
+  done
+  return 1
+}
+
 print_samples() {
-  local interval_seconds=0.5 samples_per_second=2 sample_index disk_file="" process_ids process_id cpu disk pressures pressure line
+  local interval_seconds=0.5 samples_per_second=2 sample_index disk_file process_ids process_id cpu disk pressures pressure line
   local -A process_ticks=() compiler_ticks=()
   # A source's samples determine the main number.
   [[ "$role" != source ]] || interval_seconds=0.1 samples_per_second=10
-  if has_device || ! "$is_shared_host"; then disk_file="/sys/dev/block/$(stat --format=%Hd:%Ld "$data_directory")/stat"; fi
+  disk_file="$(find_disk_statistics)"
   echo "$SAMPLE_COLUMNS"
   for ((sample_index = 0; ; sample_index++)); do
     if ((sample_index % samples_per_second == 0)); then
@@ -52,9 +62,8 @@ print_samples() {
       done
     fi
     for process_id in "${process_ids[@]}"; do record_ticks process_ticks 2>/dev/null <"/proc/$process_id/stat" || true; done
-    local first_copy=""
-    # This is the order in which a copy passes through the directories, so none is missed.
-    [[ "$role" != source ]] || first_copy="$(find "$data_directory"/*/{copies,quarantine,trash} -mindepth 1 -maxdepth 1 -printf 1 -quit)"
+    local copy_count=0
+    [[ "$role" != source ]] || ! has_copy || copy_count=1
     read -r _ line </proc/stat
     read -r -a cpu <<<"$line"
     local busy_ticks=$((cpu[0] + cpu[1] + cpu[2] + cpu[5] + cpu[6]))
@@ -68,7 +77,7 @@ print_samples() {
     sum_ticks "${process_ticks[@]}"
     local cpu_millis=$sum_millis
     sum_ticks "${compiler_ticks[@]}"
-    echo "$now_millis ${first_copy:-0} $sent_bytes $received_bytes $cpu_millis $sum_millis" \
+    echo "$now_millis $copy_count $sent_bytes $received_bytes $cpu_millis $sum_millis" \
       $(((busy_ticks + cpu[3] + cpu[4] + cpu[7]) * TICK_MILLIS)) $((busy_ticks * TICK_MILLIS)) $((cpu[7] * TICK_MILLIS)) "${pressures[*]}" \
       $((disk[0])) $((disk[4])) $((disk[11])) $((disk[15])) $((disk[2] * 512)) $((disk[6] * 512)) $((disk[9]))
     pause_for "$interval_seconds"

@@ -2,6 +2,7 @@ package dev.mover.bench.drain;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.cli.api.ApiClient;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -18,17 +19,16 @@ final class DrainOperator implements AutoCloseable {
 
   DrainOperator(ApiClient api, List<String> namespaces) throws IOException {
     this.api = api;
-    // The first drain would otherwise fill the namespaces that are not closed yet.
-    List<String> destinations =
-        namespaces.size() == 1
-            ? List.of()
-            : api.list("/namespaces", Map.of()).stream()
-                .map(namespace -> namespace.required("name").asText())
-                .filter(name -> !namespaces.contains(name))
-                .toList();
+    // Other shards end their reference window at this, and no drain fills another's source.
     for (String namespace : namespaces) {
-      var _ = api.post("/drains", Map.of("namespace", namespace, "to", destinations));
+      var _ = api.post(ApiClient.formatItemPath("/namespaces", namespace) + "/close");
     }
+    ParallelTasks.runAll(
+        namespaces,
+        namespaces.size(),
+        namespace -> {
+          var _ = api.post("/drains", Map.of("namespace", namespace));
+        });
     sweepThread = Thread.ofPlatform().name("sweeps").daemon().start(this::repeatSweeps);
   }
 

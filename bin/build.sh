@@ -69,7 +69,11 @@ compile_jars() {
   cp "$staging_directory/cli/src/main/resources/dev/mover/cli/cluster/compiler.options" "$output_directory/lib"
   "$JAVA_HOME/bin/java" -cp "$(<"$staging_directory/bench/target/classpath")" dev.mover.cli.JarPreparer \
     "$output_directory"/lib/{org.eclipse.jgit,bc*-jdk18on,picocli}-*.jar
-  # RocksDB would otherwise extract a private copy of its native library for every process.
+  # RocksDB and Netty would otherwise extract a private copy of a native library for every process.
+  (cd "$output_directory/native" &&
+    for jar in ../lib/netty-tcnative-boringssl-static-*.jar; do
+      "$JAVA_HOME/bin/jar" --extract --file "$jar" META-INF/native || exit 1
+    done && mv META-INF/native/* . && rm -r META-INF)
   (cd "$output_directory/native" &&
     "$JAVA_HOME/bin/jar" --extract --file ../lib/rocksdbjni-*.jar \
       librocksdbjni-linux64.so "librocksdbjni-linux-$(uname -m).so")

@@ -10,8 +10,10 @@ import dev.mover.directory.WitnessClient;
 import dev.mover.gateway.GatewayNode;
 import dev.mover.git.store.GitResourceStore;
 import dev.mover.rpc.ClusterSecret;
+import dev.mover.rpc.bulk.BulkClient;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.server.RpcServer;
+import dev.mover.runtime.concurrent.WorkerThreads;
 import dev.mover.runtime.config.DataDirectory;
 import dev.mover.runtime.config.JournalCheck;
 import dev.mover.runtime.config.NodeConfig;
@@ -120,6 +122,9 @@ public final class RunningNode implements Closeable {
   }
 
   private Closeable startStorage(Transport transport) throws IOException {
+    if (config.tlsDirectory() != null) {
+      WorkerThreads.startTask(BulkClient::prepareTls);
+    }
     startAuditQueue(transport);
     DirectoryClient directory =
         new DirectoryClient(transport.client(), config.directoryAddresses());

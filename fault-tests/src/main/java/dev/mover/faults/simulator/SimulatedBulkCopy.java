@@ -3,15 +3,18 @@ package dev.mover.faults.simulator;
 import static dev.mover.faults.simulator.CopyFiles.MEMBERS;
 import static dev.mover.faults.simulator.InvariantViolation.checkInvariant;
 
+import com.google.common.collect.Lists;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.RestoreProgress;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.transfer.BulkCopyAttempt;
 import dev.mover.protocol.transfer.BulkCopyOutcome;
 import dev.mover.protocol.transfer.BulkCopyProcedure;
 import dev.mover.protocol.transfer.Convergence;
+import dev.mover.protocol.transfer.MemberLags;
 import dev.mover.protocol.transfer.TransferFailure;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +31,7 @@ final class SimulatedBulkCopy {
   private final List<Change> snapshot;
   private final Consumer<BulkCopyOutcome> onOutcome;
   private final BulkCopyProcedure procedure = new BulkCopyProcedure(TransferFaults.SENDERS);
+  private final MemberLags lags = new MemberLags();
   private final TransferFaults faults;
   private final Set<String> restoredMembers = new HashSet<>();
   private boolean hasFullDisk;
@@ -52,14 +56,22 @@ final class SimulatedBulkCopy {
   }
 
   private final class Attempt {
+    private final SimulatedPieceTransfer transfer =
+        new SimulatedPieceTransfer(loop, network, faults, procedure.getSenders());
+    private final String leaderId = loop.drawElement(MEMBERS);
     private final BulkCopyAttempt decisions =
         new BulkCopyAttempt(
-            MEMBERS.size(), loop.drawElement(MEMBERS), new Convergence(), loop.getTimeNanos());
+            Lists.transform(
+                MEMBERS,
+                member -> NodeAddress.newBuilder().setNodeId(member).setAddress(member).build()),
+            leaderId,
+            new Convergence(),
+            lags,
+            transfer.getLateRelay(leaderId),
+            loop.getTimeNanos());
     private boolean isFinished;
 
     void startRestores() {
-      SimulatedPieceTransfer transfer =
-          new SimulatedPieceTransfer(loop, network, faults, procedure.getSenders());
       for (String member : MEMBERS) {
         Consumer<RestoreProgress.Builder> report = progress -> reportProgress(member, progress);
         if (hasRetainedFiles()) {

@@ -3,6 +3,8 @@ package dev.mover.faults.simulator;
 import static dev.mover.faults.simulator.CopyFiles.MEMBERS;
 import static dev.mover.faults.simulator.InvariantViolation.checkInvariant;
 
+import dev.mover.protocol.RelayVerdict;
+import dev.mover.protocol.transfer.LateRelay;
 import dev.mover.protocol.transfer.PieceRouter;
 import dev.mover.protocol.transfer.PieceRouter.Origin;
 import dev.mover.protocol.transfer.RelayRouter;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +29,12 @@ final class SimulatedPieceTransfer {
   private enum Content {
     INTACT,
     CORRUPT,
-    UNAVAILABLE
+    UNAVAILABLE,
+    /** The relay refuses, or the requester has abandoned the request. Neither is a failure. */
+    DECLINED
   }
+
+  private static final long POLL_INTERVAL_MILLIS = 50;
 
   private final EventLoop loop;
   private final Network network;
@@ -71,6 +78,10 @@ final class SimulatedPieceTransfer {
     }
   }
 
+  LateRelay getLateRelay(String member) {
+    return getReceiver(member).lateRelay;
+  }
+
   private Receiver getReceiver(String member) {
     return receivers.get(MEMBERS.indexOf(member));
   }
@@ -85,6 +96,44 @@ final class SimulatedPieceTransfer {
           hasMetFault = true;
           onContent.accept(Content.UNAVAILABLE);
         });
+  }
+
+  /** Returns the consumer of a reply, which comes too late once {@code isLate} has been true. */
+  private Consumer<Content> abandonIfLate(LongPredicate isLate, Consumer<Content> onContent) {
+    PendingRequest request = new PendingRequest(isLate, onContent);
+    loop.scheduleAction(POLL_INTERVAL_MILLIS, request::pollReply);
+    return request::finishRequest;
+  }
+
+  private final class PendingRequest {
+    private final long startNanos = loop.getTimeNanos();
+    private final LongPredicate isLate;
+    private final Consumer<Content> onContent;
+    private boolean isFinished;
+
+    PendingRequest(LongPredicate isLate, Consumer<Content> onContent) {
+      this.isLate = isLate;
+      this.onContent = onContent;
+    }
+
+    void pollReply() {
+      if (isFinished) {
+        return;
+      }
+      if (isLate.test(loop.getTimeNanos() - startNanos)) {
+        hasMetFault = true;
+        finishRequest(Content.DECLINED);
+      } else {
+        loop.scheduleAction(POLL_INTERVAL_MILLIS, this::pollReply);
+      }
+    }
+
+    void finishRequest(Content content) {
+      if (!isFinished) {
+        isFinished = true;
+        onContent.accept(content);
+      }
+    }
   }
 
   private void requestFromSender(String sender, int pieceIndex, Consumer<Content> onContent) {
@@ -115,6 +164,7 @@ final class SimulatedPieceTransfer {
 
   private final class Receiver {
     private final String member;
+    private final LateRelay lateRelay = new LateRelay();
     private final RelayRouter relays;
     private final PieceRouter<Integer> origins;
     private final SenderSelector selector = new SenderSelector();
@@ -125,38 +175,46 @@ final class SimulatedPieceTransfer {
 
     Receiver(String member) {
       this.member = member;
-      relays = new RelayRouter(MEMBERS, member);
-      origins = new PieceRouter<>(relays, member, MEMBERS.size());
+      relays = new RelayRouter(MEMBERS, member, lateRelay);
+      origins = new PieceRouter<>(relays, member);
     }
 
     void storePiece(int pieceIndex, Consumer<Content> onStored) {
-      getPiece(
-          pieceIndex,
-          content -> {
-            if (content == Content.CORRUPT) {
-              loop.recordEvent(member, "transfer: corrupt piece", pieceIndex);
-              retryWithEachSender(pieceIndex, 0, onStored);
-              return;
-            }
-            if (content == Content.INTACT) {
-              origins.markStored(pieceIndex);
-            }
-            onStored.accept(content);
-          });
+      var _ =
+          getPiece(
+              pieceIndex,
+              /* allowsRelays= */ true,
+              content -> {
+                if (content == Content.CORRUPT) {
+                  loop.recordEvent(member, "transfer: corrupt piece", pieceIndex);
+                  retryWithEachSender(pieceIndex, 0, onStored);
+                  return;
+                }
+                if (content == Content.INTACT) {
+                  origins.markStored(pieceIndex);
+                }
+                onStored.accept(content);
+              });
     }
 
-    private void getPiece(int pieceIndex, Consumer<Content> reader) {
+    /** Returns the load that {@code reader} has joined, or null if it was refused. */
+    private @Nullable Load getPiece(
+        int pieceIndex, boolean allowsRelays, Consumer<Content> reader) {
       Load load = cache.get(pieceIndex);
       if (load == null) {
-        load = new Load(pieceIndex);
+        load = new Load(pieceIndex, allowsRelays);
         cache.put(pieceIndex, load);
         load.readers.add(reader);
         load.tryNextOrigin();
-      } else if (load.result == null) {
+      } else if (load.result != null) {
+        reader.accept(load.result);
+      } else if (allowsRelays || !load.mayAwaitRelay) {
         load.readers.add(reader);
       } else {
-        reader.accept(load.result);
+        reader.accept(Content.DECLINED);
+        return null;
       }
+      return load;
     }
 
     private Content readFiles(int pieceIndex) {
@@ -170,71 +228,121 @@ final class SimulatedPieceTransfer {
       private final List<Consumer<Content>> readers = new ArrayList<>();
       private boolean isFromSource;
       private @Nullable Content result;
-      private @Nullable Receiver awaitedRelay;
+      private boolean mayAwaitRelay;
+      private int relayRequestCount;
+      private @Nullable Load awaitedLoad;
 
-      Load(int pieceIndex) {
+      Load(int pieceIndex, boolean allowsRelays) {
+        mayAwaitRelay = allowsRelays;
         this.pieceIndex = pieceIndex;
-        search = origins.beginSearch(pieceIndex, pieceIndex, loop.getTimeNanos());
+        search = origins.beginSearch(pieceIndex, pieceIndex, allowsRelays, loop.getTimeNanos());
       }
 
       void tryNextOrigin() {
-        switch (search.selectOrigin(loop.getTimeNanos())) {
+        Origin origin = search.selectOrigin(loop.getTimeNanos());
+        mayAwaitRelay &= origin instanceof Origin.LocalFiles || origin instanceof Origin.Relay;
+        switch (origin) {
           case Origin.LocalFiles _ -> acceptContent(readFiles(pieceIndex));
-          case Origin.Relay(String peer) -> requestFromRelay(getReceiver(peer));
+          case Origin.Relay(String peer, boolean allowsForwarding) ->
+              requestFromRelay(getReceiver(peer), allowsForwarding);
           case Origin.PeerFiles(String peer) ->
               sendRequest(
                   peer,
                   respond -> respond.accept(getReceiver(peer).readFiles(pieceIndex)),
                   this::acceptContent);
-          case Origin.Source _ -> requestFromAnySender(senders);
+          case Origin.Source _ ->
+              requestFromAnySender(
+                  selector.beginSearch(senders, /* isStriped= */ true, pieceIndex));
         }
       }
 
-      private void requestFromRelay(Receiver relay) {
-        for (Receiver next = relay; next != null; ) {
-          checkInvariant(!next.member.equals(member), "relays wait in a cycle", pieceIndex);
-          Load load = next.cache.get(pieceIndex);
-          next = load == null ? null : load.awaitedRelay;
-        }
-        awaitedRelay = relay;
+      private void requestFromRelay(Receiver relay, boolean allowsForwarding) {
+        int requestIndex = relayRequestCount;
+        RelayVerdict verdict = lateRelay.getVerdict(loop.getTimeNanos());
+        Consumer<Content> onContent =
+            abandonIfLate(
+                waitedNanos -> isRelayLate(relay, waitedNanos),
+                content -> {
+                  relayRequestCount++;
+                  awaitedLoad = null;
+                  if (content == Content.UNAVAILABLE) {
+                    loop.recordEvent(member, "transfer: relay bypassed", relay.member);
+                    relays.recordFailure(relay.member, loop.getTimeNanos());
+                  }
+                  acceptContent(content);
+                });
         sendRequest(
             relay.member,
-            respond -> relay.getPiece(pieceIndex, respond),
-            content -> {
-              awaitedRelay = null;
-              if (content == Content.UNAVAILABLE) {
-                loop.recordEvent(member, "transfer: relay bypassed", relay.member);
-                relays.recordFailure(relay.member, loop.getTimeNanos());
+            respond -> {
+              relay.lateRelay.mergeVerdict(verdict, loop.getTimeNanos());
+              Load joined = relay.getPiece(pieceIndex, allowsForwarding, respond);
+              if (requestIndex == relayRequestCount) {
+                awaitLoad(joined);
               }
-              acceptContent(content);
+            },
+            content -> {
+              if (isAnswer(content)) {
+                long nowNanos = loop.getTimeNanos();
+                lateRelay.mergeVerdict(relay.lateRelay.getVerdict(nowNanos), nowNanos);
+              }
+              onContent.accept(content);
             });
       }
 
-      private void requestFromAnySender(List<String> candidates) {
+      private boolean isRelayLate(Receiver relay, long waitedNanos) {
+        long nowNanos = loop.getTimeNanos();
+        long sourceNanos = selector.getSlowestResponseNanos(senders, nowNanos);
+        boolean isLate = relays.abandonIfLate(relay.member, waitedNanos, sourceNanos, nowNanos);
+        if (isLate) {
+          loop.recordEvent(member, "transfer: late relay abandoned", relay.member);
+        }
+        return isLate;
+      }
+
+      private void awaitLoad(@Nullable Load joined) {
+        for (Load next = joined; next != null; next = next.awaitedLoad) {
+          checkInvariant(!next.equals(this), "relays wait in a cycle", pieceIndex);
+        }
+        awaitedLoad = joined;
+      }
+
+      private void requestFromAnySender(SenderSelector.Search candidates) {
         isFromSource = true;
-        long startNanos = loop.getTimeNanos();
-        String sender = selector.beginRequest(candidates, pieceIndex, startNanos);
+        String sender = candidates.beginRequest(loop.getTimeNanos());
         requestFromSender(
             sender,
             pieceIndex,
-            content -> {
-              selector.endRequest(sender, startNanos, loop.getTimeNanos());
-              if (content != Content.UNAVAILABLE || candidates.size() == 1) {
-                finishLoad(content);
-                return;
-              }
-              loop.recordEvent(member, "transfer: sender bypassed", sender);
-              selector.recordFailure(sender, loop.getTimeNanos());
-              requestFromAnySender(
-                  candidates.stream().filter(other -> !other.equals(sender)).toList());
-            });
+            abandonIfLate(
+                waitedNanos -> candidates.isLate(waitedNanos, loop.getTimeNanos()),
+                content -> {
+                  if (content == Content.DECLINED) {
+                    loop.recordEvent(member, "transfer: late sender abandoned", sender);
+                    candidates.postponeSender(loop.getTimeNanos());
+                  } else if (content == Content.UNAVAILABLE) {
+                    loop.recordEvent(member, "transfer: sender bypassed", sender);
+                    candidates.removeSender();
+                    selector.recordFailure(sender, loop.getTimeNanos());
+                  } else {
+                    candidates.recordFullPiece(loop.getTimeNanos());
+                  }
+                  candidates.endRequest(loop.getTimeNanos());
+                  if (isAnswer(content) || !candidates.hasCandidates()) {
+                    finishLoad(content);
+                  } else {
+                    requestFromAnySender(candidates);
+                  }
+                }));
+      }
+
+      private static boolean isAnswer(Content content) {
+        return content == Content.INTACT || content == Content.CORRUPT;
       }
 
       private void acceptContent(Content content) {
-        if (content == Content.UNAVAILABLE) {
-          tryNextOrigin();
-        } else {
+        if (isAnswer(content)) {
           finishLoad(content);
+        } else {
+          tryNextOrigin();
         }
       }
 

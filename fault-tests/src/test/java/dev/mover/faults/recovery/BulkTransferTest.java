@@ -72,6 +72,35 @@ final class BulkTransferTest extends RecoveryTestBase {
     sweepOldCopy(movePath, "COMPLETED");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void slowFollowerRelaysNothingAndCatchesUpBeforeTheOldCopyIsDeleted(Kind kind)
+      throws IOException {
+    TestResource resource = createResource(kind, source, RESOURCE_BYTES);
+    awaitCompleteReplicas(resource, source);
+    List<String> slowIds = List.of(destination.awaitFollower());
+    LinkCondition slowLink = LinkCondition.createSlow(Duration.ZERO, MEBIBYTE / 4);
+    network.setCondition(source.getMemberIds(), slowIds, slowLink);
+    network.setCondition(destination.getPeerIds(slowIds.getFirst()), slowIds, slowLink);
+    long startBytes = countSentBytes();
+    long slowStartBytes = network.countBytes(source.getMemberIds(), slowIds);
+
+    String movePath = startMove(resource, destination);
+    awaitMove(movePath, "SWITCHED");
+
+    // As a relay, it would have fetched a third.
+    assertThat(network.countBytes(source.getMemberIds(), slowIds) - slowStartBytes)
+        .isLessThan(RESOURCE_BYTES / 6);
+    resource.assertContent();
+    gateway.postJson("/sweeps", Map.of());
+    assertMoveState(movePath, "SWITCHED");
+
+    network.healAllLinks();
+    awaitCompleteReplicas(resource, destination);
+    assertThat(countSentBytes() - startBytes).isLessThan(RESOURCE_BYTES + MAX_REPEATED_BYTES);
+    sweepOldCopy(movePath, "COMPLETED");
+  }
+
   @Test
   void drainsLimitBoundsAllBytesThatLeaveTheSource() throws IOException {
     long maxBytesPerSecond = 4L * MEBIBYTE;

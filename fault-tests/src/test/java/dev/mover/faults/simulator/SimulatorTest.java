@@ -2,6 +2,12 @@ package dev.mover.faults.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.ResourceRecord;
+import dev.mover.protocol.WriteRequest.Operation;
+import dev.mover.protocol.plan.SweepPolicy;
+import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +52,8 @@ final class SimulatorTest {
             "transfer: PERMANENT",
             "transfer: TRANSIENT",
             "transfer: corrupt piece",
+            "transfer: late relay abandoned",
+            "transfer: late sender abandoned",
             "transfer: relay bypassed",
             "transfer: sender bypassed",
             "transfer: slow member left out",
@@ -79,10 +87,27 @@ final class SimulatorTest {
 
   @Test
   void convergesWhenEveryGatewayIsMoreMovesBehindThanItHasAttempts() {
-    Simulation.Result result = Simulation.runSeed(22015720);
+    Trace trace = new Trace();
+    EventLoop loop = new EventLoop(1, trace);
+    SimulatedCluster cluster = new SimulatedCluster(loop, FeatureLevel.CURRENT);
+    cluster.getNetwork().healFaults();
+    SweepPolicy policy = new SweepPolicy(Duration.ZERO, Duration.ZERO, Duration.ofSeconds(2));
+    new SimulatedCoordinator(cluster, cluster.createClock(), policy).startProcess();
+    SimulatedGateway gateway = new SimulatedGateway(cluster);
+    gateway.createResource("stale");
+    loop.advanceTime(5_000);
+    gateway.writeResource("stale", Operation.ATTACH);
+    for (int count = 0; count < 28; count++) {
+      loop.advanceTime(5_000);
+      startMove(cluster, "stale");
+    }
+    loop.advanceTime(5_000);
 
-    assertThat(result.failure()).isEmpty();
-    assertThat(result.trace().countByKind(0)).containsKey("write redirected MAX_ATTEMPTS times");
+    gateway.writeResource("stale", Operation.CLOSE);
+    loop.advanceTime(60_000);
+
+    assertThat(trace.countByKind(0)).containsKey("write redirected MAX_ATTEMPTS times");
+    assertThat(new ConvergenceChecker(cluster).findRemainingResource()).isEmpty();
   }
 
   @Test
@@ -92,5 +117,18 @@ final class SimulatorTest {
           .isEqualTo(Simulation.runSeed(seed).trace().formatLines())
           .isNotEqualTo(Simulation.runSeed(seed + 1).trace().formatLines());
     }
+  }
+
+  private static void startMove(SimulatedCluster cluster, String name) {
+    ResourceRecord resource = cluster.readDirectory(Queries.findByName(name)).getResources(0);
+    List<String> namespaces = SimulatedCluster.NAMESPACES;
+    int sourceIndex = namespaces.indexOf(resource.getRoute().getNamespace());
+    cluster.sendCommand(
+        command ->
+            command
+                .getBeginMoveBuilder()
+                .setMoveId(cluster.getLoop().generateId())
+                .setResourceId(resource.getId())
+                .setDestination(namespaces.get((sourceIndex + 1) % namespaces.size())));
   }
 }

@@ -1,6 +1,5 @@
 package dev.mover.git.store;
 
-import com.google.common.collect.Iterators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
@@ -31,14 +30,8 @@ final class PackDownload {
 
   private static final int MAX_UNFINISHED_CHUNK_COUNT = 2;
 
-  private record PieceTask(ChunkDownload chunk, int index, @Nullable ChunkDownload prerequisite) {
-    PieceTask awaitPrerequisite() {
-      if (prerequisite != null) {
-        Uninterruptibles.awaitUninterruptibly(prerequisite.pendingPieces);
-      }
-      return this;
-    }
-  }
+  /** The piece may be fetched early, but is written only after {@code prerequisite}. */
+  private record PieceTask(ChunkDownload chunk, int index, @Nullable ChunkDownload prerequisite) {}
 
   private final PackDirectory packs;
   private final SnapshotSource source;
@@ -69,11 +62,9 @@ final class PackDownload {
       source.reportResumption(piece -> canSupply(heldPieces.get(piece)));
       ParallelTasks.runAll(downloads, PackDirectory.CHUNK_CONCURRENCY, ChunkDownload::wasStored);
     }
-    List<PieceTask> tasks = listTasks(downloads);
     PieceWindow.fetchAll(
-        Iterators.transform(tasks.iterator(), PieceTask::awaitPrerequisite),
-        (long) tasks.size() * SnapshotSource.PIECE_BYTES,
-        task -> task.chunk().fetchAndVerify(task.index()));
+        listTasks(downloads).iterator(),
+        task -> task.chunk().fetchAndVerify(task.index(), task.prerequisite()));
   }
 
   /**
@@ -141,9 +132,9 @@ final class PackDownload {
           chunk.file().getSizeBytes() < MIN_STRIPED_FILE_BYTES ? ByteString.EMPTY : contentId);
     }
 
-    void fetchAndVerify(int index) throws IOException {
+    void fetchAndVerify(int index, @Nullable ChunkDownload prerequisite) throws IOException {
       try {
-        fetchPiece(source, index);
+        fetchPiece(source, index, prerequisite);
       } finally {
         pendingPieces.countDown();
       }
@@ -157,20 +148,24 @@ final class PackDownload {
             e,
             sender -> {
               for (int retryIndex = 0; retryIndex < checksums.length; retryIndex++) {
-                fetchPiece(sender, retryIndex);
+                fetchPiece(sender, retryIndex, null);
               }
               verifyChunk();
             });
       }
     }
 
-    private void fetchPiece(SnapshotSource sender, int index) throws IOException {
+    private void fetchPiece(SnapshotSource sender, int index, @Nullable ChunkDownload prerequisite)
+        throws IOException {
       int position = index * SnapshotSource.PIECE_BYTES;
       int length = getPieceLength(index);
       long fileBytes = chunk.file().getSizeBytes();
       sender.receivePiece(
           createPiece(index),
           content -> {
+            if (prerequisite != null) {
+              Uninterruptibles.awaitUninterruptibly(prerequisite.pendingPieces);
+            }
             try (PackFile file = PackFile.openForWriting(packs.getPath(chunk.file()), fileBytes)) {
               checksums[index] = file.writeRange(chunk.getOffset() + position, length, content);
             }

@@ -10,7 +10,6 @@ import dev.mover.storage.spi.CorruptCopyException;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -107,24 +106,21 @@ final class PackFile implements Closeable {
   }
 
   /**
-   * Writes all of {@code content}, which must not block, without an fsync, and returns its CRC32C.
+   * Writes {@code content}, which has {@code length} bytes, without an fsync. Returns its CRC32C.
    */
-  int writeRange(long offset, int length, InputStream content) throws IOException {
+  int writeRange(long offset, int length, ByteBuffer content) throws IOException {
+    if (content.remaining() < length) {
+      throw new EOFException("the piece at offset " + offset + " is too short");
+    }
     CRC32C checksum = new CRC32C();
-    byte[] part = new byte[Math.min(length, COPY_BYTES)];
     for (int position = 0; position < length; position += BLOCK_BYTES) {
       long blockOffset = offset + position;
+      ByteBuffer block =
+          content.slice(content.position() + position, Math.min(BLOCK_BYTES, length - position));
       runWrite(
-          Math.min(BLOCK_BYTES, length - position),
+          block.remaining(),
           buffer -> {
-            while (buffer.hasRemaining()) {
-              int partBytes = content.read(part, 0, Math.min(part.length, buffer.remaining()));
-              if (partBytes < 0) {
-                throw new EOFException("the piece at offset " + offset + " is too short");
-              }
-              checksum.update(part, 0, partBytes);
-              buffer.put(part, 0, partBytes);
-            }
+            checksum.update(buffer.put(block).flip());
             buffer.limit(alignLength(buffer.position())).position(0);
             while (buffer.hasRemaining()) {
               channel.write(buffer, blockOffset + buffer.position());

@@ -36,8 +36,8 @@ import org.eclipse.jgit.lib.ObjectId;
  * a repository does not gain two files with each move.
  */
 final class RepositorySnapshot implements CopySnapshot {
-  /** Each concurrent restore holds this much in memory. */
-  private static final long MAX_INLINE_BYTES = 448 << 10;
+  /** More refs are streamed to each receiver. */
+  private static final int MAX_INLINE_REF_COUNT = 16_384;
 
   private final AppliedState.View view;
   private final RepositoryState state;
@@ -86,9 +86,10 @@ final class RepositorySnapshot implements CopySnapshot {
   }
 
   @Override
-  public Optional<ByteString> findSoleRequest() {
-    return selectInlinePacks(Set.of()).size() == state.packs().size()
-        ? Optional.of(encodeOverviewRequest(Set.of()))
+  public Optional<FirstRequest> findFirstRequest() {
+    boolean isComplete = selectInlinePacks(Set.of()).size() == state.packs().size();
+    return state.refState().refs().getRefCount() <= MAX_INLINE_REF_COUNT
+        ? Optional.of(new FirstRequest(encodeOverviewRequest(Set.of()), _ -> isComplete))
         : Optional.empty();
   }
 

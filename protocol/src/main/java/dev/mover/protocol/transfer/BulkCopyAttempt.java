@@ -1,9 +1,11 @@
 package dev.mover.protocol.transfer;
 
+import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.RestoreProgress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -11,71 +13,91 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * Decides when the voters of a destination have restored enough replicas from one snapshot. Not
- * thread-safe.
+ * Decides when the voters of a destination have restored enough replicas from one snapshot.
+ * Thread-safe.
  *
- * <p>Once the leader and a majority have finished, the others get as long again; a member that is
- * left out repairs its replica from its own namespace later. The leader is never left out, since
- * clients would wait for its replica after the cutover.
+ * <p>Once the leader and a majority have finished, the others get a grace period, which is short if
+ * they are known to be slow. A member that is left out completes its replica from its peers. The
+ * leader is never left out, since clients would wait for its replica after the cutover.
  */
 public final class BulkCopyAttempt {
+  /** The grace period is this fraction of the majority's time, within the bounds below. */
+  private static final int GRACE_DIVISOR = 8;
+
   private static final long MIN_GRACE_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MAX_GRACE_NANOS = Duration.ofMinutes(5).toNanos();
+  private static final long SLOW_MEMBER_GRACE_NANOS = Duration.ofMillis(50).toNanos();
 
   private final int voterCount;
   private final String leaderId;
   private final Convergence convergence;
+  private final MemberLags lags;
+  private final LateRelay lateRelay;
   private final long startNanos;
+  private final Map<String, NodeAddress> unfinishedVoters = new TreeMap<>();
   private final SortedMap<String, RestoreProgress> successes = new TreeMap<>();
   private final List<RestoreProgress> failures = new ArrayList<>();
-  private OptionalLong deadlineNanos = OptionalLong.empty();
-  private boolean hasLeaderFinished;
+
+  /** When the leader and a majority had finished. */
+  private OptionalLong majorityNanos = OptionalLong.empty();
+
+  private long graceNanos;
+  private boolean hasOutcome;
   private long transferredBytes;
   private int passCount;
 
-  public BulkCopyAttempt(int voterCount, String leaderId, Convergence convergence, long nowNanos) {
-    this.voterCount = voterCount;
+  public BulkCopyAttempt(
+      List<NodeAddress> voters,
+      String leaderId,
+      Convergence convergence,
+      MemberLags lags,
+      LateRelay lateRelay,
+      long nowNanos) {
+    voterCount = voters.size();
+    voters.forEach(voter -> unfinishedVoters.put(voter.getNodeId(), voter));
     this.leaderId = leaderId;
     this.convergence = convergence;
+    this.lags = lags;
+    this.lateRelay = lateRelay;
     startNanos = nowNanos;
   }
 
-  /** Takes a voter's report. Each voter reports at most once that it has finished. */
-  public void acceptProgress(String nodeId, RestoreProgress progress, long nowNanos) {
-    if (progress.getTransferredBytes() > transferredBytes) {
-      convergence.addTransferredBytes(progress.getTransferredBytes() - transferredBytes);
-      transferredBytes = progress.getTransferredBytes();
-    }
-    if (progress.getPassCount() > passCount) {
-      passCount = progress.getPassCount();
-      convergence.recordRemainder(progress.getRemainingBytes(), nowNanos);
+  /**
+   * Takes a voter's report. Each reports once that it has finished, if need be after the outcome.
+   */
+  public synchronized void acceptProgress(String nodeId, RestoreProgress progress, long nowNanos) {
+    if (!hasOutcome) {
+      updateConvergence(progress, nowNanos);
     }
     if (!progress.getFinished()) {
       return;
     }
-    hasLeaderFinished |= nodeId.equals(leaderId);
+    unfinishedVoters.remove(nodeId);
     if (progress.getFailure().isEmpty()) {
       successes.put(nodeId, progress);
     } else {
       failures.add(progress);
     }
-    if (deadlineNanos.isEmpty() && hasMajority() && hasLeaderFinished) {
-      deadlineNanos =
-          OptionalLong.of(
-              nowNanos + Math.clamp(nowNanos - startNanos, MIN_GRACE_NANOS, MAX_GRACE_NANOS));
+    if (majorityNanos.isPresent()) {
+      lags.endLag(nodeId, majorityNanos.getAsLong(), nowNanos);
+    } else if (hasMajority() && !unfinishedVoters.containsKey(leaderId)) {
+      beginGracePeriod(nowNanos);
     }
   }
 
   /** Returns how long the caller may wait for a report before it calls {@link #findOutcome}. */
-  public long getTimeoutNanos(long nowNanos) {
-    return deadlineNanos.isPresent() ? deadlineNanos.getAsLong() - nowNanos : Long.MAX_VALUE;
+  public synchronized long getTimeoutNanos(long nowNanos) {
+    return majorityNanos.isPresent()
+        ? majorityNanos.getAsLong() + graceNanos - nowNanos
+        : Long.MAX_VALUE;
   }
 
   /** Returns empty while the attempt continues. */
-  public Optional<BulkCopyOutcome> findOutcome(long nowNanos) {
-    if (successes.size() + failures.size() < voterCount && getTimeoutNanos(nowNanos) > 0) {
+  public synchronized Optional<BulkCopyOutcome> findOutcome(long nowNanos) {
+    if (!unfinishedVoters.isEmpty() && getTimeoutNanos(nowNanos) > 0) {
       return Optional.empty();
     }
+    hasOutcome = true;
     for (RestoreProgress failure : failures) {
       if (failure.getFailureIsPermanent()) {
         return createFailure(TransferFailure.Kind.PERMANENT, failure.getFailure());
@@ -92,6 +114,33 @@ public final class BulkCopyAttempt {
             .map(RestoreProgress::getFailure)
             .distinct()
             .collect(Collectors.joining("; ")));
+  }
+
+  private void updateConvergence(RestoreProgress progress, long nowNanos) {
+    if (progress.getTransferredBytes() > transferredBytes) {
+      convergence.addTransferredBytes(progress.getTransferredBytes() - transferredBytes);
+      transferredBytes = progress.getTransferredBytes();
+    }
+    if (progress.getPassCount() > passCount) {
+      passCount = progress.getPassCount();
+      convergence.recordRemainder(progress.getRemainingBytes(), nowNanos);
+    }
+  }
+
+  private void beginGracePeriod(long nowNanos) {
+    majorityNanos = OptionalLong.of(nowNanos);
+    boolean areAllSlow =
+        unfinishedVoters.values().stream()
+            .allMatch(
+                voter ->
+                    lags.isSlow(voter.getNodeId(), nowNanos)
+                        || lateRelay.isLate(voter.getAddress(), nowNanos));
+    graceNanos =
+        areAllSlow
+            ? SLOW_MEMBER_GRACE_NANOS
+            : Math.clamp((nowNanos - startNanos) / GRACE_DIVISOR, MIN_GRACE_NANOS, MAX_GRACE_NANOS);
+    successes.keySet().forEach(lags::recordNoLag);
+    unfinishedVoters.keySet().forEach(nodeId -> lags.beginLag(nodeId, nowNanos));
   }
 
   private boolean hasMajority() {

@@ -2,11 +2,13 @@ package dev.mover.protocol.transfer;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.Set;
 
 /**
  * Decides where one receiver loads each piece of a transfer from, so that the source sends it once.
@@ -24,8 +26,11 @@ public final class PieceRouter<P> {
   public sealed interface Origin {
     record LocalFiles() implements Origin {}
 
-    /** A receiver that loads the piece if necessary. */
-    record Relay(String receiver) implements Origin {}
+    /**
+     * A receiver that loads the piece if necessary. Unless {@code allowsForwarding}, it asks no
+     * further relay, and refuses if it is already waiting for one.
+     */
+    record Relay(String receiver, boolean allowsForwarding) implements Origin {}
 
     /** A receiver that answers only from its files. */
     record PeerFiles(String receiver) implements Origin {}
@@ -41,14 +46,12 @@ public final class PieceRouter<P> {
 
   private final RelayRouter relays;
   private final String self;
-  private final int receiverCount;
   private final SequencedMap<P, Progress> history = new LinkedHashMap<>();
   private boolean isResumed;
 
-  public PieceRouter(RelayRouter relays, String self, int receiverCount) {
+  public PieceRouter(RelayRouter relays, String self) {
     this.relays = relays;
     this.self = self;
-    this.receiverCount = receiverCount;
   }
 
   /** Returns the receivers for which a piece is worth keeping in memory once it is loaded. */
@@ -62,7 +65,8 @@ public final class PieceRouter<P> {
   }
 
   /** Starts to load a piece that is not in memory. */
-  public synchronized Search beginSearch(P piece, int pieceHash, long nowNanos) {
+  public synchronized Search beginSearch(
+      P piece, int pieceHash, boolean allowsRelays, long nowNanos) {
     Progress progress = history.get(piece);
     if (progress == null) {
       recordProgress(piece, Progress.LOADED);
@@ -70,6 +74,7 @@ public final class PieceRouter<P> {
     return new Search(
         pieceHash,
         progress == Progress.STORED,
+        allowsRelays,
         progress == null && !isResumed ? List.of() : relays.listPeers(nowNanos));
   }
 
@@ -102,23 +107,29 @@ public final class PieceRouter<P> {
     private final int pieceHash;
     private final Queue<String> untriedPeers;
     private boolean hasUntriedFiles;
-    private int relayAttemptCount;
+    private final Set<String> triedRelays = new HashSet<>();
+    private boolean allowsRelays;
 
-    private Search(int pieceHash, boolean isStored, List<String> peers) {
+    private Search(int pieceHash, boolean isStored, boolean allowsRelays, List<String> peers) {
       this.pieceHash = pieceHash;
+      this.allowsRelays = allowsRelays;
       hasUntriedFiles = isStored;
       untriedPeers = new ArrayDeque<>(peers);
     }
 
-    /** Call this again if the origin has no answer, after reporting a failure to the router. */
+    /**
+     * Call this again if the origin has no answer, after reporting a failure to the router. No
+     * relay follows the files of a peer or the source.
+     */
     public Origin selectOrigin(long nowNanos) {
       if (hasUntriedFiles) {
         hasUntriedFiles = false;
         return new Origin.LocalFiles();
       }
       Optional<String> relay = relays.findRelay(pieceHash, nowNanos);
-      if (relay.isPresent() && ++relayAttemptCount < receiverCount) {
-        return new Origin.Relay(relay.get());
+      allowsRelays = allowsRelays && relay.isPresent() && triedRelays.add(relay.get());
+      if (allowsRelays) {
+        return new Origin.Relay(relay.get(), relays.allowsForwarding(relay.get(), pieceHash));
       }
       return untriedPeers.isEmpty()
           ? new Origin.Source()

@@ -44,6 +44,24 @@ class SenderSelectorTest {
   }
 
   @Test
+  void requestIsLateOnlyIfAnotherSenderHasDeliveredAFullPieceMuchFaster() {
+    SenderSelector.Search refused = selector.beginSearch(List.of("a"), true, 0);
+    assertThat(refused.beginRequest(0)).isEqualTo("a");
+    refused.endRequest(9 * MILLISECOND);
+    SenderSelector.Search waiting = selector.beginSearch(List.of("slow", "a"), true, 0);
+    assertThat(waiting.beginRequest(9 * MILLISECOND)).isEqualTo("slow");
+    assertThat(waiting.isLate(900 * MILLISECOND, 900 * MILLISECOND)).isFalse();
+
+    SenderSelector.Search answered = selector.beginSearch(List.of("a"), true, 0);
+    assertThat(answered.beginRequest(900 * MILLISECOND)).isEqualTo("a");
+    answered.recordFullPiece(950 * MILLISECOND);
+    answered.endRequest(950 * MILLISECOND);
+
+    assertThat(waiting.isLate(200 * MILLISECOND, 950 * MILLISECOND)).isFalse();
+    assertThat(waiting.isLate(945 * MILLISECOND, 950 * MILLISECOND)).isTrue();
+  }
+
+  @Test
   void failedSenderIsTheLastChoiceUntilItsPenaltyDecays() {
     selector.recordFailure("a", 0);
     assertThat(selector.rankSenders(SENDERS, 0, 4_000 * MILLISECOND)).endsWith("a");

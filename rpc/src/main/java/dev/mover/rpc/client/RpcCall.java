@@ -193,7 +193,7 @@ public final class RpcCall<R extends MessageLite> implements Closeable {
           case KEEPALIVE, ERROR -> true;
           case RESPONSE -> response == null;
           case DATA, END -> response != null;
-          case REQUEST, PING, PONG, CALL, REPLY -> false;
+          case REQUEST, PING, PONG, CALL, REPLY, UPGRADE, CANCEL -> false;
         };
     if (!expected) {
       throw new ProtocolException("unexpected " + type + " frame");

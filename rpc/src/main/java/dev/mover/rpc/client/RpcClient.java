@@ -10,6 +10,8 @@ import dev.mover.rpc.MultiplexedResponse;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcException.Status;
 import dev.mover.rpc.RpcMethod;
+import dev.mover.rpc.bulk.BulkCall;
+import dev.mover.rpc.bulk.BulkClient;
 import dev.mover.rpc.connection.Connection;
 import dev.mover.rpc.connection.ConnectionPool;
 import dev.mover.rpc.connection.FrameType;
@@ -32,6 +34,7 @@ public final class RpcClient implements Closeable {
   public static final int MAX_MULTIPLEXED_BODY_BYTES = 128 << 10;
 
   private final ConnectionPool pool;
+  private final BulkClient bulkClient;
   private final Map<String, String> addressOverrides;
   private final Map<String, MultiplexedChannel> channelsByAddress = new ConcurrentHashMap<>();
 
@@ -48,6 +51,7 @@ public final class RpcClient implements Closeable {
   public RpcClient(
       ClusterSecret secret, @Nullable SSLContext tlsContext, Map<String, String> addressOverrides) {
     pool = new ConnectionPool(secret, tlsContext, addressOverrides);
+    bulkClient = new BulkClient(pool);
     this.addressOverrides = Map.copyOf(addressOverrides);
   }
 
@@ -126,6 +130,15 @@ public final class RpcClient implements Closeable {
       }
       channelsByAddress.remove(address, channel);
     }
+  }
+
+  /**
+   * Starts a call with a large response on a bulk stream, without waiting for a connection. The
+   * server must support feature level 4.
+   */
+  public <Q extends MessageLite, R extends MessageLite> BulkCall<R> startBulkCall(
+      String address, RpcMethod<Q, R> method, Q request) {
+    return bulkClient.startCall(address, method, request);
   }
 
   /** Closes all connections; calls in progress fail. */

@@ -107,6 +107,14 @@ public final class Connection implements Closeable {
     return writeTimedOut ? new SocketTimeoutException("write timed out") : failure;
   }
 
+  public Socket getTcpSocket() {
+    return socket;
+  }
+
+  public boolean isEncrypted() {
+    return encrypted;
+  }
+
   public boolean isClosed() {
     return socket.isClosed();
   }

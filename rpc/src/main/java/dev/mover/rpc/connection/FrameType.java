@@ -11,7 +11,8 @@ import java.net.ProtocolException;
  * </pre>
  *
  * A multiplexed connection carries one CALL and one REPLY per call, in any order. The server may
- * send KEEPALIVE between any two frames.
+ * send KEEPALIVE between any two frames. An UPGRADE in each direction turns a new connection into a
+ * bulk stream, which needs feature level 4.
  */
 public enum FrameType {
   REQUEST(1),
@@ -23,17 +24,19 @@ public enum FrameType {
   PING(7),
   PONG(8),
   CALL(9),
-  REPLY(10);
+  REPLY(10),
+  UPGRADE(11),
+  CANCEL(12);
 
   private static final FrameType[] VALUES = values();
 
-  final byte code;
+  public final byte code;
 
   FrameType(int code) {
     this.code = (byte) code;
   }
 
-  static FrameType fromCode(byte code) throws ProtocolException {
+  public static FrameType fromCode(byte code) throws ProtocolException {
     for (FrameType type : VALUES) {
       if (type.code == code) {
         return type;

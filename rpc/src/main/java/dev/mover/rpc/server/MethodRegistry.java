@@ -7,6 +7,7 @@ import com.google.protobuf.MessageLite;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcException.Status;
 import dev.mover.rpc.RpcMethod;
+import dev.mover.rpc.bulk.BulkSession;
 import dev.mover.rpc.connection.Connection;
 import dev.mover.rpc.connection.MultiplexedFrames;
 import dev.mover.rpc.server.RpcServer.StreamingHandler;
@@ -26,6 +27,10 @@ final class MethodRegistry {
   private record MultiplexedRegistration<Q extends MessageLite, R extends MessageLite>(
       RpcMethod<Q, R> method, RpcServer.MultiplexedHandler<Q, R> handler) {}
 
+  private record BulkRegistration<Q extends MessageLite, R extends MessageLite>(
+      RpcMethod<Q, R> method, RpcServer.BulkHandler<Q, R> handler) {}
+
+  private final Map<String, BulkRegistration<?, ?>> bulkRegistrations = new ConcurrentHashMap<>();
   private final Map<String, Registration<?, ?>> registrations = new ConcurrentHashMap<>();
   private final Map<String, MultiplexedRegistration<?, ?>> multiplexedRegistrations =
       new ConcurrentHashMap<>();
@@ -50,6 +55,36 @@ final class MethodRegistry {
                 method.name(), new MultiplexedRegistration<>(method, handler))
             == null;
     Preconditions.checkState(added, "multiplexed method %s is already registered", method.name());
+  }
+
+  <Q extends MessageLite, R extends MessageLite> void registerBulk(
+      RpcMethod<Q, R> method, RpcServer.BulkHandler<Q, R> handler) {
+    boolean added =
+        bulkRegistrations.putIfAbsent(method.name(), new BulkRegistration<>(method, handler))
+            == null;
+    Preconditions.checkState(added, "bulk method %s is already registered", method.name());
+  }
+
+  void serveBulkCall(CodedInputStream payload, BulkSession.Call call) throws RpcException {
+    String name = "a bulk call";
+    try {
+      name = payload.readString();
+      BulkRegistration<?, ?> registration = bulkRegistrations.get(name);
+      if (registration == null) {
+        throw createUnregisteredError(name);
+      }
+      invokeBulkHandler(registration, payload, call);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      throw convertException(name, e);
+    }
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> void invokeBulkHandler(
+      BulkRegistration<Q, R> registration, CodedInputStream payload, BulkSession.Call call)
+      throws IOException, InterruptedException {
+    Q request = parseRequest(registration.method(), payload);
+    guard.checkCall(registration.method());
+    registration.handler().handle(request, call.createExchange());
   }
 
   /** Passes {@code call} to its handler without blocking. */

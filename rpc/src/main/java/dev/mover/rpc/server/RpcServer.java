@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import dev.mover.rpc.ClusterSecret;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcMethod;
+import dev.mover.rpc.bulk.BulkExchange;
 import dev.mover.rpc.connection.Connection;
 import dev.mover.rpc.connection.ConnectionPool;
 import dev.mover.rpc.connection.ConnectionTimer;
@@ -57,6 +58,11 @@ public final class RpcServer implements Closeable {
    */
   public interface MultiplexedHandler<Q, R extends MessageLite> {
     void handle(Q request, MultiplexedExchange<Q, R> exchange);
+  }
+
+  /** Handles a call on a bulk stream, on a thread of its own. */
+  public interface BulkHandler<Q, R extends MessageLite> {
+    void handle(Q request, BulkExchange<R> exchange) throws IOException, InterruptedException;
   }
 
   /** Refuses a call before its handler runs. It must not block. */
@@ -161,6 +167,12 @@ public final class RpcServer implements Closeable {
         (request, exchange) ->
             exchange.submitHandler(
                 poolSelector.apply(request), keySelector.apply(request), request, responder));
+  }
+
+  /** Serves {@code RpcClient.startBulkCall}. A method may also have a streaming handler. */
+  public <Q extends MessageLite, R extends MessageLite> void registerBulk(
+      RpcMethod<Q, R> method, BulkHandler<Q, R> handler) {
+    methods.registerBulk(method, handler);
   }
 
   /** Applies {@code guard} to every later call. */

@@ -1,6 +1,7 @@
 package dev.mover.rpc.server;
 
 import dev.mover.rpc.ClusterSecret;
+import dev.mover.rpc.bulk.BulkSession;
 import dev.mover.rpc.connection.Connection;
 import dev.mover.rpc.connection.FrameType;
 import dev.mover.rpc.connection.Handshake;
@@ -11,6 +12,7 @@ import java.net.Socket;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +29,7 @@ final class ServerSession implements Closeable {
   private final Connection connection;
   private final MultiplexedSession multiplexed;
   private final long acceptedNanos = System.nanoTime();
+  private volatile @Nullable BulkSession bulk;
   private volatile boolean authenticated;
   private volatile long sentBytesAtCallStart = NO_CALL;
 
@@ -62,6 +65,10 @@ final class ServerSession implements Closeable {
     if (multiplexed.isServingCalls()) {
       blockingExecutor.execute(connection::sendKeepalive);
     }
+    BulkSession upgraded = bulk;
+    if (upgraded != null && upgraded.handleTimer()) {
+      blockingExecutor.execute(upgraded::sendKeepalive);
+    }
     long startBytes = sentBytesAtCallStart;
     if (startBytes == NO_CALL || connection.isClosed()) {
       return;
@@ -86,18 +93,24 @@ final class ServerSession implements Closeable {
     connection.setDeadlineNanos(
         System.nanoTime() + StreamExchange.DEFAULT_INACTIVITY_TIMEOUT.toNanos());
     FrameType type = connection.reader.readFrame();
-    if (type == FrameType.PING) {
-      connection.writer.appendFrame(FrameType.PONG);
-      connection.writer.flush();
-    } else if (type == FrameType.CALL) {
-      multiplexed.receiveCall(methods);
-    } else if (type == FrameType.REQUEST) {
-      sentBytesAtCallStart = connection.getSentBytes();
-      methods.serveCall(connection);
-      sentBytesAtCallStart = NO_CALL;
-      connection.shrinkBuffers();
-    } else {
-      throw new ProtocolException("expected a REQUEST frame, received " + type);
+    switch (type) {
+      case PING -> {
+        connection.writer.appendFrame(FrameType.PONG);
+        connection.writer.flush();
+      }
+      case CALL -> multiplexed.receiveCall(methods);
+      case UPGRADE -> {
+        BulkSession upgraded = new BulkSession(methods::serveBulkCall);
+        bulk = upgraded;
+        upgraded.serveCalls(connection);
+      }
+      case REQUEST -> {
+        sentBytesAtCallStart = connection.getSentBytes();
+        methods.serveCall(connection);
+        sentBytesAtCallStart = NO_CALL;
+        connection.shrinkBuffers();
+      }
+      default -> throw new ProtocolException("expected a REQUEST frame, received " + type);
     }
   }
 }

@@ -19,6 +19,7 @@ public enum MemoryPool {
   RPC_QUEUES(1, 8, "calls that wait for a handler thread"),
   TRANSFER_BUFFERS(2, 12, "buffers of copies between nodes"),
   SENT_PIECES(1, 10, "pieces of copies that other nodes have yet to receive"),
+  SERVED_PIECES(0, 10, "pieces of copies that are being read and sent"),
   FETCH_REQUESTS(0, 24, "the wants and haves of large fetches"),
   RESPONSES(2, 20, "responses to fetches and API requests"),
   RESPONSE_OBJECTS(0, 10, "objects that are decoded for fetch responses"),

@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import com.google.common.net.InetAddresses;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.text.Addresses;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
@@ -14,9 +15,12 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
+import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
@@ -115,6 +119,22 @@ public final class CertificateAuthority {
     DurableFiles.replace(target.getCaFile(), Files.readAllBytes(caFile));
     writePem(target.getKeyFile(), "PRIVATE KEY", keys.getPrivate().getEncoded());
     writePem(target.getCertificateFile(), "CERTIFICATE", signCertificate(builder, key));
+  }
+
+  /** Returns a new key, with a certificate that peers can trust only by its fingerprint. */
+  public static KeyStore.PrivateKeyEntry createSelfSignedKey() {
+    KeyPair keys = generateKeyPair();
+    X500Principal subject = new X500Principal("CN=mover");
+    try {
+      byte[] encoded =
+          signCertificate(createBuilder(subject, subject, keys, CA_VALIDITY), keys.getPrivate());
+      Certificate certificate =
+          CertificateFactory.getInstance("X.509")
+              .generateCertificate(new ByteArrayInputStream(encoded));
+      return new KeyStore.PrivateKeyEntry(keys.getPrivate(), new Certificate[] {certificate});
+    } catch (IOException | GeneralSecurityException e) {
+      throw new IllegalStateException("cannot create a P-256 certificate", e);
+    }
   }
 
   private static X509v3CertificateBuilder createBuilder(

@@ -8,11 +8,23 @@ import java.util.Optional;
 
 /** The source side of a restore. It retains what it needs until it is closed. Thread-safe. */
 public interface CopySnapshot extends Closeable {
+  /** The most content that the answer to a {@link FirstRequest} includes. It is held in memory. */
+  int MAX_INLINE_BYTES = 448 << 10;
+
+  /** The request with which a restore to an absent directory begins. */
+  record FirstRequest(ByteString request, Completeness completeness) {}
+
+  @FunctionalInterface
+  interface Completeness {
+    /** Returns whether a restore that receives {@code response} makes no further request. */
+    boolean isComplete(ByteString response) throws IOException;
+  }
+
   /** Answers one {@link SnapshotSource#fetch}. The kind of resource defines both encodings. */
   void serve(ByteString request, OutputStream response) throws IOException;
 
-  /** Returns the request of a restore to an absent directory, if that restore makes only one. */
-  default Optional<ByteString> findSoleRequest() {
+  /** Returns empty if the answer is known to be large. */
+  default Optional<FirstRequest> findFirstRequest() {
     return Optional.empty();
   }
 

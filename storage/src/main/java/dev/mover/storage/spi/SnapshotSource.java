@@ -3,6 +3,7 @@ package dev.mover.storage.spi;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.function.Predicate;
 
 /**
@@ -24,10 +25,13 @@ public interface SnapshotSource {
    */
   record Piece(ByteString request, long minimumVersion, ByteString stripeId) {}
 
-  /** Writes a piece so that {@link ResourceStore#readStoredPiece} can read it. */
+  /**
+   * Writes a piece so that {@link ResourceStore#readStoredPiece} can read it. It neither modifies
+   * nor retains the content.
+   */
   @FunctionalInterface
   interface PieceWriter {
-    void writePiece(InputStream content) throws IOException;
+    void writePiece(ByteBuffer content) throws IOException;
   }
 
   /** Receives pieces from {@code source} and verifies them. */
@@ -50,7 +54,7 @@ public interface SnapshotSource {
 
   default void receivePiece(Piece piece, PieceWriter writer) throws IOException {
     try (InputStream content = fetch(piece.request())) {
-      writer.writePiece(content);
+      writer.writePiece(ByteBuffer.wrap(content.readAllBytes()));
     }
   }
 

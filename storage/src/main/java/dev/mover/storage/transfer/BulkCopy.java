@@ -2,11 +2,14 @@ package dev.mover.storage.transfer;
 
 import com.google.common.collect.Lists;
 import dev.mover.protocol.CopyId;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.GetChangesResponse;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.RestoreProgress;
 import dev.mover.protocol.transfer.BulkCopyAttempt;
 import dev.mover.protocol.transfer.BulkCopyOutcome;
+import dev.mover.protocol.transfer.LateRelay;
+import dev.mover.protocol.transfer.MemberLags;
 import dev.mover.replication.LogStatus;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.concurrent.WorkerThreads;
@@ -26,16 +29,21 @@ import java.util.concurrent.TimeUnit;
  * progress to a {@link BulkCopyAttempt}.
  */
 final class BulkCopy {
-  private record Update(String nodeId, RestoreProgress progress) {}
-
   private final NamespaceGroup group;
   private final InboundMove move;
-  private final BlockingQueue<Update> updates = new LinkedBlockingQueue<>();
-  private volatile boolean isFinished;
+  private final MemberLags lags;
+  private final LateRelay lateRelay;
 
-  BulkCopy(NamespaceGroup group, InboundMove move) {
+  /** The reports that the attempt has taken. */
+  private final BlockingQueue<RestoreProgress> updates = new LinkedBlockingQueue<>();
+
+  private volatile boolean isAbandoned;
+
+  BulkCopy(NamespaceGroup group, InboundMove move, MemberLags lags, LateRelay lateRelay) {
     this.group = group;
     this.move = move;
+    this.lags = lags;
+    this.lateRelay = lateRelay;
   }
 
   BulkCopyOutcome run(CopyId copy, GetChangesResponse source, SnapshotSessions sessions)
@@ -48,6 +56,9 @@ final class BulkCopy {
     TransferPlan.Builder plan =
         sessions.getPlan().toBuilder()
             .setDestinationCopy(copy)
+            .setUsesBulkStreams(
+                sessions.getPlan().getUsesBulkStreams()
+                    && status.featureLevel() >= FeatureLevel.RELEASE_0_4)
             .addAllReceivers(Lists.transform(voters, NodeAddress::getAddress));
     RestoreRequest request =
         RestoreRequest.newBuilder()
@@ -58,15 +69,23 @@ final class BulkCopy {
             .setPlan(plan)
             .setSnapshot(sessions.getSnapshot())
             .build();
+    BulkCopyAttempt attempt =
+        new BulkCopyAttempt(
+            voters, group.getNodeId(), move.getConvergence(), lags, lateRelay, System.nanoTime());
     for (NodeAddress voter : voters) {
-      WorkerThreads.startTask(() -> pollMember(voter, request));
+      String nodeId = voter.getNodeId();
+      if (!nodeId.equals(group.getNodeId()) && lags.isBacklogFull(nodeId, System.nanoTime())) {
+        attempt.acceptProgress(
+            nodeId, createFailure(voter, "it has too many unfinished restores"), System.nanoTime());
+      } else {
+        WorkerThreads.startTask(() -> pollMember(voter, request, attempt));
+      }
     }
     try {
-      return awaitOutcome(
-          new BulkCopyAttempt(
-              voters.size(), group.getNodeId(), move.getConvergence(), System.nanoTime()));
-    } finally {
-      isFinished = true;
+      return awaitOutcome(attempt);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      isAbandoned = true;
+      throw e;
     }
   }
 
@@ -74,42 +93,54 @@ final class BulkCopy {
       throws IOException, InterruptedException {
     Optional<BulkCopyOutcome> outcome = attempt.findOutcome(System.nanoTime());
     while (outcome.isEmpty()) {
-      Update update =
+      RestoreProgress update =
           updates.poll(attempt.getTimeoutNanos(System.nanoTime()), TimeUnit.NANOSECONDS);
-      if (update != null) {
-        attempt.acceptProgress(update.nodeId(), update.progress(), System.nanoTime());
-        if (!update.progress().getFinished()) {
-          long sourceBytes = move.fetchSourceState().getSizeBytes();
-          move.getConvergence().recordGrowth(sourceBytes, System.nanoTime());
-        }
+      if (update != null && !update.getFinished()) {
+        long sourceBytes = move.fetchSourceState().getSizeBytes();
+        move.getConvergence().recordGrowth(sourceBytes, System.nanoTime());
       }
       outcome = attempt.findOutcome(System.nanoTime());
     }
     return outcome.get();
   }
 
-  private void pollMember(NodeAddress member, RestoreRequest initialRequest) {
+  /** Also follows a member that is left out, to measure its lag. */
+  private void pollMember(NodeAddress member, RestoreRequest request, BulkCopyAttempt attempt) {
     RestoreProgress progress;
+    RestoreRequest.Builder nextRequest = request.toBuilder();
     do {
-      RestoreRequest.Builder request = initialRequest.toBuilder();
-      request.getPlanBuilder().setBandwidthLimit(move.getBandwidthLimit());
-      try {
-        progress =
-            group
-                .getClient()
-                .call(
-                    member.getAddress(),
-                    PeerMethods.RESTORE_REPLICA,
-                    request.build(),
-                    NamespaceGroup.CALL_TIMEOUT);
-      } catch (RpcException e) {
-        progress =
-            RestoreProgress.newBuilder()
-                .setFinished(true)
-                .setFailure("node " + member.getNodeId() + ": " + e.getMessage())
-                .build();
+      progress =
+          isAbandoned
+              ? createFailure(member, "the attempt was abandoned")
+              : requestProgress(member, nextRequest);
+      attempt.acceptProgress(member.getNodeId(), progress, System.nanoTime());
+      updates.add(progress);
+      // The running restore has the first answer, and another can fetch it from the open session.
+      if (!request.getSnapshot().getInline().getIsComplete()) {
+        nextRequest.getSnapshotBuilder().clearInline();
       }
-      updates.add(new Update(member.getNodeId(), progress));
-    } while (!progress.getFinished() && !isFinished);
+    } while (!progress.getFinished());
+  }
+
+  private RestoreProgress requestProgress(NodeAddress member, RestoreRequest.Builder request) {
+    request.getPlanBuilder().setBandwidthLimit(move.getBandwidthLimit());
+    try {
+      return group
+          .getClient()
+          .call(
+              member.getAddress(),
+              PeerMethods.RESTORE_REPLICA,
+              request.build(),
+              NamespaceGroup.CALL_TIMEOUT);
+    } catch (RpcException e) {
+      return createFailure(member, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static RestoreProgress createFailure(NodeAddress member, String reason) {
+    return RestoreProgress.newBuilder()
+        .setFinished(true)
+        .setFailure("node " + member.getNodeId() + ": " + reason)
+        .build();
   }
 }

@@ -2,11 +2,13 @@ package dev.mover.storage.transfer;
 
 import com.google.common.collect.Lists;
 import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.GetChangesResponse;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.transfer.BulkCopyOutcome;
 import dev.mover.protocol.transfer.BulkCopyProcedure;
+import dev.mover.protocol.transfer.MemberLags;
 import dev.mover.protocol.transfer.TransferFailure;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.service.NamespaceLocator;
@@ -27,6 +29,7 @@ final class BulkCopyService implements TransferRound.BulkCopier {
   private final NamespaceGroup group;
   private final NamespaceLocator namespaces;
   private final RelayService relays;
+  private final MemberLags lags = new MemberLags();
 
   BulkCopyService(NamespaceGroup group, NamespaceLocator namespaces, RelayService relays) {
     this.group = group;
@@ -46,7 +49,9 @@ final class BulkCopyService implements TransferRound.BulkCopier {
       move.setPrimary(procedure.getSenders().getFirst());
       try (SnapshotSessions sessions =
           openSnapshot(procedure.getSenders(), replica, move, source)) {
-        procedure.acceptAttempt(new BulkCopy(group, move).run(replica.getId(), source, sessions));
+        procedure.acceptAttempt(
+            new BulkCopy(group, move, lags, relays.getLateRelay())
+                .run(replica.getId(), source, sessions));
       } catch (IOException e) {
         TransferFailure.Kind kind =
             RemoteSnapshot.isCorruption(e)
@@ -78,7 +83,9 @@ final class BulkCopyService implements TransferRound.BulkCopier {
             .setMinimumVersion(source.getVersion())
             .setAwaitsRepair(true)
             .setAcceptsModifiedOldCopy(true)
-            .setAcceptsInline(Files.notExists(replica.getPath()));
+            .setAcceptsInline(
+                group.getStatus().featureLevel() >= FeatureLevel.RELEASE_0_4
+                    && Files.notExists(replica.getPath()));
     BandwidthLimit limit = move.getBandwidthLimit();
     long inlineBytes = Math.min(source.getSizeBytes(), SnapshotSource.PIECE_BYTES);
     try (SourceBandwidth.Charge charge =

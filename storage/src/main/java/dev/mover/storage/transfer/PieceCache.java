@@ -4,13 +4,19 @@ import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.storage.spi.SnapshotSource.Piece;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The pieces that this node is fetching, or has fetched and not yet passed to every receiver that
@@ -18,20 +24,28 @@ import java.util.concurrent.CompletionException;
  * holds up a fast one. Thread-safe.
  */
 final class PieceCache {
+
   @FunctionalInterface
   interface Loader {
-    PieceContent loadPiece() throws IOException;
+    /** Runs {@code onLastRelay} once it will wait for no relay any more. */
+    PieceContent loadPiece(Runnable onLastRelay) throws IOException;
   }
 
   record Key(String sessionId, Piece piece) {}
 
+  /** The cache's monitor guards the fields. */
   private static final class Entry {
-    final CompletableFuture<PieceContent> content = new CompletableFuture<>();
     final Set<String> pendingReaders;
-    long accountedBytes;
 
-    Entry(Collection<String> readers) {
+    /** Each gets its own reference to the content. */
+    final List<CompletableFuture<PieceContent>> waiters = new ArrayList<>();
+
+    volatile boolean mayAwaitRelay;
+    @Nullable PieceContent content;
+
+    Entry(Collection<String> readers, boolean mayAwaitRelay) {
       pendingReaders = new HashSet<>(readers);
+      this.mayAwaitRelay = mayAwaitRelay;
     }
   }
 
@@ -45,77 +59,92 @@ final class PieceCache {
   /**
    * Returns the piece for {@code reader}. The first caller runs {@code loader}, and the result is
    * kept for the other {@code expectedReaders}.
+   *
+   * @param mayAwaitRelay if false, the result is empty while an earlier caller waits for a relay
    */
-  PieceContent getPiece(Key key, String reader, Collection<String> expectedReaders, Loader loader)
+  Optional<PieceContent> getPiece(
+      Key key,
+      String reader,
+      boolean mayAwaitRelay,
+      Collection<String> expectedReaders,
+      Loader loader)
       throws IOException {
-    Entry created = new Entry(expectedReaders);
+    Entry created = new Entry(expectedReaders, mayAwaitRelay);
+    CompletableFuture<PieceContent> result = new CompletableFuture<>();
     Entry entry;
     synchronized (this) {
       entry = entries.computeIfAbsent(key, _ -> created);
+      if (entry.content != null) {
+        result.complete(entry.content.retain());
+      } else if (mayAwaitRelay || !entry.mayAwaitRelay) {
+        entry.waiters.add(result);
+      } else {
+        return Optional.empty();
+      }
       entry.pendingReaders.remove(reader);
-      if (entry.pendingReaders.isEmpty()) {
+      if (entry.pendingReaders.isEmpty() && entry.content != null) {
         removeEntry(key, entry);
       }
     }
     if (entry == created) {
-      return loadEntry(key, entry, loader);
+      loadEntry(key, entry, loader);
     }
     try {
-      return entry.content.join();
+      return Optional.of(result.join());
     } catch (CompletionException e) {
       throw new IOException(String.valueOf(e.getCause()), e);
     }
   }
 
   synchronized void removeSession(String sessionId) {
-    entries
-        .entrySet()
-        .removeIf(
-            item -> {
-              boolean isRemoved = item.getKey().sessionId().equals(sessionId);
-              if (isRemoved) {
-                releaseMemory(item.getValue());
-              }
-              return isRemoved;
-            });
+    for (Key key :
+        entries.keySet().stream().filter(each -> each.sessionId().equals(sessionId)).toList()) {
+      releaseContent(Objects.requireNonNull(entries.remove(key)));
+    }
   }
 
-  private PieceContent loadEntry(Key key, Entry entry, Loader loader) throws IOException {
-    try {
-      PieceContent content = loader.loadPiece();
-      entry.content.complete(content);
-      retainEntry(key, entry, content.bytes().size());
-      return content;
-    } catch (IOException | RuntimeException e) {
-      removeEntry(key, entry);
-      entry.content.completeExceptionally(e);
+  private void loadEntry(Key key, Entry entry, Loader loader) throws IOException {
+    try (PieceContent content = loader.loadPiece(() -> entry.mayAwaitRelay = false)) {
+      completeEntry(key, entry, content);
+    } catch (IOException | RuntimeException | Error e) {
+      failEntry(key, entry, e);
       throw e;
     }
   }
 
-  private synchronized void retainEntry(Key key, Entry entry, int sizeBytes) {
-    if (entries.get(key) != entry) {
+  private synchronized void completeEntry(Key key, Entry entry, PieceContent content) {
+    entry.waiters.forEach(waiter -> waiter.complete(content.retain()));
+    if (entry.pendingReaders.isEmpty() || entries.get(key) != entry) {
+      removeEntry(key, entry);
       return;
     }
-    entry.accountedBytes = sizeBytes;
-    budget.addUsage(MemoryPool.SENT_PIECES, sizeBytes);
-    var oldestFirst = entries.values().iterator();
+    entry.content = content.retain();
+    budget.addUsage(MemoryPool.SENT_PIECES, content.body().getCapacityBytes());
+    Iterator<Entry> oldestFirst = entries.values().iterator();
     while (oldestFirst.hasNext() && budget.isOverLimit(MemoryPool.SENT_PIECES)) {
       Entry oldest = oldestFirst.next();
-      if (oldest.accountedBytes > 0) {
+      if (oldest.content != null) {
         oldestFirst.remove();
-        releaseMemory(oldest);
+        releaseContent(oldest);
       }
     }
   }
 
-  private synchronized void removeEntry(Key key, Entry entry) {
+  private synchronized void failEntry(Key key, Entry entry, Throwable failure) {
+    removeEntry(key, entry);
+    entry.waiters.forEach(waiter -> waiter.completeExceptionally(failure));
+  }
+
+  private void removeEntry(Key key, Entry entry) {
     if (entries.remove(key, entry)) {
-      releaseMemory(entry);
+      releaseContent(entry);
     }
   }
 
-  private void releaseMemory(Entry entry) {
-    budget.addUsage(MemoryPool.SENT_PIECES, -entry.accountedBytes);
+  private void releaseContent(Entry entry) {
+    if (entry.content != null) {
+      budget.addUsage(MemoryPool.SENT_PIECES, -entry.content.body().getCapacityBytes());
+      entry.content.close();
+    }
   }
 }

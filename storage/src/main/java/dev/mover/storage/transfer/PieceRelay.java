@@ -4,14 +4,15 @@ import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.CopyId;
+import dev.mover.protocol.transfer.LateRelay;
 import dev.mover.protocol.transfer.PieceRouter;
 import dev.mover.protocol.transfer.PieceRouter.Origin;
 import dev.mover.protocol.transfer.RelayRouter;
 import dev.mover.rpc.RpcException;
-import dev.mover.rpc.client.RpcClient;
+import dev.mover.rpc.bulk.BulkResponse;
 import dev.mover.storage.peer.AwaitCheckRequest;
-import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
+import dev.mover.storage.peer.PieceHeader;
 import dev.mover.storage.peer.RelayPieceRequest;
 import dev.mover.storage.peer.TransferPlan;
 import dev.mover.storage.spi.SnapshotSource.Piece;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,12 +49,13 @@ final class PieceRelay {
     PieceContent readPiece(CopyId copy, Piece piece) throws IOException;
   }
 
-  private final RpcClient client;
+  private final PieceCalls calls;
   private final TransferPlan plan;
   private final String localAddress;
   private final SenderGroup senders;
   private final PieceCache cache;
   private final StoredPieceReader storedPieces;
+  private final LateRelay lateRelay;
   private final RelayRouter router;
   private final PieceRouter<Piece> origins;
   private final SharedChecks checks = new SharedChecks();
@@ -62,20 +65,22 @@ final class PieceRelay {
   private volatile Predicate<Piece> wasStoredBefore = _ -> false;
 
   PieceRelay(
-      RpcClient client,
+      PieceCalls calls,
       TransferPlan plan,
       String localAddress,
       SenderGroup senders,
+      LateRelay lateRelay,
       PieceCache cache,
       StoredPieceReader storedPieces) {
-    this.client = client;
+    this.calls = calls;
     this.plan = plan;
     this.localAddress = localAddress;
     this.senders = senders;
     this.cache = cache;
     this.storedPieces = storedPieces;
-    router = new RelayRouter(plan.getReceiversList(), localAddress);
-    origins = new PieceRouter<>(router, localAddress, plan.getReceiversCount());
+    this.lateRelay = lateRelay;
+    router = new RelayRouter(plan.getReceiversList(), localAddress, lateRelay);
+    origins = new PieceRouter<>(router, localAddress);
   }
 
   SenderGroup getSenders() {
@@ -93,7 +98,10 @@ final class PieceRelay {
         AwaitCheckRequest.newBuilder().setPlan(plan).setCheckId(checkId).build();
     try {
       return peer.isPresent()
-          && client.call(peer.get(), PeerMethods.AWAIT_CHECK, request, CHECK_TIMEOUT).getValue();
+          && calls
+              .client()
+              .call(peer.get(), PeerMethods.AWAIT_CHECK, request, CHECK_TIMEOUT)
+              .getValue();
     } catch (RpcException e) {
       LOG.debug("Transfer {} runs its own check", plan.getSessionId(), e);
       return false;
@@ -103,15 +111,23 @@ final class PieceRelay {
   /** Returns a piece for the local restore. */
   PieceContent fetchPiece(Piece piece) throws IOException {
     restoreStarted.countDown();
-    return getPiece(piece, localAddress);
+    return getPiece(piece, localAddress, /* allowsRelays= */ true).orElseThrow();
   }
 
-  /** Returns a piece for the receiver at the address {@code reader}. */
-  PieceContent getPiece(Piece piece, String reader) throws IOException {
+  /**
+   * Returns a piece for the receiver at the address {@code reader}. Unless {@code allowsRelays},
+   * the result is empty if this receiver is waiting for a relay.
+   */
+  Optional<PieceContent> getPiece(Piece piece, String reader, boolean allowsRelays)
+      throws IOException {
     markIfStoredBefore(piece);
     List<String> readers = origins.listReaders(piece, hashPiece(piece), System.nanoTime());
     return cache.getPiece(
-        new PieceCache.Key(plan.getSessionId(), piece), reader, readers, () -> loadPiece(piece));
+        new PieceCache.Key(plan.getSessionId(), piece),
+        reader,
+        allowsRelays,
+        readers,
+        onLastRelay -> loadPiece(piece, allowsRelays, onLastRelay));
   }
 
   void markStored(Piece piece) {
@@ -155,7 +171,7 @@ final class PieceRelay {
     try {
       PieceContent stored = storedPieces.readPiece(plan.getDestinationCopy(), piece);
       return Optional.of(
-          new PieceContent(stored.bytes(), Math.max(stored.version(), newestVersion.get())));
+          new PieceContent(stored.body(), Math.max(stored.version(), newestVersion.get())));
     } catch (IOException e) {
       LOG.debug("A stored piece of transfer {} is unreadable", plan.getSessionId(), e);
       return Optional.empty();
@@ -172,43 +188,62 @@ final class PieceRelay {
     return newestVersion.get();
   }
 
-  private PieceContent loadPiece(Piece piece) throws IOException {
+  private PieceContent loadPiece(Piece piece, boolean allowsRelays, Runnable onLastRelay)
+      throws IOException {
     PieceRouter<Piece>.Search search =
-        origins.beginSearch(piece, hashPiece(piece), System.nanoTime());
+        origins.beginSearch(piece, hashPiece(piece), allowsRelays, System.nanoTime());
     Optional<PieceContent> content = Optional.empty();
     while (content.isEmpty()) {
       content =
           switch (search.selectOrigin(System.nanoTime())) {
             case Origin.LocalFiles _ -> findStoredPiece(piece);
-            case Origin.Relay(String peer) -> requestPiece(peer, piece, /* isStoredOnly= */ false);
-            case Origin.PeerFiles(String peer) ->
-                requestPiece(peer, piece, /* isStoredOnly= */ true);
-            case Origin.Source _ -> Optional.of(senders.fetchPiece(piece));
+            case Origin.Relay(String peer, boolean allowsForwarding) ->
+                requestPiece(
+                    peer,
+                    createRequest(piece).setForbidsForwarding(!allowsForwarding).build(),
+                    waitedNanos ->
+                        router.abandonIfLate(
+                            peer,
+                            waitedNanos,
+                            senders.getSlowestResponseNanos(),
+                            System.nanoTime()));
+            case Origin.PeerFiles(String peer) -> {
+              onLastRelay.run();
+              yield requestPiece(
+                  peer, createRequest(piece).setStoredOnly(true).build(), _ -> false);
+            }
+            case Origin.Source _ -> {
+              onLastRelay.run();
+              yield Optional.of(senders.fetchPiece(piece));
+            }
           };
     }
     return content.get();
   }
 
-  private Optional<PieceContent> requestPiece(String peer, Piece piece, boolean isStoredOnly) {
-    RelayPieceRequest request =
-        RelayPieceRequest.newBuilder()
-            .setPlan(plan)
-            .setReceiverAddress(localAddress)
-            .setRequest(piece.request())
-            .setMinimumVersion(piece.minimumVersion())
-            .setStripeId(piece.stripeId())
-            .setStoredOnly(isStoredOnly)
-            .setIsResumed(origins.isResumed())
-            .build();
+  private RelayPieceRequest.Builder createRequest(Piece piece) {
+    return RelayPieceRequest.newBuilder()
+        .setPlan(plan)
+        .setReceiverAddress(localAddress)
+        .setRequest(piece.request())
+        .setMinimumVersion(piece.minimumVersion())
+        .setStripeId(piece.stripeId())
+        .setIsResumed(origins.isResumed())
+        .setVerdict(lateRelay.getVerdict(System.nanoTime()));
+  }
+
+  private Optional<PieceContent> requestPiece(
+      String peer, RelayPieceRequest request, LongPredicate isLate) {
     try {
-      return Optional.of(
-          PieceContent.receive(
-              client.open(
-                  peer, PeerMethods.RELAY_PIECE, request, NamespaceGroup.BULK_CALL_TIMEOUT)));
+      Optional<BulkResponse<PieceHeader>> response =
+          calls.requestPiece(plan, peer, PeerMethods.RELAY_PIECE, request, isLate);
+      response.ifPresent(
+          answer -> lateRelay.mergeVerdict(answer.header().getVerdict(), System.nanoTime()));
+      return response.map(answer -> new PieceContent(answer.body(), answer.header().getVersion()));
     } catch (IOException e) {
       boolean isAbsent =
           e instanceof RpcException error && error.getStatus() == RpcException.Status.INVALID;
-      if (!isStoredOnly || !isAbsent) {
+      if (!isAbsent) {
         LOG.debug("Transfer {} bypasses the relay {}", plan.getSessionId(), peer, e);
         router.recordFailure(peer, System.nanoTime());
       }

@@ -1,10 +1,11 @@
 package dev.mover.storage.transfer;
 
 import com.google.protobuf.BoolValue;
+import dev.mover.protocol.transfer.LateRelay;
 import dev.mover.protocol.transfer.SenderSelector;
 import dev.mover.rpc.RpcException;
+import dev.mover.rpc.bulk.BulkExchange;
 import dev.mover.rpc.client.RpcClient;
-import dev.mover.rpc.server.RpcExchange;
 import dev.mover.rpc.server.RpcServer;
 import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.runtime.failure.Failpoints;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -36,11 +38,12 @@ public final class RelayService {
     void run(PieceRelay relay) throws IOException;
   }
 
-  private final RpcClient client;
+  private final PieceCalls calls;
   private final String nodeAddress;
   private final DelayProbes probes;
   private final PieceRelay.StoredPieceReader storedPieces;
   private final SenderSelector selector = new SenderSelector();
+  private final LateRelay lateRelay = new LateRelay();
   private final SourceBandwidth bandwidth;
   private final PieceCache cache;
   private final Map<String, Transfer> transfers = new ConcurrentHashMap<>();
@@ -53,7 +56,7 @@ public final class RelayService {
       DelayProbes probes,
       NamespaceLocator namespaces) {
     this(
-        client,
+        new PieceCalls(client, PieceCalls.DEFAULT_POLL_INTERVAL),
         nodeAddress,
         new StoredPieces(replicas, formats),
         probes,
@@ -62,7 +65,7 @@ public final class RelayService {
   }
 
   RelayService(
-      RpcClient client,
+      PieceCalls calls,
       String nodeAddress,
       PieceRelay.StoredPieceReader storedPieces,
       DelayProbes probes,
@@ -71,13 +74,16 @@ public final class RelayService {
     this.bandwidth = bandwidth;
     this.nodeAddress = nodeAddress;
     this.probes = probes;
-    this.client = client;
+    this.calls = calls;
     this.storedPieces = storedPieces;
     cache = new PieceCache(budget);
   }
 
   public void registerMethods(RpcServer server) {
-    server.registerStreaming(PeerMethods.RELAY_PIECE, this::servePiece);
+    server.registerBulk(PeerMethods.RELAY_PIECE, this::servePiece);
+    server.registerStreaming(
+        PeerMethods.RELAY_PIECE,
+        (request, exchange) -> servePiece(request, PieceCalls.adaptExchange(exchange)));
     server.register(
         PeerMethods.AWAIT_CHECK,
         request ->
@@ -97,7 +103,7 @@ public final class RelayService {
   }
 
   RpcClient getClient() {
-    return client;
+    return calls.client();
   }
 
   SourceBandwidth getBandwidth() {
@@ -106,6 +112,10 @@ public final class RelayService {
 
   SenderSelector getSelector() {
     return selector;
+  }
+
+  LateRelay getLateRelay() {
+    return lateRelay;
   }
 
   /** Runs this node's restore for a transfer with several receivers. */
@@ -147,23 +157,35 @@ public final class RelayService {
   /** Returns a relay that no other node can reach, for a plan without receivers. */
   PieceRelay createRelay(TransferPlan plan) {
     return new PieceRelay(
-        client,
+        calls,
         plan,
         nodeAddress,
-        new SenderGroup(client, nodeAddress, selector, bandwidth, plan),
+        new SenderGroup(calls, nodeAddress, selector, bandwidth, plan),
+        lateRelay,
         cache,
         storedPieces);
   }
 
-  private void servePiece(RelayPieceRequest request, RpcExchange<PieceHeader> exchange)
+  private void servePiece(RelayPieceRequest request, BulkExchange<PieceHeader> exchange)
       throws IOException {
     Failpoints.reach("storage.relayPiece");
     probes.recordReceiver(request.getReceiverAddress());
+    lateRelay.mergeVerdict(request.getVerdict(), System.nanoTime());
+    exchange.checkNotCancelled();
     Piece piece =
         new Piece(request.getRequest(), request.getMinimumVersion(), request.getStripeId());
     useRelay(
         request.getPlan(),
-        relay -> findPiece(relay, piece, request).send(exchange, System.nanoTime()));
+        relay -> {
+          try (PieceContent content = findPiece(relay, piece, request)) {
+            PieceHeader header =
+                PieceHeader.newBuilder()
+                    .setVersion(content.version())
+                    .setVerdict(lateRelay.getVerdict(System.nanoTime()))
+                    .build();
+            exchange.sendResponse(header, content.body(), System.nanoTime());
+          }
+        });
   }
 
   private static PieceContent findPiece(PieceRelay relay, Piece piece, RelayPieceRequest request)
@@ -171,15 +193,17 @@ public final class RelayService {
     if (request.getIsResumed()) {
       var _ = relay.awaitResumption();
     }
-    if (request.getStoredOnly()) {
-      return relay
-          .findStoredPiece(piece)
-          .orElseThrow(() -> new RpcException(RpcException.Status.INVALID, "the piece is absent"));
-    }
+    Optional<PieceContent> content;
     try {
-      return relay.getPiece(piece, request.getReceiverAddress());
+      content =
+          request.getStoredOnly()
+              ? relay.findStoredPiece(piece)
+              : relay.getPiece(
+                  piece, request.getReceiverAddress(), !request.getForbidsForwarding());
     } catch (IOException e) {
       throw new RpcException(RpcException.Status.UNAVAILABLE, String.valueOf(e.getMessage()), e);
     }
+    return content.orElseThrow(
+        () -> new RpcException(RpcException.Status.INVALID, "the piece is absent"));
   }
 }

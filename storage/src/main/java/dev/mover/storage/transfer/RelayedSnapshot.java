@@ -3,9 +3,6 @@ package dev.mover.storage.transfer;
 import com.google.protobuf.ByteString;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.failure.Failpoints;
-import dev.mover.runtime.memory.MemoryBudget;
-import dev.mover.runtime.memory.MemoryPool;
-import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.peer.InlineFetch;
 import dev.mover.storage.peer.OpenSnapshotResponse;
 import dev.mover.storage.peer.TransferPlan;
@@ -75,20 +72,15 @@ final class RelayedSnapshot implements SnapshotSource {
 
   @Override
   public void receivePiece(Piece piece, PieceWriter writer) throws IOException {
-    long maxReservationBytes = MemoryBudget.PROCESS.getLimitBytes(MemoryPool.TRANSFER_BUFFERS) / 2;
     int sizeBytes;
-    try (var _ =
-        MemoryBudget.PROCESS
-            .getAccount(MemoryPool.TRANSFER_BUFFERS, plan.getSessionId())
-            .reserve(Math.min(PIECE_BYTES, maxReservationBytes), Deadline.NONE)) {
-      PieceContent content =
-          soleSender == null
-              ? relay.fetchPiece(piece)
-              : relay.getSenders().fetchPiece(piece, soleSender);
+    try (PieceContent content =
+        soleSender == null
+            ? relay.fetchPiece(piece)
+            : relay.getSenders().fetchPiece(piece, soleSender)) {
       relay.recordVersion(content.version());
-      writer.writePiece(content.bytes().newInput());
+      writer.writePiece(content.body().asByteBuffer());
       relay.markStored(piece);
-      sizeBytes = content.bytes().size();
+      sizeBytes = content.body().getSizeBytes();
     }
     observer.recordReceivedBytes(sizeBytes);
   }
@@ -119,7 +111,7 @@ final class RelayedSnapshot implements SnapshotSource {
   @Override
   public void runSharedCheck(ByteString checkId, Check check) throws IOException {
     // Asking costs more than checking a snapshot that is small enough to be inline.
-    if (snapshot.hasInline() || !relay.awaitCheckOfPeer(checkId)) {
+    if (snapshot.getInline().getIsComplete() || !relay.awaitCheckOfPeer(checkId)) {
       relay.getChecks().recordStarted(checkId);
       check.runCheck();
     }

@@ -18,14 +18,20 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 
 /** Fetches from the senders of one transfer, and stripes its pieces over them. Thread-safe. */
 final class SenderGroup {
+  /** The size of a piece with the most scattered data of a volume. */
+  private static final int MIN_FULL_PIECE_BYTES = SnapshotSource.PIECE_BYTES / 4;
+
   private record Stripe(String sender, ByteString stripeId) {}
 
   private final RpcClient client;
+  private final PieceCalls calls;
   private final String nodeAddress;
   private final SenderSelector selector;
   private final SourceBandwidth bandwidth;
@@ -35,14 +41,15 @@ final class SenderGroup {
   private final Set<Stripe> missingStripes = ConcurrentHashMap.newKeySet();
 
   SenderGroup(
-      RpcClient client,
+      PieceCalls calls,
       String nodeAddress,
       SenderSelector selector,
       SourceBandwidth bandwidth,
       TransferPlan plan) {
     this.bandwidth = bandwidth;
     this.nodeAddress = nodeAddress;
-    this.client = client;
+    this.calls = calls;
+    client = calls.client();
     this.selector = selector;
     this.plan = plan;
   }
@@ -53,7 +60,13 @@ final class SenderGroup {
     SourceBandwidth.Charge charge = beginCharge(SnapshotSource.PIECE_BYTES);
     RpcCall<PieceHeader> call;
     try {
-      call = openCall(plan.getSenders(0), createRequest(request, minimumVersion));
+      String primary = plan.getSenders(0);
+      call =
+          client.open(
+              primary,
+              PeerMethods.FETCH_SNAPSHOT,
+              createRequest(primary, request, minimumVersion).build(),
+              NamespaceGroup.BULK_CALL_TIMEOUT);
     } catch (RpcException e) {
       charge.close();
       throw e;
@@ -87,41 +100,61 @@ final class SenderGroup {
 
   PieceContent fetchPiece(Piece piece, String sender) throws IOException {
     try (SourceBandwidth.Charge charge = beginCharge(SnapshotSource.PIECE_BYTES)) {
-      return requestPiece(piece, sender, charge);
+      return requestPiece(piece, sender, charge, _ -> false).orElseThrow();
     }
+  }
+
+  /** Returns how long a relay may be waiting for the source. */
+  long getSlowestResponseNanos() {
+    // Under an operator's limit, a piece may wait for its turn for any time.
+    return bandwidth.isLimited(plan.getBandwidthLimit())
+        ? NamespaceGroup.BULK_CALL_TIMEOUT.toNanos()
+        : selector.getSlowestResponseNanos(plan.getSendersList(), System.nanoTime());
   }
 
   private PieceContent fetchFromAny(Piece piece, SourceBandwidth.Charge charge) throws IOException {
     List<String> candidates = new ArrayList<>(plan.getSendersList());
     candidates.removeIf(sender -> missingStripes.contains(new Stripe(sender, piece.stripeId())));
+    SenderSelector.Search search =
+        selector.beginSearch(candidates, !piece.stripeId().isEmpty(), piece.request().hashCode());
     IOException firstFailure = null;
-    while (!candidates.isEmpty()) {
-      long startNanos = System.nanoTime();
-      String sender =
-          selector.beginRequest(
-              piece.stripeId().isEmpty() ? candidates.subList(0, 1) : candidates,
-              piece.request().hashCode(),
-              startNanos);
+    while (search.hasCandidates()) {
+      String sender = search.beginRequest(System.nanoTime());
       try {
-        return requestPiece(piece, sender, charge);
+        Optional<PieceContent> content =
+            requestPiece(
+                piece,
+                sender,
+                charge,
+                waitedNanos -> search.isLate(waitedNanos, System.nanoTime()));
+        if (content.isPresent()) {
+          if (content.get().body().getSizeBytes() >= MIN_FULL_PIECE_BYTES) {
+            search.recordFullPiece(System.nanoTime());
+          }
+          return content.get();
+        }
+        search.postponeSender(System.nanoTime());
       } catch (RpcException e) {
         firstFailure = firstFailure == null ? e : firstFailure;
-        candidates.remove(sender);
+        search.removeSender();
         recordFailure(sender, piece, e);
       } finally {
-        selector.endRequest(sender, startNanos, System.nanoTime());
+        search.endRequest(System.nanoTime());
       }
     }
     throw firstFailure != null ? firstFailure : new IOException("no sender holds the piece");
   }
 
-  private PieceContent requestPiece(Piece piece, String sender, SourceBandwidth.Charge charge)
+  private Optional<PieceContent> requestPiece(
+      Piece piece, String sender, SourceBandwidth.Charge charge, LongPredicate isLate)
       throws IOException {
-    PieceContent content =
-        PieceContent.receive(
-            openCall(
-                sender, createRequest(piece.request(), piece.minimumVersion()).setIsPiece(true)));
-    charge.recordBytes(content.bytes().size());
+    FetchSnapshotRequest request =
+        createRequest(sender, piece.request(), piece.minimumVersion()).setIsPiece(true).build();
+    Optional<PieceContent> content =
+        calls
+            .requestPiece(plan, sender, PeerMethods.FETCH_SNAPSHOT, request, isLate)
+            .map(response -> new PieceContent(response.body(), response.header().getVersion()));
+    content.ifPresent(received -> charge.recordBytes(received.body().getSizeBytes()));
     return content;
   }
 
@@ -144,22 +177,16 @@ final class SenderGroup {
     }
   }
 
-  private FetchSnapshotRequest.Builder createRequest(ByteString request, long minimumVersion) {
-    return FetchSnapshotRequest.newBuilder()
-        .setSessionId(plan.getSessionId())
-        .setRequest(request)
-        .setReceiverAddress(nodeAddress)
-        .setMinimumVersion(minimumVersion);
-  }
-
-  private RpcCall<PieceHeader> openCall(String sender, FetchSnapshotRequest.Builder request)
-      throws RpcException {
+  private FetchSnapshotRequest.Builder createRequest(
+      String sender, ByteString request, long minimumVersion) {
+    FetchSnapshotRequest.Builder builder =
+        FetchSnapshotRequest.newBuilder()
+            .setSessionId(plan.getSessionId())
+            .setRequest(request)
+            .setReceiverAddress(nodeAddress)
+            .setMinimumVersion(minimumVersion);
     // A primary that has restarted must not open the session again: its replica may now be older
     // than the version that it promised.
-    if (!sender.equals(plan.getSenders(0))) {
-      request.setCopy(plan.getSourceCopy());
-    }
-    return client.open(
-        sender, PeerMethods.FETCH_SNAPSHOT, request.build(), NamespaceGroup.BULK_CALL_TIMEOUT);
+    return sender.equals(plan.getSenders(0)) ? builder : builder.setCopy(plan.getSourceCopy());
   }
 }

@@ -11,12 +11,15 @@ import dev.mover.protocol.Digest;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.replica.ReplicaFault;
 import dev.mover.rpc.RpcException;
+import dev.mover.rpc.bulk.BulkBody;
+import dev.mover.rpc.bulk.BulkExchange;
 import dev.mover.rpc.server.RpcExchange;
 import dev.mover.rpc.server.RpcServer;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.peer.FetchSnapshotRequest;
 import dev.mover.storage.peer.InlineFetch;
 import dev.mover.storage.peer.NamespaceGroup;
@@ -56,7 +59,9 @@ public final class SnapshotService {
   private static final long PIECE_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
 
   private static final int PIECE_ADMISSION_BYTES = 16 << 10;
-  private static final int MAX_INLINE_BYTES = 448 << 10;
+
+  /** A longer first answer is streamed to each receiver. */
+  private static final int MAX_INLINE_ANSWER_BYTES = 2 << 20;
 
   private final NamespaceGroup group;
   private final ReplicaSet replicas;
@@ -90,6 +95,7 @@ public final class SnapshotService {
   public void registerMethods(RpcServer server) {
     server.register(PeerMethods.OPEN_SNAPSHOT, this::handleOpen);
     server.registerStreaming(PeerMethods.FETCH_SNAPSHOT, this::serveFetch);
+    server.registerBulk(PeerMethods.FETCH_SNAPSHOT, this::servePiece);
     server.register(
         PeerMethods.CLOSE_SNAPSHOT,
         request -> {
@@ -115,35 +121,46 @@ public final class SnapshotService {
     OpenSnapshotResponse.Builder response =
         OpenSnapshotResponse.newBuilder()
             .setStatus(openSession(request))
-            .setFeatureLevel(FeatureLevel.CURRENT);
+            .setFeatureLevel(FeatureLevel.CURRENT)
+            .setGroupFeatureLevel(group.getStatus().featureLevel());
     if (response.getStatus() == OpenSnapshotResponse.Status.OPEN) {
       Session session = getSession(request.getSessionId());
       response.setVersion(session.version()).setRecord(session.replica().getRecord());
-      ReplicaHandle handle = session.handle();
-      Optional<ByteString> soleRequest =
-          request.getAcceptsInline()
-                  && handle != null
-                  && handle.getStore().getSizeBytes() <= MAX_INLINE_BYTES
-              ? session.snapshot().findSoleRequest()
+      Optional<CopySnapshot.FirstRequest> firstRequest =
+          request.getAcceptsInline() && session.handle() != null
+              ? session.snapshot().findFirstRequest()
               : Optional.empty();
-      if (soleRequest.isPresent()) {
-        response.setInline(serveInline(request.getSessionId(), soleRequest.get()));
+      if (firstRequest.isPresent()) {
+        serveInline(request.getSessionId(), firstRequest.get()).ifPresent(response::setInline);
       }
     }
     return response.build();
   }
 
-  private InlineFetch serveInline(String sessionId, ByteString request) throws IOException {
+  /** Closes the session unless the restore needs it afterwards. */
+  private Optional<InlineFetch> serveInline(String sessionId, CopySnapshot.FirstRequest first)
+      throws IOException {
+    boolean needsSession = false;
     try {
       ByteString.Output output = ByteString.newOutput();
-      serveRequest(getSession(sessionId), request, output);
+      serveRequest(getSession(sessionId), first.request(), output);
+      if (output.size() > MAX_INLINE_ANSWER_BYTES) {
+        needsSession = true;
+        return Optional.empty();
+      }
       BackgroundScheduler.PROCESS.awaitUplink(output.size(), System.nanoTime());
-      return InlineFetch.newBuilder()
-          .setRequest(request)
-          .setResponse(output.toByteString())
-          .build();
+      ByteString answer = output.toByteString();
+      needsSession = !first.completeness().isComplete(answer);
+      return Optional.of(
+          InlineFetch.newBuilder()
+              .setRequest(first.request())
+              .setResponse(answer)
+              .setIsComplete(!needsSession)
+              .build());
     } finally {
-      closeSession(sessionId);
+      if (!needsSession) {
+        closeSession(sessionId);
+      }
     }
   }
 
@@ -259,29 +276,44 @@ public final class SnapshotService {
 
   private void serveFetch(FetchSnapshotRequest request, RpcExchange<PieceHeader> exchange)
       throws IOException, InterruptedException {
+    if (request.getIsPiece()) {
+      servePiece(request, PieceCalls.adaptExchange(exchange));
+      return;
+    }
+    Session session = prepareFetch(request);
+    exchange.respond(PieceHeader.getDefaultInstance());
+    serveRequest(
+        session,
+        request.getRequest(),
+        BackgroundScheduler.PROCESS.paceOutput(exchange.getResponseBody(), System.nanoTime()));
+  }
+
+  private void servePiece(FetchSnapshotRequest request, BulkExchange<PieceHeader> exchange)
+      throws IOException, InterruptedException {
+    Session session = prepareFetch(request);
+    long priority = System.nanoTime() + PIECE_DELAY_NANOS;
+    // A piece is read only when its turn has come, so a long queue takes no memory.
+    BackgroundScheduler.PROCESS.awaitUplink(PIECE_ADMISSION_BYTES, priority);
+    try (var _ =
+        MemoryBudget.PROCESS
+            .getAccount(MemoryPool.SERVED_PIECES, request.getReceiverAddress())
+            .reserve(PieceContent.TYPICAL_BYTES, Deadline.NONE, exchange::checkNotCancelled)) {
+      exchange.checkNotCancelled();
+      try (BulkBody body =
+          PieceContent.collectBytes(
+              output -> serveRequest(session, request.getRequest(), output))) {
+        exchange.sendResponse(
+            PieceHeader.newBuilder().setVersion(getStoreVersion(session)).build(), body, priority);
+      }
+    }
+  }
+
+  private Session prepareFetch(FetchSnapshotRequest request)
+      throws IOException, InterruptedException {
     Session session = joinSession(request);
     awaitVersion(session, request.getMinimumVersion());
     probes.recordReceiver(request.getReceiverAddress());
-    BackgroundScheduler scheduler = BackgroundScheduler.PROCESS;
-    if (!request.getIsPiece()) {
-      exchange.respond(PieceHeader.getDefaultInstance());
-      serveRequest(
-          session,
-          request.getRequest(),
-          scheduler.paceOutput(exchange.getResponseBody(), System.nanoTime()));
-      return;
-    }
-    long priority = System.nanoTime() + PIECE_DELAY_NANOS;
-    // A piece is read only when its turn has come, so a long queue takes no memory.
-    scheduler.awaitUplink(PIECE_ADMISSION_BYTES, priority);
-    ByteString bytes =
-        PieceContent.collectBytes(output -> serveRequest(session, request.getRequest(), output));
-    MemoryBudget.PROCESS.addUsage(MemoryPool.SENT_PIECES, bytes.size());
-    try {
-      new PieceContent(bytes, getStoreVersion(session)).send(exchange, priority);
-    } finally {
-      MemoryBudget.PROCESS.addUsage(MemoryPool.SENT_PIECES, -bytes.size());
-    }
+    return session;
   }
 
   private Session joinSession(FetchSnapshotRequest request)

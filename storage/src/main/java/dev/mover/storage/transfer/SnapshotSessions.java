@@ -1,5 +1,6 @@
 package dev.mover.storage.transfer;
 
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.runtime.RandomIds;
@@ -37,7 +38,7 @@ final class SnapshotSessions implements AutoCloseable {
     this.plan = plan;
     this.snapshot = snapshot;
     renewal =
-        snapshot.hasInline()
+        snapshot.getInline().getIsComplete()
             ? null
             : PeriodicTask.start(
                 "snapshot-renewal", RENEWAL_INTERVAL, RENEWAL_INTERVAL, this::renewSession);
@@ -60,6 +61,7 @@ final class SnapshotSessions implements AutoCloseable {
         TransferPlan.newBuilder()
             .setSessionId(sessionId)
             .setSourceCopy(request.getCopy())
+            .setUsesBulkStreams(snapshot.getGroupFeatureLevel() >= FeatureLevel.RELEASE_0_4)
             .addAllSenders(senders)
             .setFeatureLevel(snapshot.getFeatureLevel())
             .build();

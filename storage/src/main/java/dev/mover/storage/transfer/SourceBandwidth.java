@@ -52,6 +52,10 @@ final class SourceBandwidth {
     latestLimits.put(limit.getGroup(), limit);
   }
 
+  boolean isLimited(BandwidthLimit initialLimit) {
+    return new Charge(initialLimit, "").getLimit().getBytesPerSecond() > 0;
+  }
+
   /** Waits until {@code estimatedBytes} of {@code copy} may be fetched. */
   Charge beginCharge(BandwidthLimit limit, CopyId copy, long estimatedBytes) throws IOException {
     Charge charge = new Charge(limit, copy.getResourceId());

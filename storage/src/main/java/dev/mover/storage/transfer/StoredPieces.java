@@ -1,8 +1,8 @@
 package dev.mover.storage.transfer;
 
-import com.google.protobuf.ByteString;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.ResourceSpec;
+import dev.mover.rpc.bulk.BulkBody;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.spi.ResourceStore;
@@ -19,7 +19,7 @@ record StoredPieces(ReplicaSet replicas, List<ResourceStore> formats)
     ResourceSpec spec = replica.getRecord().getSpec();
     ResourceStore format =
         formats.stream().filter(store -> store.getKind() == spec.getKind()).findAny().orElseThrow();
-    ByteString bytes =
+    BulkBody bytes =
         PieceContent.collectBytes(
             output -> format.readStoredPiece(replica.getPath(), spec, piece.request(), output));
     return new PieceContent(bytes, replica.getRecord().getVersion());

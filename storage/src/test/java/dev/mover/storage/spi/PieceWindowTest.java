@@ -23,10 +23,10 @@ class PieceWindowTest {
 
   @Test
   void longRoundTripWithoutAQueueOpensTheWindow() {
-    for (int index = 0; index < 100; index++) {
+    for (int index = 0; index < 200; index++) {
       completePiece(300);
     }
-    assertThat(window.getSize()).isEqualTo(16);
+    assertThat(window.getSize()).isEqualTo(128);
   }
 
   private void completePiece(long durationMillis) {

@@ -9,9 +9,12 @@ import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.RelayVerdict;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.ClusterSecret;
 import dev.mover.rpc.RpcException;
+import dev.mover.rpc.bulk.BulkBody;
+import dev.mover.rpc.bulk.BulkExchange;
 import dev.mover.rpc.client.GroupClient;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.server.RpcServer;
@@ -19,6 +22,7 @@ import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.storage.peer.BandwidthLimit;
+import dev.mover.storage.peer.FetchSnapshotRequest;
 import dev.mover.storage.peer.OpenSnapshotResponse;
 import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.peer.PieceHeader;
@@ -33,6 +37,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -41,6 +46,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three senders and three receivers in one process, connected by sockets. */
 class PieceRelayTest {
@@ -63,6 +70,12 @@ class PieceRelayTest {
   private final List<Sender> senders = new ArrayList<>();
   private final List<Receiver> receivers = new ArrayList<>();
   private BandwidthLimit limit = BandwidthLimit.getDefaultInstance();
+  private boolean usesBulkStreams = true;
+  private int repeatCount = 100;
+
+  /** A busy host makes no request late, unless a test shortens this. */
+  private Duration pollInterval = Duration.ofHours(1);
+
   @TempDir Path directory;
 
   private final class Sender {
@@ -71,29 +84,39 @@ class PieceRelayTest {
     final AtomicInteger suspicionCount = new AtomicInteger();
     volatile boolean isCorrupt;
     volatile boolean lacksFile;
+    volatile boolean isStalled;
     volatile boolean wasAskedToOpen;
 
     Sender() throws IOException {
+      server.registerBulk(PeerMethods.FETCH_SNAPSHOT, this::servePiece);
       server.registerStreaming(
           PeerMethods.FETCH_SNAPSHOT,
-          (request, exchange) -> {
-            if (request.hasCopy()) {
-              wasAskedToOpen = true;
-            }
-            if (lacksFile) {
-              throw new RpcException(RpcException.Status.INVALID, "no such file");
-            }
-            sentCount.incrementAndGet();
-            exchange.respond(PieceHeader.getDefaultInstance());
-            createContent(isCorrupt ? ByteString.EMPTY : request.getRequest())
-                .writeTo(exchange.getResponseBody());
-          });
+          (request, exchange) -> servePiece(request, PieceCalls.adaptExchange(exchange)));
       server.register(
           PeerMethods.CLOSE_SNAPSHOT,
           _ -> {
             suspicionCount.incrementAndGet();
             return Empty.getDefaultInstance();
           });
+    }
+
+    private void servePiece(FetchSnapshotRequest request, BulkExchange<PieceHeader> exchange)
+        throws IOException, InterruptedException {
+      if (request.hasCopy()) {
+        wasAskedToOpen = true;
+      }
+      if (lacksFile) {
+        throw new RpcException(RpcException.Status.INVALID, "no such file");
+      }
+      while (isStalled) {
+        exchange.checkNotCancelled();
+        Thread.sleep(5);
+      }
+      sentCount.incrementAndGet();
+      ByteString content = createContent(isCorrupt ? ByteString.EMPTY : request.getRequest());
+      try (BulkBody body = BulkBody.collectBytes(content.size(), content::writeTo)) {
+        exchange.sendResponse(PieceHeader.getDefaultInstance(), body, System.nanoTime());
+      }
     }
   }
 
@@ -108,9 +131,10 @@ class PieceRelayTest {
       budget = new MemoryBudget(heapBytes);
       relays =
           new RelayService(
-              client,
+              new PieceCalls(client, pollInterval),
               server.getAddress(),
-              (_, piece) -> new PieceContent(files.get(piece), 0),
+              (_, piece) ->
+                  new PieceContent(PieceContent.collectBytes(files.get(piece)::writeTo), 0),
               new DelayProbes(client, directory),
               new SourceBandwidth(
                   _ ->
@@ -144,7 +168,7 @@ class PieceRelayTest {
                   SnapshotSource.VerifiedTransfer transfer =
                       sender -> {
                         sender.receivePiece(
-                            piece, input -> files.put(piece, ByteString.readFrom(input)));
+                            piece, input -> files.put(piece, ByteString.copyFrom(input)));
                         if (!files.get(piece).equals(createContent(piece.request()))) {
                           throw new CorruptCopyException("checksum mismatch");
                         }
@@ -166,8 +190,10 @@ class PieceRelayTest {
     client.close();
   }
 
-  @Test
-  void eachPieceLeavesTheSourceOnce() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void eachPieceLeavesTheSourceOnce(boolean usesBulkStreams) throws IOException {
+    this.usesBulkStreams = usesBulkStreams;
     startNodes(LARGE_HEAP_BYTES);
     ParallelTasks.runAll(receivers, 3, receiver -> receiver.restorePieces(PIECES));
     assertComplete(receivers);
@@ -234,6 +260,55 @@ class PieceRelayTest {
     assertComplete(survivors);
     // The pieces in flight when each survivor notices the failure may be fetched by both.
     assertThat(countSentPieces()).isBetween(PIECE_COUNT, PIECE_COUNT + 2 * CONCURRENCY);
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void stalledRelayHoldsUpNoOther() throws IOException {
+    pollInterval = PieceCalls.DEFAULT_POLL_INTERVAL;
+    startNodes(LARGE_HEAP_BYTES);
+    Receiver stalled = receivers.getFirst();
+    CountDownLatch resumption = new CountDownLatch(1);
+    stalled.server.setCallGuard(_ -> Uninterruptibles.awaitUninterruptibly(resumption));
+    List<Receiver> others = receivers.subList(1, 3);
+
+    ParallelTasks.runAll(others, 2, receiver -> receiver.restorePieces(PIECES));
+    assertComplete(others);
+
+    resumption.countDown();
+    stalled.restorePieces(PIECES);
+    assertComplete(receivers);
+  }
+
+  @Test
+  void lateRelayGetsItsShareFromTheOthersWithoutASecondTransmission() throws IOException {
+    startNodes(LARGE_HEAP_BYTES);
+    RelayVerdict verdict =
+        RelayVerdict.newBuilder()
+            .setSequence(1)
+            .setLateRelay(receivers.getFirst().server.getAddress())
+            .build();
+    receivers.forEach(
+        receiver -> receiver.relays.getLateRelay().mergeVerdict(verdict, System.nanoTime()));
+    AtomicInteger callCount = new AtomicInteger();
+    receivers.getFirst().server.setCallGuard(_ -> callCount.incrementAndGet());
+
+    ParallelTasks.runAll(receivers, 3, receiver -> receiver.restorePieces(PIECES));
+
+    assertComplete(receivers);
+    assertThat(countSentPieces()).isEqualTo(PIECE_COUNT);
+    assertThat(callCount).hasValue(0);
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void latePieceIsRepeatedWithAnotherSender() throws IOException {
+    pollInterval = PieceCalls.DEFAULT_POLL_INTERVAL;
+    startNodes(LARGE_HEAP_BYTES);
+    repeatCount = 16_000;
+    senders.getLast().isStalled = true;
+    ParallelTasks.runAll(receivers, 3, receiver -> receiver.restorePieces(PIECES));
+    assertComplete(receivers);
   }
 
   @Test
@@ -342,7 +417,7 @@ class PieceRelayTest {
         .build();
   }
 
-  private static long countContentBytes() {
+  private long countContentBytes() {
     return PIECES.stream().mapToLong(piece -> createContent(piece.request()).size()).sum();
   }
 
@@ -396,6 +471,7 @@ class PieceRelayTest {
         .setFeatureLevel(FeatureLevel.CURRENT)
         .setSourceCopy(Copies.createId("0".repeat(32), 1))
         .setBandwidthLimit(limit)
+        .setUsesBulkStreams(usesBulkStreams)
         .addAllSenders(Lists.transform(senders, sender -> sender.server.getAddress()))
         .addAllReceivers(Lists.transform(receivers, receiver -> receiver.server.getAddress()))
         .build();
@@ -405,7 +481,7 @@ class PieceRelayTest {
     return senders.stream().mapToInt(sender -> sender.sentCount.get()).sum();
   }
 
-  private static void assertComplete(List<Receiver> receivers) {
+  private void assertComplete(List<Receiver> receivers) {
     for (Receiver receiver : receivers) {
       for (Piece piece : PIECES) {
         assertThat(receiver.files.get(piece)).isEqualTo(createContent(piece.request()));
@@ -413,7 +489,7 @@ class PieceRelayTest {
     }
   }
 
-  private static ByteString createContent(ByteString request) {
-    return ByteString.copyFromUtf8(("content of " + request.toStringUtf8()).repeat(100));
+  private ByteString createContent(ByteString request) {
+    return ByteString.copyFromUtf8(("content of " + request.toStringUtf8()).repeat(repeatCount));
   }
 }

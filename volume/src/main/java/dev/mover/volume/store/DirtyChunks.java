@@ -20,6 +20,10 @@ final class DirtyChunks {
     }
   }
 
+  void addWritten(ChunkRange range) {
+    written.add(range.toRange());
+  }
+
   long countWrittenChunks() {
     return streamRanges(written).mapToLong(ChunkRange::getCount).sum();
   }

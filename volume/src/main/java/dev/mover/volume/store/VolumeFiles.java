@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -249,6 +250,31 @@ final class VolumeFiles implements Closeable {
   /** Returns the parts of {@code range}, each within one group, whose data is not a hole. */
   List<ChunkRange> findGroupsWithData(ChunkRange range) throws IOException {
     return findAllocatedParts(data, CHUNK_BYTES, range);
+  }
+
+  /**
+   * Returns ascending ranges that cover all data of the changes applied so far, and some short
+   * holes, or empty if that takes more than {@code maxRangeCount}. It reads no hash.
+   */
+  Optional<List<ChunkRange>> listDataRanges(int maxRangeCount) throws IOException {
+    awaitWrites(ChunkRange.ALL);
+    List<ChunkRange> ranges = new ArrayList<>();
+    for (long start = data.findData(0) / CHUNK_BYTES;
+        start < geometry.getChunkCount();
+        start = data.findData(ranges.getLast().end() * CHUNK_BYTES) / CHUNK_BYTES) {
+      // The search for a distant hole would lock the file against writes for long.
+      long probeOffset = (start + MIN_SKIPPED_CHUNKS) * CHUNK_BYTES;
+      long end =
+          data.findData(probeOffset) == probeOffset
+              ? ChunkRange.ofGroup((int) (start / GROUP_CHUNKS), geometry).end()
+              : Math.max(start + 1, Math.ceilDiv(data.findHole(start * CHUNK_BYTES), CHUNK_BYTES));
+      boolean isAdjacent = !ranges.isEmpty() && ranges.getLast().end() == start;
+      ranges.add(new ChunkRange(isAdjacent ? ranges.removeLast().start() : start, end));
+      if (ranges.size() > maxRangeCount) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(ranges);
   }
 
   /** Returns the unverified hash prefixes of {@code range}, or empty if all are holes. */

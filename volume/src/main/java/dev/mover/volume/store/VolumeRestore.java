@@ -13,6 +13,7 @@ import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -23,13 +24,14 @@ import java.util.stream.IntStream;
 /**
  * Makes a replica's files equal to a source that is being written.
  *
- * <p>The first pass compares group sums, then the hashes of the groups that differ, and fetches the
- * chunks that differ. Each later pass fetches the chunks written since the previous one began, or
- * compares again if the source has lost track of them. After any pass, only chunks modified since
- * its start can differ. The source captures the last pass at one version, so the result is exact.
+ * <p>The first pass into empty files fetches the chunks that the source lists as allocated. Any
+ * other compares group sums, then the hashes of the groups that differ, and fetches the chunks that
+ * differ. Each later pass fetches the chunks written since the previous one began, or compares
+ * again if the source has lost track of them. After any pass, only chunks modified since its start
+ * can differ. The source captures the last pass at one version, so the result is exact.
  */
 final class VolumeRestore {
-  private static final int PIECE_CHUNKS = SnapshotSource.PIECE_BYTES / CHUNK_BYTES;
+  private static final int PIECE_CHUNKS = PieceRanges.PIECE_CHUNKS;
 
   private static final int PIECE_GROUPS = PIECE_CHUNKS / GROUP_CHUNKS;
 
@@ -37,6 +39,11 @@ final class VolumeRestore {
   private static final int MIN_STRIPED_CHUNKS = 8 * PIECE_CHUNKS;
 
   private static final ByteString STRIPE_ID = ByteString.copyFromUtf8(VolumeFiles.DATA_FILE);
+
+  @FunctionalInterface
+  private interface ContentReader {
+    ChunkContent readContent(ChunkRange range) throws IOException;
+  }
 
   private final VolumeFiles files;
   private final SnapshotSource source;
@@ -53,11 +60,13 @@ final class VolumeRestore {
    * Returns the source's state at the version that the files now hold. They are not yet durable.
    */
   VolumeState copyFromSource() throws IOException {
-    SnapshotDelta delta = fetchDelta(-1);
+    SnapshotDelta delta =
+        fetchDelta(
+            files.findSumPages().isEmpty() ? encodeListingRequest() : encodeDeltaRequest(-1));
     while (delta.getCoverage() != SnapshotDelta.Coverage.CAPTURED) {
       copyPass(delta);
       SnapshotDelta previous = delta;
-      delta = fetchDelta(previous.getVersion());
+      delta = fetchDelta(encodeDeltaRequest(previous.getVersion()));
       source.reportRemainder(countRemainingChunks(previous, delta) * CHUNK_BYTES);
     }
     return new VolumeState(
@@ -67,9 +76,7 @@ final class VolumeRestore {
   private void copyPass(SnapshotDelta delta) throws IOException {
     if (delta.getCoverage() == SnapshotDelta.Coverage.LISTED) {
       PieceWindow.fetchAll(
-          partitionRanges(ChunkRange.decodeAll(delta.getWritten())).iterator(),
-          delta.getAllocatedChunkCount() * CHUNK_BYTES,
-          ranges -> fetchChunks(ranges, delta));
+          new PieceRanges(delta.getWritten()), ranges -> fetchChunks(ranges, delta));
       return;
     }
     // Pieces are aligned, so that receivers that lack different groups still request equal ones.
@@ -79,7 +86,6 @@ final class VolumeRestore {
     }
     PieceWindow.fetchAll(
         groups.stream().map(group -> group - group % PIECE_GROUPS).distinct().iterator(),
-        (long) groups.cardinality() * GROUP_CHUNKS * CHUNK_BYTES,
         firstGroup ->
             fetchChunks(
                 findDifferentChunks(
@@ -106,12 +112,11 @@ final class VolumeRestore {
   }
 
   /** Fetches a delta, and applies its zeroed ranges and any content that it carries. */
-  private SnapshotDelta fetchDelta(long sinceVersion) throws IOException {
-    try (DataInputStream response =
-        sendRequest(createRequest(SnapshotRequest.Type.DELTA).setSinceVersion(sinceVersion))) {
+  private SnapshotDelta fetchDelta(ByteString request) throws IOException {
+    try (DataInputStream response = new DataInputStream(source.fetch(request))) {
       SnapshotDelta delta = SnapshotDelta.parseDelimitedFrom(response);
       if (delta == null) {
-        throw new EOFException("the source sent no delta since version " + sinceVersion);
+        throw new EOFException("the source sent no delta");
       }
       List<ChunkRange> zeroedRanges = ChunkRange.decodeAll(delta.getZeroed());
       undoLog.saveChunks(zeroedRanges);
@@ -121,7 +126,9 @@ final class VolumeRestore {
         files.recomputeSum(range.getLastGroup());
       }
       if (delta.getCoverage() == SnapshotDelta.Coverage.CAPTURED) {
-        receiveChunks(ChunkRange.decodeAll(delta.getWritten()), response);
+        writeChunks(
+            ChunkRange.decodeAll(delta.getWritten()),
+            range -> ChunkContent.readFrom(response, range));
       }
       requireEnd(response);
       return delta;
@@ -184,8 +191,12 @@ final class VolumeRestore {
             sender.receivePiece(
                 piece,
                 content -> {
-                  receiveChunks(ranges, new DataInputStream(content));
-                  requireEnd(content);
+                  ByteBuffer unread = content.duplicate();
+                  writeChunks(ranges, range -> ChunkContent.readFrom(unread, range));
+                  if (unread.hasRemaining()) {
+                    throw new IOException(
+                        "the piece has " + unread.remaining() + " trailing bytes");
+                  }
                 });
     try {
       transfer.runTransfer(source);
@@ -195,10 +206,10 @@ final class VolumeRestore {
   }
 
   /** The sweep reads the chunks back from the disk before it deletes the source. */
-  private void receiveChunks(List<ChunkRange> ranges, DataInputStream response) throws IOException {
+  private void writeChunks(List<ChunkRange> ranges, ContentReader reader) throws IOException {
     undoLog.saveChunks(ranges);
     for (ChunkRange range : ranges) {
-      ChunkContent received = ChunkContent.readFrom(response, range);
+      ChunkContent received = reader.readContent(range);
       var _ = received.getVerifiedData(files.getHasher(), "the source replica");
       for (ChunkRun run : received.toRuns()) {
         files.writeRun(run, Caching.forBulkTransfer(ChunkRange.ofRun(run)));
@@ -212,9 +223,7 @@ final class VolumeRestore {
   }
 
   static long fetchSizeBytes(SnapshotSource source) throws IOException {
-    ByteString request =
-        createRequest(SnapshotRequest.Type.DELTA).setSinceVersion(-1).build().toByteString();
-    try (InputStream response = source.fetch(request)) {
+    try (InputStream response = source.fetch(encodeDeltaRequest(-1))) {
       SnapshotDelta delta = SnapshotDelta.parseDelimitedFrom(response);
       if (delta == null) {
         throw new EOFException("the source sent no delta");
@@ -240,27 +249,23 @@ final class VolumeRestore {
         .toByteString();
   }
 
-  private static SnapshotRequest.Builder createRequest(SnapshotRequest.Type type) {
-    return SnapshotRequest.newBuilder().setFormatVersion(VolumeState.FORMAT_VERSION).setType(type);
+  static ByteString encodeListingRequest() {
+    return createRequest(SnapshotRequest.Type.DELTA)
+        .setSinceVersion(-1)
+        .setIsEmpty(true)
+        .build()
+        .toByteString();
   }
 
-  /**
-   * Divides ascending ranges into tasks. No two tasks share a group, whose sum they would race on.
-   */
-  private static List<List<ChunkRange>> partitionRanges(List<ChunkRange> ranges) {
-    List<List<ChunkRange>> tasks = new ArrayList<>();
-    long chunkCount = 0;
-    for (ChunkRange range : ranges) {
-      if (tasks.isEmpty()
-          || (chunkCount >= PIECE_CHUNKS
-              && tasks.getLast().getLast().getFirstGroup() != range.getFirstGroup())) {
-        tasks.add(new ArrayList<>());
-        chunkCount = 0;
-      }
-      tasks.getLast().add(range);
-      chunkCount += range.getCount();
-    }
-    return tasks;
+  private static ByteString encodeDeltaRequest(long sinceVersion) {
+    return createRequest(SnapshotRequest.Type.DELTA)
+        .setSinceVersion(sinceVersion)
+        .build()
+        .toByteString();
+  }
+
+  private static SnapshotRequest.Builder createRequest(SnapshotRequest.Type type) {
+    return SnapshotRequest.newBuilder().setFormatVersion(VolumeState.FORMAT_VERSION).setType(type);
   }
 
   private static long countRemainingChunks(SnapshotDelta previous, SnapshotDelta delta) {

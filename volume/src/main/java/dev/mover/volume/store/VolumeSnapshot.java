@@ -5,6 +5,7 @@ import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
+import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.PreparedWrite;
@@ -14,6 +15,7 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The source side of {@link VolumeRestore}. It preserves no old data: it serves current content and
@@ -24,6 +26,9 @@ final class VolumeSnapshot implements CopySnapshot {
   /** The largest remainder that is read while changes wait: two of the largest changes. */
   private static final int MAX_CAPTURED_CHUNKS = 2 * PreparedWrite.MAX_BODY_BYTES / CHUNK_BYTES;
 
+  /** With more, which take 16 bytes of heap each, an empty restore compares sums like any other. */
+  private static final int MAX_LISTED_RANGE_COUNT = 1 << 19;
+
   private final VolumeReplica replica;
   private final VolumeFiles files;
   private final ChangeTracker.Subscription subscription;
@@ -31,6 +36,8 @@ final class VolumeSnapshot implements CopySnapshot {
   /** The latest deltas without content, by the version that they start from. */
   private final Cache<Long, SnapshotDelta> deltas =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(4).build();
+
+  private @Nullable SnapshotDelta listing;
 
   VolumeSnapshot(VolumeReplica replica) throws IOException {
     this.replica = replica;
@@ -43,7 +50,13 @@ final class VolumeSnapshot implements CopySnapshot {
     SnapshotRequest request = SnapshotRequest.parseFrom(encodedRequest);
     VolumeState.checkFormatVersion(request.getFormatVersion(), "the snapshot request");
     switch (request.getType()) {
-      case DELTA -> writeDelta(request.getSinceVersion(), response);
+      case DELTA -> {
+        if (request.getIsEmpty()) {
+          writeListing(response);
+        } else {
+          writeDelta(request.getSinceVersion(), new DirtyChunks(), response);
+        }
+      }
       case SUMS -> writeSums(new DataOutputStream(response));
       case HASHES -> {
         for (int group : request.getGroupsList()) {
@@ -62,6 +75,12 @@ final class VolumeSnapshot implements CopySnapshot {
   }
 
   @Override
+  public Optional<FirstRequest> findFirstRequest() {
+    return Optional.of(
+        new FirstRequest(VolumeRestore.encodeListingRequest(), VolumeSnapshot::isCaptured));
+  }
+
+  @Override
   public void close() {
     subscription.close();
   }
@@ -74,15 +93,63 @@ final class VolumeSnapshot implements CopySnapshot {
     response.writeInt(-1);
   }
 
-  /** Merges the tracked runs without the lock, and takes it only if the remainder is small. */
-  private void writeDelta(long sinceVersion, OutputStream response) throws IOException {
-    SnapshotDelta earlierAnswer = deltas.getIfPresent(sinceVersion);
+  private static boolean isCaptured(ByteString response) throws IOException {
+    return SnapshotDelta.parseDelimitedFrom(response.newInput()).getCoverage()
+        == SnapshotDelta.Coverage.CAPTURED;
+  }
+
+  /** Presents all data as written, and includes it if there is little. */
+  private void writeListing(OutputStream response) throws IOException {
+    SnapshotDelta delta = getListing();
+    if (delta.getCoverage() != SnapshotDelta.Coverage.LISTED
+        || delta.getAllocatedChunkCount() * CHUNK_BYTES > MAX_INLINE_BYTES) {
+      delta.writeDelimitedTo(response);
+      return;
+    }
+    DirtyChunks dirty = new DirtyChunks();
+    for (ChunkRange range : ChunkRange.decodeAll(delta.getWritten())) {
+      dirty.addWritten(range);
+    }
+    if (dirty.countWrittenChunks() <= MAX_CAPTURED_CHUNKS) {
+      // The capture holds the lock, and so should not wait for the device.
+      BackgroundScheduler.PROCESS.awaitMetadataRead();
+      for (ChunkRange range : dirty.getWrittenRanges()) {
+        var _ = files.readContent(range, Caching.BUFFERED);
+      }
+    }
+    writeDelta(delta.getVersion(), dirty, response);
+  }
+
+  private synchronized SnapshotDelta getListing() throws IOException {
+    if (listing == null) {
+      SnapshotDelta.Builder delta = SnapshotDelta.newBuilder();
+      setState(delta, replica.getState());
+      files
+          .listDataRanges(MAX_LISTED_RANGE_COUNT)
+          .ifPresent(
+              ranges ->
+                  delta
+                      .setCoverage(SnapshotDelta.Coverage.LISTED)
+                      .setWritten(ChunkRange.encodeAll(ranges)));
+      listing = delta.build();
+    }
+    return listing;
+  }
+
+  /**
+   * Merges the tracked runs without the lock, and takes it only if the remainder is small.
+   *
+   * @param dirty the chunks that the restore lacks of {@code sinceVersion}
+   */
+  private void writeDelta(long sinceVersion, DirtyChunks dirty, OutputStream response)
+      throws IOException {
+    boolean isShared = dirty.countWrittenChunks() == 0;
+    SnapshotDelta earlierAnswer = isShared ? deltas.getIfPresent(sinceVersion) : null;
     if (earlierAnswer != null) {
       earlierAnswer.writeDelimitedTo(response);
       return;
     }
     SnapshotDelta.Builder delta = SnapshotDelta.newBuilder().setVersion(sinceVersion);
-    DirtyChunks dirty = new DirtyChunks();
     List<ChunkContent> captured =
         extendDelta(delta, dirty)
             ? replica.readLocked(() -> captureRemainder(delta, dirty))
@@ -93,7 +160,9 @@ final class VolumeSnapshot implements CopySnapshot {
     }
     // A restore would request a cached delta that ends at sinceVersion again and again.
     SnapshotDelta answer =
-        delta.getCoverage() == SnapshotDelta.Coverage.CAPTURED || delta.getVersion() == sinceVersion
+        !isShared
+                || delta.getCoverage() == SnapshotDelta.Coverage.CAPTURED
+                || delta.getVersion() == sinceVersion
             ? delta.build()
             : deltas.asMap().computeIfAbsent(sinceVersion, _ -> delta.build());
     answer.writeDelimitedTo(response);
@@ -111,14 +180,18 @@ final class VolumeSnapshot implements CopySnapshot {
     Optional<List<ChangeTracker.Entry>> entries =
         replica.getTracker().getEntriesSince(delta.getVersion());
     entries.ifPresent(dirty::addEntries);
+    delta.setCoverage(
+        entries.isPresent() ? SnapshotDelta.Coverage.LISTED : SnapshotDelta.Coverage.UNTRACKED);
+    setState(delta, state);
+    return entries.isPresent() && dirty.countWrittenChunks() <= MAX_CAPTURED_CHUNKS;
+  }
+
+  private void setState(SnapshotDelta.Builder delta, VolumeState state) {
     delta
-        .setCoverage(
-            entries.isPresent() ? SnapshotDelta.Coverage.LISTED : SnapshotDelta.Coverage.UNTRACKED)
         .setVersion(state.version())
         .setDigest(state.digest().toBytes())
         .setAllocatedChunkCount(state.allocatedChunkCount())
         .setWrittenChunkTotal(replica.getTracker().getWrittenChunkTotal());
-    return entries.isPresent() && dirty.countWrittenChunks() <= MAX_CAPTURED_CHUNKS;
   }
 
   private List<ChunkContent> captureRemainder(SnapshotDelta.Builder delta, DirtyChunks dirty)

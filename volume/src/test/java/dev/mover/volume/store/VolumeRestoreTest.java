@@ -20,6 +20,7 @@ import dev.mover.volume.BlockWrite;
 import dev.mover.volume.TemporaryDirectoryTest;
 import dev.mover.volume.TestCommands;
 import dev.mover.volume.TestVolume;
+import dev.mover.volume.file.SparseFile;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -46,8 +47,9 @@ class VolumeRestoreTest extends TemporaryDirectoryTest {
   /** Serves a snapshot in memory, and counts what it sends. */
   private static class LocalSource implements SnapshotSource {
     final AtomicLong fetchedBytes = new AtomicLong();
+    final AtomicInteger requestCount = new AtomicInteger();
     final List<Long> remainders = new ArrayList<>();
-    private final CopySnapshot snapshot;
+    final CopySnapshot snapshot;
 
     LocalSource(TestVolume volume) throws IOException {
       snapshot = volume.getStore().openSnapshot();
@@ -56,6 +58,7 @@ class VolumeRestoreTest extends TemporaryDirectoryTest {
     @Override
     public InputStream fetch(ByteString request) throws IOException {
       byte[] response = TestVolume.encodeBody(output -> snapshot.serve(request, output));
+      requestCount.incrementAndGet();
       fetchedBytes.addAndGet(response.length);
       return new ByteArrayInputStream(response);
     }
@@ -132,6 +135,69 @@ class VolumeRestoreTest extends TemporaryDirectoryTest {
       assertThat(connection.fetchedBytes.get()).isLessThan(54L * MIB);
       assertThat(TestCommands.getAllocatedBytes(getDestination())).isLessThan(25L * MIB);
     }
+  }
+
+  @Example
+  void scatteredChunksShareFewPiecesAndSendNoHashesOfHoles() throws IOException {
+    try (TestVolume source = createScatteredSource(2, 80)) {
+      LocalSource connection = new LocalSource(source);
+      assertThat(assertRestores(connection, source, false)).isLessThan(160 * CHUNK_BYTES * 11 / 10);
+      // The listing, three pieces and the last delta.
+      assertThat(connection.requestCount).hasValueLessThanOrEqualTo(5);
+    }
+  }
+
+  @Example
+  void smallVolumeNeedsOnlyItsFirstRequest() throws IOException {
+    try (TestVolume source = createScatteredSource(1, 20)) {
+      LocalSource connection = new LocalSource(source);
+      assertRestores(connection, source, false);
+      assertThat(connection.requestCount).hasValue(1);
+
+      CopySnapshot.FirstRequest first = connection.snapshot.findFirstRequest().orElseThrow();
+      assertThat(
+              first
+                  .completeness()
+                  .isComplete(ByteString.readFrom(connection.fetch(first.request()))))
+          .isTrue();
+    }
+  }
+
+  @Example
+  void firstAnswerOfALargeVolumeIsIncomplete() throws IOException {
+    try (TestVolume source = createFilledSource(new VolumeResourceStore())) {
+      LocalSource connection = new LocalSource(source);
+      CopySnapshot.FirstRequest first = connection.snapshot.findFirstRequest().orElseThrow();
+      assertThat(
+              first
+                  .completeness()
+                  .isComplete(ByteString.readFrom(connection.fetch(first.request()))))
+          .isFalse();
+    }
+  }
+
+  @Example
+  void restoreRefusesASourceWhoseDataIsDeallocated() throws IOException {
+    try (TestVolume source = createFilledSource(new VolumeResourceStore());
+        SparseFile data =
+            SparseFile.open(directory.resolve("source/data"), SparseFile.Mode.READ_WRITE)) {
+      data.clearRange(MIB, MIB);
+      assertThatThrownBy(() -> restoreFrom(new LocalSource(source), false))
+          .isInstanceOf(CorruptCopyException.class);
+    }
+  }
+
+  /** Each of the first {@code groupCount} groups has one extent of {@code chunkCount} chunks. */
+  private TestVolume createScatteredSource(int chunkCount, int groupCount) throws IOException {
+    TestVolume source =
+        new TestVolume(
+            new VolumeResourceStore()
+                .create(directory.resolve("source"), TestVolume.createSpec(SIZE_BYTES)));
+    for (int group = 0; group < groupCount; group++) {
+      source.write(
+          createWrite(group * (MIB / 2L) + CHUNK_BYTES, chunkCount * CHUNK_BYTES, group + 1));
+    }
+    return source;
   }
 
   @Example

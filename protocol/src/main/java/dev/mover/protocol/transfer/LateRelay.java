@@ -1,0 +1,61 @@
+package dev.mover.protocol.transfer;
+
+import dev.mover.protocol.RelayVerdict;
+import java.time.Duration;
+import java.util.Comparator;
+
+/**
+ * The one member of a namespace that relays no pieces, because it was late. Thread-safe.
+ *
+ * <p>Members that disagree about it make the source send pieces twice, so each request and response
+ * between them carries the sender's verdict, and the verdict with the highest sequence number wins.
+ */
+public final class LateRelay {
+  private static final long EXPIRY_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /** Each new verdict repeats some pieces, so this bounds the cost of two slow members. */
+  private static final long MIN_AGE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final Comparator<RelayVerdict> ORDER =
+      Comparator.comparingLong(RelayVerdict::getSequence).thenComparing(RelayVerdict::getLateRelay);
+
+  private RelayVerdict verdict = RelayVerdict.getDefaultInstance();
+  private long adoptionNanos;
+
+  public synchronized RelayVerdict getVerdict(long nowNanos) {
+    if (!verdict.getLateRelay().isEmpty() && nowNanos - adoptionNanos > EXPIRY_NANOS) {
+      replaceVerdict("", nowNanos);
+    }
+    return verdict;
+  }
+
+  public boolean isLate(String receiver, long nowNanos) {
+    return getVerdict(nowNanos).getLateRelay().equals(receiver);
+  }
+
+  /** Takes the verdict of another member. */
+  public synchronized void mergeVerdict(RelayVerdict other, long nowNanos) {
+    if (ORDER.compare(other, verdict) > 0) {
+      verdict = other;
+      adoptionNanos = nowNanos;
+    }
+  }
+
+  /** Does nothing if another member has just been found late. */
+  synchronized void recordLateness(String receiver, long nowNanos) {
+    String current = getVerdict(nowNanos).getLateRelay();
+    if (current.isEmpty()
+        || (!current.equals(receiver) && nowNanos - adoptionNanos >= MIN_AGE_NANOS)) {
+      replaceVerdict(receiver, nowNanos);
+    }
+  }
+
+  private void replaceVerdict(String receiver, long nowNanos) {
+    verdict =
+        RelayVerdict.newBuilder()
+            .setSequence(verdict.getSequence() + 1)
+            .setLateRelay(receiver)
+            .build();
+    adoptionNanos = nowNanos;
+  }
+}

@@ -1,0 +1,101 @@
+package dev.mover.protocol.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mover.protocol.NodeAddress;
+import dev.mover.protocol.RestoreProgress;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The leader is a, and c is the last to finish. */
+class BulkCopyAttemptTest {
+  private static final RestoreProgress SUCCESS =
+      RestoreProgress.newBuilder().setFinished(true).build();
+  private static final List<NodeAddress> VOTERS =
+      Stream.of("a", "b", "c")
+          .map(id -> NodeAddress.newBuilder().setNodeId(id).setAddress(id + ":1").build())
+          .toList();
+  private static final Duration FULL_GRACE = Duration.ofSeconds(2);
+  private static final Duration SHORT_GRACE = Duration.ofMillis(50);
+
+  private final MemberLags lags = new MemberLags();
+  private final LateRelay lateRelay = new LateRelay();
+  private long nowNanos;
+
+  @Test
+  void slowLeaderIsNeverLeftOut() {
+    lateRelay.recordLateness("a:1", nowNanos);
+    BulkCopyAttempt attempt = createAttempt();
+    attempt.acceptProgress("b", SUCCESS, nowNanos);
+    attempt.acceptProgress("c", SUCCESS, nowNanos);
+    assertThat(attempt.findOutcome(Duration.ofDays(1).toNanos())).isEmpty();
+  }
+
+  @Test
+  void graceOfALongCopyIsAnEighthOfItsTime() {
+    BulkCopyAttempt attempt = createAttempt();
+    advanceTime(Duration.ofSeconds(80));
+    assertThat(finishMajority(attempt)).isEqualTo(Duration.ofSeconds(10));
+    assertThat(attempt.findOutcome(nowNanos)).isEmpty();
+    advanceTime(Duration.ofSeconds(10));
+    assertThat(attempt.findOutcome(nowNanos))
+        .hasValueSatisfying(
+            outcome ->
+                assertThat(((BulkCopyOutcome.Copied) outcome).members())
+                    .containsOnlyKeys("a", "b"));
+  }
+
+  @Test
+  void memberThatLagsRepeatedlyGetsAShortGraceUntilItKeepsUp() {
+    for (int index = 0; index < 4; index++) {
+      assertThat(runAttempt(Duration.ofMillis(500))).isEqualTo(FULL_GRACE);
+    }
+    assertThat(runAttempt(Duration.ofMillis(10))).isEqualTo(SHORT_GRACE);
+    assertThat(runAttempt(Duration.ofMillis(10))).isEqualTo(FULL_GRACE);
+  }
+
+  @Test
+  void lateRelayGetsAShortGrace() {
+    lateRelay.recordLateness("c:1", nowNanos);
+    assertThat(runAttempt(Duration.ZERO)).isEqualTo(SHORT_GRACE);
+  }
+
+  @Test
+  void stalledMemberGetsNoFurtherRestoreUntilItsBacklogShrinks() {
+    BulkCopyAttempt first = createAttempt();
+    assertThat(finishMajority(first)).isEqualTo(FULL_GRACE);
+    advanceTime(FULL_GRACE);
+    for (int count = 1; count < 64; count++) {
+      assertThat(lags.isBacklogFull("c", nowNanos)).isFalse();
+      assertThat(finishMajority(createAttempt())).isEqualTo(SHORT_GRACE);
+    }
+    assertThat(lags.isBacklogFull("c", nowNanos)).isTrue();
+    first.acceptProgress("c", SUCCESS, nowNanos);
+    assertThat(lags.isBacklogFull("c", nowNanos)).isFalse();
+  }
+
+  /** Returns the grace period that c got. */
+  private Duration runAttempt(Duration lag) {
+    BulkCopyAttempt attempt = createAttempt();
+    Duration grace = finishMajority(attempt);
+    advanceTime(lag);
+    attempt.acceptProgress("c", SUCCESS, nowNanos);
+    return grace;
+  }
+
+  private Duration finishMajority(BulkCopyAttempt attempt) {
+    attempt.acceptProgress("a", SUCCESS, nowNanos);
+    attempt.acceptProgress("b", SUCCESS, nowNanos);
+    return Duration.ofNanos(attempt.getTimeoutNanos(nowNanos));
+  }
+
+  private BulkCopyAttempt createAttempt() {
+    return new BulkCopyAttempt(VOTERS, "a", new Convergence(), lags, lateRelay, nowNanos);
+  }
+
+  private void advanceTime(Duration duration) {
+    nowNanos += duration.toNanos();
+  }
+}

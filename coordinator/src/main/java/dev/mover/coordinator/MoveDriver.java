@@ -173,7 +173,7 @@ final class MoveDriver {
 
   private void executeStep(Step step) {
     Stopwatch latency = Stopwatch.createStarted();
-    Reply reply = executor.executeStep(step, this::readBandwidth);
+    Reply reply = executor.executeStep(step, this::createRoundRequest);
     observer.recordStep(move.getId(), step, reply, latency.elapsed());
     synchronized (this) {
       procedure.acceptReply(step, reply, getTimeMillis());
@@ -187,10 +187,12 @@ final class MoveDriver {
     }
   }
 
-  private TransferRoundRequest readBandwidth() {
+  private TransferRoundRequest createRoundRequest() {
     TransferRoundRequest request = observer.getBandwidth();
     maxBytesPerSecond = request.getGroupMaxBytesPerSecond();
-    return request;
+    return request.toBuilder()
+        .setSourceIsUpgraded(executor.isUpgraded(move.getSource().getNamespace()))
+        .build();
   }
 
   private synchronized Duration computeRetryDelay() {

@@ -47,12 +47,16 @@ final class StepExecutor {
     return executeStep(step, TransferRoundRequest::getDefaultInstance);
   }
 
-  /** {@code bandwidth} supplies the bandwidth fields of a TransferRound request. */
-  Reply executeStep(Step step, Supplier<TransferRoundRequest> bandwidth) {
+  boolean isUpgraded(String namespace) {
+    return storage.isUpgraded(namespace);
+  }
+
+  /** {@code roundDefaults} supplies the fields of a TransferRound request that no step has. */
+  Reply executeStep(Step step, Supplier<TransferRoundRequest> roundDefaults) {
     String name = step.getName();
     try {
       Failpoints.reach("coordinator.before." + name, getResourceId(step));
-      Reply reply = sendStep(step, bandwidth);
+      Reply reply = sendStep(step, roundDefaults);
       Failpoints.reach("coordinator.after." + name, getResourceId(step));
       return reply;
     } catch (IOException e) {
@@ -88,7 +92,8 @@ final class StepExecutor {
     };
   }
 
-  private Reply sendStep(Step step, Supplier<TransferRoundRequest> bandwidth) throws IOException {
+  private Reply sendStep(Step step, Supplier<TransferRoundRequest> roundDefaults)
+      throws IOException {
     return switch (step) {
       case Step.Execute(String namespace, NamespaceCommand command) ->
           new Reply.CopyReply(sendCommand(namespace, command));
@@ -99,12 +104,12 @@ final class StepExecutor {
       case Step.TransferRound(String namespace, CopyId copy, long gateTimeoutMillis) ->
           sendRound(
               namespace,
-              bandwidth.get().toBuilder().setCopy(copy).setGateTimeoutMillis(gateTimeoutMillis),
+              roundDefaults.get().toBuilder().setCopy(copy).setGateTimeoutMillis(gateTimeoutMillis),
               StorageClient.FAILOVER_TIMEOUT);
       case Step.AppendRemainder(String namespace, CopyId copy, long timeoutMillis) ->
           sendRound(
               namespace,
-              bandwidth.get().toBuilder().setCopy(copy).setAppendOnly(true),
+              roundDefaults.get().toBuilder().setCopy(copy).setAppendOnly(true),
               Duration.ofMillis(timeoutMillis));
       case Step.Inspect(String namespace, CopyId copy) -> {
         InspectRequest request =

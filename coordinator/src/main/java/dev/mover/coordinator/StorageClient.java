@@ -100,7 +100,10 @@ final class StorageClient {
   @CanIgnoreReturnValue
   boolean listCandidates(String namespace, Predicate<List<Candidate>> consumer) throws IOException {
     ListCopiesRequest.Builder request =
-        ListCopiesRequest.newBuilder().setIncludeSizes(true).setLimit(FIRST_PAGE_SIZE);
+        ListCopiesRequest.newBuilder()
+            .setIncludeSizes(true)
+            .setIsBackground(true)
+            .setLimit(FIRST_PAGE_SIZE);
     while (true) {
       ListCopiesResponse page =
           callBulkMethod(namespace, StorageMethods.LIST_COPIES, request.build());

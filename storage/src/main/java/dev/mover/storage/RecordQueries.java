@@ -13,8 +13,10 @@ import dev.mover.protocol.ReadBackupRequest;
 import dev.mover.protocol.ReadBackupResponse;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.replication.HistoryPosition;
+import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.storage.peer.NamespaceGroup;
+import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
@@ -62,10 +64,7 @@ final class RecordQueries {
       ParallelTasks.runAll(
           page,
           SIZE_CONCURRENCY,
-          record ->
-              replicas
-                  .findReplica(record.getId())
-                  .ifPresent(replica -> sizes.put(record.getId(), replica.getSizeBytes())));
+          record -> sizes.put(record.getId(), readSize(record.getId(), request.getIsBackground())));
       page.forEach(record -> response.addSizeBytes(sizes.getOrDefault(record.getId(), 0L)));
     }
     return response.build();
@@ -112,6 +111,17 @@ final class RecordQueries {
     return ListCopiesResponse.newBuilder()
         .addAllRecords(matches.subList(0, Math.min(limit, matches.size())))
         .setHasMore(matches.size() > limit);
+  }
+
+  private long readSize(CopyId id, boolean isBackground) throws IOException {
+    Replica replica = replicas.findReplica(id).orElse(null);
+    if (replica == null) {
+      return 0;
+    }
+    if (isBackground && !replica.hasKnownSize()) {
+      BackgroundScheduler.PROCESS.awaitMetadataRead();
+    }
+    return replica.getSizeBytes();
   }
 
   private static boolean isIdle(CopyRecord record) {

@@ -216,6 +216,11 @@ public final class Replica {
     }
   }
 
+  /** Returns whether {@link #getSizeBytes} need not open the store. */
+  public boolean hasKnownSize() {
+    return files.isOpen() || files.getClosedSizeBytes() >= 0 || getRecord().getVersion() == 0;
+  }
+
   /** Returns the approximate size, or 0 if it is unknown. */
   public long getSizeBytes() {
     long closedSizeBytes = files.getClosedSizeBytes();

@@ -11,6 +11,7 @@ import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.namespace.ReclaimRules;
 import dev.mover.protocol.transfer.ChangeRanges;
 import dev.mover.rpc.RpcException;
+import dev.mover.rpc.server.HandlerPool;
 import dev.mover.rpc.server.RpcServer;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.background.BandwidthCeiling;
@@ -38,6 +39,10 @@ public final class ChangeFeed {
 
   private static final int MAX_RANGE_BYTES = 4 << 20;
 
+  /** A call may wait for the disk or for bandwidth. */
+  private static final HandlerPool.Limits HANDLER_LIMITS =
+      new HandlerPool.Limits(1_024, 16, 32_768);
+
   private final NamespaceGroup group;
   private final NamespaceState state;
   private final ReplicaSet replicas;
@@ -52,7 +57,12 @@ public final class ChangeFeed {
   }
 
   public void registerMethods(RpcServer server) {
-    server.register(PeerMethods.GET_CHANGES, this::handleGetChanges);
+    HandlerPool pool = new HandlerPool(HANDLER_LIMITS);
+    server.registerPooled(
+        PeerMethods.GET_CHANGES,
+        _ -> pool,
+        request -> request.getCopy().getResourceId(),
+        this::handleGetChanges);
     server.register(
         PeerMethods.CHARGE_BANDWIDTH,
         request -> {

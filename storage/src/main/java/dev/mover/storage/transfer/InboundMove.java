@@ -18,6 +18,9 @@ import dev.mover.storage.peer.PeerMethods;
  * The state that the destination's leader keeps for one move between rounds. Losing it is harmless.
  */
 final class InboundMove {
+  /** The changes of a larger copy could delay the cutovers that share its connection. */
+  private static final long MAX_MULTIPLEXED_BYTES = 1 << 20;
+
   private final GroupClient sourceClient;
   private final String sourceNamespace;
   private final GetChangesRequest changesRequest;
@@ -47,7 +50,9 @@ final class InboundMove {
       throws RpcException {
     GetChangesResponse response =
         sourceClient.call(
-            PeerMethods.GET_CHANGES,
+            request.getSourceIsUpgraded() && totalBytes < MAX_MULTIPLEXED_BYTES
+                ? PeerMethods.GET_CHANGES.toMultiplexed()
+                : PeerMethods.GET_CHANGES,
             changesRequest.toBuilder()
                 .setBaseVersion(baseVersion)
                 .setIncludeReceipts(includeReceipts)

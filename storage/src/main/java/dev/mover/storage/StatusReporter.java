@@ -1,8 +1,10 @@
 package dev.mover.storage;
 
 import dev.mover.protocol.LeadershipReport;
+import dev.mover.protocol.NodeBottleneck;
 import dev.mover.protocol.StorageReport;
 import dev.mover.replication.LogStatus;
+import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.replica.ReplicaSet;
@@ -83,6 +85,7 @@ final class StatusReporter {
         .setWritesPerSecond(sampleWriteRate())
         .setBackup(state.getRecords().describeBackup(status.featureLevel()))
         .setRepairBacklog(repairer.getBacklogCount())
+        .setBottleneck(getBottleneck())
         .setLeadership(
             LeadershipReport.newBuilder()
                 .setTerm(status.term())
@@ -91,6 +94,15 @@ final class StatusReporter {
                 .setProcessId(processId)
                 .setStopping(isStopping || diskWatchdog.isStalled()))
         .build();
+  }
+
+  private static NodeBottleneck getBottleneck() {
+    return switch (BackgroundScheduler.PROCESS.getBottleneck()) {
+      case NONE -> NodeBottleneck.NODE_BOTTLENECK_NONE;
+      case DISK -> NodeBottleneck.NODE_BOTTLENECK_DISK;
+      case UPLINK -> NodeBottleneck.NODE_BOTTLENECK_UPLINK;
+      case PROCESSORS -> NodeBottleneck.NODE_BOTTLENECK_PROCESSORS;
+    };
   }
 
   private synchronized double sampleWriteRate() {

@@ -4,95 +4,172 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Meters a node's background use of its disk, its uplink and its processors, so that clients and
- * the log find them without a queue. Each has a {@link PacedQueue} whose rate follows the measured
- * queueing delay, so there is nothing to tune, and nodes that share a device or a link adapt to
- * each other. Thread-safe.
+ * Admits a node's background work to its disk, its uplink and its processors, so that clients and
+ * the log find them without a queue. Each has a {@link PacedQueue} that measures its capacity and
+ * its use, so there is nothing to tune, callers need no cost estimates, and nodes that share a
+ * device or a link adapt to each other. Disk operations may nest. Thread-safe.
  */
 public final class BackgroundScheduler {
   /** The largest disk operation. The log's writes wait behind whatever the device has queued. */
   public static final int MAX_OPERATION_BYTES = 1 << 20;
-
-  private static final int METADATA_COST_BYTES = 128 << 10;
-  private static final int MAX_DISK_OPERATION_COUNT = 4;
-  private static final Duration DISK_TARGET_DELAY = Duration.ofMillis(2);
-  private static final Duration UPLINK_TARGET_DELAY = Duration.ofMillis(1);
 
   private static final long SLICE_NANOS = Duration.ofMillis(10).toNanos();
 
   /** Each grant needs a wake-up, which on a saturated host takes as long as a short slice. */
   private static final long URGENT_SLICE_NANOS = Duration.ofMillis(50).toNanos();
 
-  /** The time in the run queue for each {@link #SLICE_NANOS} on a processor. */
-  private static final Duration PROCESSOR_TARGET_DELAY = Duration.ofMillis(2);
-
-  /** The run queue delays single slices by very different amounts, so a sample is their mean. */
-  private static final int SLICES_PER_SAMPLE = 8;
+  // The CPU time that a disk operation and the rest of its move or check are expected to need.
+  private static final long TRANSFER_CPU_NANOS = 50_000;
+  private static final long TRANSFER_CPU_NANOS_PER_BYTE = 2;
+  private static final long METADATA_CPU_NANOS = 500_000;
 
   /** One write to a socket occupies the link for about this long. */
   private static final double QUANTUM_SECONDS = 0.0005;
 
   private static final int MIN_QUANTUM_BYTES = 16 << 10;
-  private static final int MAX_QUANTUM_BYTES = 120 << 10;
+  private static final int MAX_QUANTUM_BYTES = 256 << 10;
 
   /** Declared after the constants that its construction reads. */
   public static final BackgroundScheduler PROCESS = new BackgroundScheduler();
 
-  /** A read, a write or a truncation. It must not wait for another background operation. */
+  /** File operations that wait for neither the network nor a shared sync. */
   @FunctionalInterface
   public interface DiskOperation<T> {
     T runOperation() throws IOException;
   }
 
-  private final PacedQueue disk =
-      new PacedQueue(
-          new RateController(
-              DISK_TARGET_DELAY, 64 << 20, RateController.Resource.DISK, System.nanoTime()),
-          MAX_DISK_OPERATION_COUNT,
-          /* pauses= */ true);
-  private final PacedQueue uplink =
-      new PacedQueue(
-          new RateController(
-              UPLINK_TARGET_DELAY, 16 << 20, RateController.Resource.UPLINK, System.nanoTime()),
-          Integer.MAX_VALUE,
-          /* pauses= */ true);
+  private record RunningWork(PacedQueue queue, Work work) {}
 
-  /** Its unit of cost is a nanosecond of CPU time. It starts with half of the processors. */
-  private final PacedQueue processors =
-      new PacedQueue(
-          new RateController(
-              PROCESSOR_TARGET_DELAY,
-              Math.max(2, Runtime.getRuntime().availableProcessors() / 2)
-                  * Duration.ofSeconds(1).toNanos(),
-              RateController.Resource.PROCESSORS,
-              System.nanoTime()),
-          Integer.MAX_VALUE,
-          /* pauses= */ false);
+  private static final ThreadLocal<@Nullable RunningWork> RUNNING_WORK = new ThreadLocal<>();
 
-  /** The slices since the last sample. Its monitor guards it. */
-  private final List<ThreadTimes> recentSlices = new ArrayList<>();
+  private final DiskDelay readDelay = new DiskDelay();
+  private final DiskDelay writeDelay = new DiskDelay();
+  private final LinkDelay linkDelay = new LinkDelay();
+  private final RunQueueDelay runQueueDelay = new RunQueueDelay();
+
+  // A device may cap reads and writes separately, and one then shows no delay of the other.
+  private final PacedQueue reads = new PacedQueue(ResourceProfile.DISK, readDelay);
+  private final PacedQueue writes = new PacedQueue(ResourceProfile.DISK, writeDelay);
+  private final PacedQueue uplink = new PacedQueue(ResourceProfile.UPLINK, linkDelay);
+  private final PacedQueue processors = new PacedQueue(ResourceProfile.PROCESSORS, runQueueDelay);
 
   private final Cache<String, BandwidthCeiling> ceilings =
       CacheBuilder.newBuilder().expireAfterAccess(Duration.ofMinutes(1)).build();
 
-  // The monitor guards these fields.
-  private long lastSyncNanos;
-  private long syncDurationNanos;
-  private @Nullable BaseDelay syncBase;
+  private volatile long lastSyncNanos = System.nanoTime() - Duration.ofDays(1).toNanos();
+  private volatile long syncDurationNanos;
 
-  public PacedQueue getDisk() {
-    return disk;
+  private BackgroundScheduler() {
+    processors.setCounter(KernelCounters.createCpuTimeCounter());
+  }
+
+  /** Charges the disk's queues for all that the device of {@code directory} does. */
+  public void observeDevice(Path directory) {
+    Path statistics = KernelCounters.findDeviceStatistics(directory);
+    reads.setCounter(KernelCounters.createReadCounter(statistics));
+    writes.setCounter(KernelCounters.createWriteCounter(statistics));
+  }
+
+  /** Charges the uplink's queue for all that this network interface sends. */
+  public void observeInterface(String interfaceName) {
+    uplink.setCounter(KernelCounters.createSentBytesCounter(interfaceName));
+  }
+
+  public PacedQueue getDiskReads() {
+    return reads;
+  }
+
+  public PacedQueue getDiskWrites() {
+    return writes;
   }
 
   public PacedQueue getUplink() {
     return uplink;
+  }
+
+  public PacedQueue getProcessors() {
+    return processors;
+  }
+
+  /** Returns the resource for which work has waited most, if that was half of the last second. */
+  public Bottleneck getBottleneck() {
+    double disk =
+        Math.max(reads.getStatus().backlogFraction(), writes.getStatus().backlogFraction());
+    return Map.of(
+            Bottleneck.NONE,
+            0.5,
+            Bottleneck.DISK,
+            disk,
+            Bottleneck.UPLINK,
+            uplink.getStatus().backlogFraction(),
+            Bottleneck.PROCESSORS,
+            processors.getStatus().backlogFraction())
+        .entrySet()
+        .stream()
+        .max(Map.Entry.comparingByValue())
+        .orElseThrow()
+        .getKey();
+  }
+
+  /** Returns the operator's limit for {@code group}, which applies besides the uplink's rate. */
+  public BandwidthCeiling getCeiling(String group, long initialBytesPerSecond) {
+    return ceilings
+        .asMap()
+        .computeIfAbsent(group, _ -> new BandwidthCeiling(initialBytesPerSecond, System::nanoTime));
+  }
+
+  /** Runs one read of at most {@link #MAX_OPERATION_BYTES}. */
+  public <T> T runDiskRead(long byteCount, DiskOperation<T> operation) throws IOException {
+    return runDiskWork(reads, Work.createTransfer(byteCount), operation);
+  }
+
+  /** Runs one write of at most {@link #MAX_OPERATION_BYTES}, or the sync of as many bytes. */
+  public <T> T runDiskWrite(long byteCount, DiskOperation<T> operation) throws IOException {
+    return runDiskWork(writes, Work.createTransfer(byteCount), operation);
+  }
+
+  /** Runs the lookups, listings and small reads of one small replica, or of a few files. */
+  public <T> T runMetadataRead(DiskOperation<T> operation) throws IOException {
+    return runDiskWork(reads, Work.createMetadataWork(/* entersWindow= */ true), operation);
+  }
+
+  /** Runs the creation, renaming, truncation or unlinking of a few files. */
+  public <T> T runMetadataWrite(DiskOperation<T> operation) throws IOException {
+    return runDiskWork(writes, Work.createMetadataWork(/* entersWindow= */ true), operation);
+  }
+
+  /** Like {@link #runMetadataRead}, before work that may also wait for something else. */
+  public void awaitMetadataRead() {
+    awaitDisk(reads, Work.createMetadataWork(/* entersWindow= */ false));
+  }
+
+  /** Like {@link #runMetadataWrite}, before work that may also wait for something else. */
+  public void awaitMetadataWrite() {
+    awaitDisk(writes, Work.createMetadataWork(/* entersWindow= */ false));
+  }
+
+  /**
+   * Waits before a write that bounds the log's size, ahead of all other work. A {@code byteCount}
+   * of 0 stands for the flush of a replica.
+   */
+  public void awaitLogWrite(long byteCount) {
+    writes.awaitAdmission(
+        byteCount == 0
+            ? Work.createMetadataWork(/* entersWindow= */ false)
+            : Work.createCharge(byteCount),
+        createLogPriority());
+  }
+
+  /** Returns a priority ahead of all transfers and checks, for work that bounds the log's size. */
+  public static long createLogPriority() {
+    return System.nanoTime() - Duration.ofDays(365).toNanos();
   }
 
   /** Returns a meter for a computation of the current thread that may be long. */
@@ -113,152 +190,15 @@ public final class BackgroundScheduler {
     awaitProcessor(cpuNanos, System.nanoTime());
   }
 
-  private void awaitProcessor(long cpuNanos, long priority) {
-    processors.beginWork(cpuNanos, priority);
-    processors.endWork();
-  }
-
-  private ProcessorMeter createProcessorMeter(long sliceNanos, long priorityOffsetNanos) {
-    return new ProcessorMeter(
-        SLICE_NANOS,
-        sliceNanos,
-        System::nanoTime,
-        ThreadTimes::readCurrentThread,
-        slice -> {
-          recordSlice(slice);
-          // The first grant follows a short slice, and may admit a longer one.
-          awaitProcessor(
-              Math.max(slice.cpuNanos(), sliceNanos / 2), System.nanoTime() - priorityOffsetNanos);
-        });
-  }
-
-  private void recordSlice(ThreadTimes slice) {
-    synchronized (recentSlices) {
-      recentSlices.add(slice);
-      if (recentSlices.size() == SLICES_PER_SAMPLE) {
-        double runQueueNanos =
-            (double) recentSlices.stream().mapToLong(ThreadTimes::runQueueNanos).sum();
-        long cpuNanos = recentSlices.stream().mapToLong(ThreadTimes::cpuNanos).sum();
-        processors.recordDelay((long) (runQueueNanos / cpuNanos * SLICE_NANOS));
-        recentSlices.clear();
-      }
-    }
-  }
-
-  /** Returns the operator's limit for {@code group}, which applies besides the uplink's rate. */
-  public BandwidthCeiling getCeiling(String group, long initialBytesPerSecond) {
-    return ceilings
-        .asMap()
-        .computeIfAbsent(group, _ -> new BandwidthCeiling(initialBytesPerSecond, System::nanoTime));
-  }
-
-  /** Runs one read of at most {@link #MAX_OPERATION_BYTES}. */
-  public <T> T runDiskRead(long byteCount, DiskOperation<T> operation) throws IOException {
-    return runDiskOperation(byteCount, operation);
-  }
-
-  /** Runs one write of at most {@link #MAX_OPERATION_BYTES}, or the sync of as many bytes. */
-  public <T> T runDiskWrite(long byteCount, DiskOperation<T> operation) throws IOException {
-    return runDiskOperation(byteCount, operation);
-  }
-
-  /** Runs the lookups, listings and small reads of one small replica, or of a few files. */
-  public <T> T runMetadataRead(DiskOperation<T> operation) throws IOException {
-    awaitMetadataRead();
-    return operation.runOperation();
-  }
-
-  /** Runs the creation, renaming, truncation or unlinking of a few files. */
-  public <T> T runMetadataWrite(DiskOperation<T> operation) throws IOException {
-    awaitMetadataWrite();
-    return operation.runOperation();
-  }
-
-  /** Like {@link #runMetadataRead}, before work that may also wait for something else. */
-  public void awaitMetadataRead() {
-    awaitDisk(METADATA_COST_BYTES, computeDiskPriority(METADATA_COST_BYTES));
-  }
-
-  /** Like {@link #runMetadataWrite}, before work that may also wait for something else. */
-  public void awaitMetadataWrite() {
-    awaitDisk(4 * METADATA_COST_BYTES, computeDiskPriority(METADATA_COST_BYTES));
-  }
-
-  /** Waits before a write or a flush that bounds the log's size, ahead of all other work. */
-  public void awaitLogWrite(long byteCount) {
-    awaitDisk(Math.max(byteCount, METADATA_COST_BYTES), createLogPriority());
-  }
-
-  /** Returns the resource for which work is waiting. */
-  public Bottleneck getBottleneck() {
-    if (uplink.isActive()) {
-      return Bottleneck.UPLINK;
-    }
-    return disk.isActive() ? Bottleneck.DISK : Bottleneck.NONE;
-  }
-
-  private <T> T runDiskOperation(long costBytes, DiskOperation<T> operation) throws IOException {
-    disk.beginWork(costBytes, computeDiskPriority(costBytes));
-    try {
-      return operation.runOperation();
-    } finally {
-      disk.endWork();
-    }
-  }
-
-  private void awaitDisk(long costBytes, long priority) {
-    disk.beginWork(costBytes, priority);
-    disk.endWork();
-  }
-
-  /** Returns a priority ahead of all transfers and checks, for work that bounds the log's size. */
-  public static long createLogPriority() {
-    return System.nanoTime() - Duration.ofDays(365).toNanos();
-  }
-
-  /**
-   * A cheap operation passes an expensive one that has waited for less than a second. Otherwise
-   * each of the dozens of operations on a small replica would wait for the whole queue.
-   */
-  private static long computeDiskPriority(long costBytes) {
-    return System.nanoTime()
-        + Duration.ofSeconds(1).toNanos()
-            * Math.min(costBytes, MAX_OPERATION_BYTES)
-            / MAX_OPERATION_BYTES;
-  }
-
-  /** Takes the duration of a durable write, of which most are small. */
-  public synchronized void recordSync(long durationNanos) {
-    lastSyncNanos = System.nanoTime();
-    syncDurationNanos = durationNanos;
-    if (syncBase == null) {
-      syncBase = new BaseDelay(durationNanos, lastSyncNanos);
-    }
-    disk.recordDelay(syncBase.addSample(durationNanos, lastSyncNanos));
-  }
-
-  /** Returns the duration of the latest sync. */
-  public synchronized long getSyncDurationNanos() {
-    return syncDurationNanos;
-  }
-
-  /** Returns whether no sync has been recorded for {@code age}. */
-  public synchronized boolean needsSyncSample(Duration age) {
-    return syncBase == null || System.nanoTime() - lastSyncNanos > age.toNanos();
-  }
-
   /** Returns how many bytes to send for each {@link #awaitUplink}. */
   public int getUplinkQuantumBytes() {
     return Math.clamp(
-        (long) (uplink.getBytesPerSecond() * QUANTUM_SECONDS),
-        MIN_QUANTUM_BYTES,
-        MAX_QUANTUM_BYTES);
+        (long) (uplink.getLimit() * QUANTUM_SECONDS), MIN_QUANTUM_BYTES, MAX_QUANTUM_BYTES);
   }
 
   /** Waits before {@code byteCount} bytes are sent at once. */
   public void awaitUplink(long byteCount, long priority) {
-    uplink.beginWork(byteCount, priority);
-    uplink.endWork();
+    uplink.awaitAdmission(Work.createCharge(byteCount), priority);
   }
 
   /**
@@ -295,5 +235,96 @@ public final class BackgroundScheduler {
         socket.flush();
       }
     };
+  }
+
+  /** Takes the duration of a durable write, of which most are small. */
+  public void recordSync(long durationNanos) {
+    lastSyncNanos = System.nanoTime();
+    syncDurationNanos = durationNanos;
+    writeDelay.addSample(durationNanos, System.nanoTime());
+  }
+
+  /** Returns the duration of the latest sync. */
+  public long getSyncDurationNanos() {
+    return syncDurationNanos;
+  }
+
+  /**
+   * Like {@link #probeReads}, for a durable write. It is skipped if the log has synced within
+   * {@code age}.
+   */
+  public void probeWrites(Duration age, DiskOperation<Long> sync) throws IOException {
+    if (System.nanoTime() - lastSyncNanos > age.toNanos()) {
+      recordSync(runProbe(writeDelay, sync));
+    }
+  }
+
+  /** {@code read} reads one block from the device, and returns the duration in nanoseconds. */
+  public void probeReads(DiskOperation<Long> read) throws IOException {
+    readDelay.addSample(runProbe(readDelay, read), System.nanoTime());
+  }
+
+  public LinkDelay getLinkDelay() {
+    return linkDelay;
+  }
+
+  private static long runProbe(DiskDelay delay, DiskOperation<Long> probe) throws IOException {
+    delay.beginProbe(System.nanoTime());
+    try {
+      return probe.runOperation();
+    } finally {
+      delay.endProbe();
+    }
+  }
+
+  private <T> T runDiskWork(PacedQueue queue, Work work, DiskOperation<T> operation)
+      throws IOException {
+    awaitDisk(queue, work);
+    RUNNING_WORK.set(new RunningWork(queue, work));
+    try {
+      return operation.runOperation();
+    } finally {
+      RUNNING_WORK.remove();
+      queue.finishWork(work);
+    }
+  }
+
+  private void awaitDisk(PacedQueue queue, Work work) {
+    RunningWork outer = RUNNING_WORK.get();
+    if (outer != null) {
+      outer.queue().finishWork(outer.work());
+    }
+    // A cheap operation passes an expensive one that has waited for less than a second. Otherwise
+    // each of the dozens of operations on a small replica would wait for the whole queue.
+    long nowNanos = System.nanoTime();
+    long priority =
+        nowNanos
+            + Duration.ofSeconds(1).toNanos()
+                * Math.min(work.amount(), MAX_OPERATION_BYTES)
+                / MAX_OPERATION_BYTES;
+    runQueueDelay.sampleCurrentThread(nowNanos);
+    awaitProcessor(
+        work.isMetadata()
+            ? METADATA_CPU_NANOS
+            : TRANSFER_CPU_NANOS + TRANSFER_CPU_NANOS_PER_BYTE * work.amount());
+    queue.awaitAdmission(work, priority);
+  }
+
+  private void awaitProcessor(long cpuNanos, long priority) {
+    processors.awaitAdmission(Work.createCharge(cpuNanos), priority);
+  }
+
+  private ProcessorMeter createProcessorMeter(long sliceNanos, long priorityOffsetNanos) {
+    return new ProcessorMeter(
+        SLICE_NANOS,
+        sliceNanos,
+        System::nanoTime,
+        ThreadTimes::readCurrentThread,
+        slice -> {
+          runQueueDelay.addSample(slice);
+          // The first grant follows a short slice, and may admit a longer one.
+          awaitProcessor(
+              Math.max(slice.cpuNanos(), sliceNanos / 2), System.nanoTime() - priorityOffsetNanos);
+        });
   }
 }

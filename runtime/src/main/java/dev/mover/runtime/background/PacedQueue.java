@@ -7,42 +7,34 @@ import java.util.Queue;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * The background work that waits for one resource. It is admitted in order of priority, at the rate
- * of a {@link RateController}. Thread-safe.
+ * The threads whose background work waits for one resource. An {@link AdmissionController} admits
+ * them in order of priority. Thread-safe.
  */
 public final class PacedQueue {
-  /**
-   * Work pauses at each multiple of this on the monotonic clock, so that a {@link BaseDelay} sees
-   * an empty queue. The processes of one host share that clock, and therefore pause together.
-   */
-  static final long PAUSE_PERIOD_NANOS = Duration.ofSeconds(10).toNanos();
-
-  private static final long PAUSE_NANOS = Duration.ofMillis(100).toNanos();
-
-  /** Time that a late wake-up has lost may be made up for, up to this. */
-  private static final long MAX_BURST_NANOS = Duration.ofMillis(1).toNanos();
-
   private static final long ACTIVITY_TIMEOUT_NANOS = Duration.ofMillis(250).toNanos();
 
   private record Waiter(long priority, Thread thread) {}
 
-  private final RateController controller;
-  private final int maxRunningCount;
-  private final boolean pauses;
+  /**
+   * The state of a queue.
+   *
+   * @param limit the use per second, by clients and background work together, above which the
+   *     latter waits: bytes, or nanoseconds of CPU time
+   * @param backlogFraction the part of about the last second during which work was waiting
+   */
+  public record Status(double limit, double delaySeconds, double backlogFraction) {}
+
+  private final AdmissionController controller;
   private final Queue<Waiter> waiters =
       new PriorityQueue<>(Comparator.comparingLong(Waiter::priority));
-  private int runningCount;
-  private long nextGrantNanos = System.nanoTime() - ACTIVITY_TIMEOUT_NANOS;
-  private double bytesPerSecond;
-  private long grantedBytes;
+  private long admissionNanos = System.nanoTime() - ACTIVITY_TIMEOUT_NANOS;
+  private long admittedAmount;
+  private volatile double limit;
   private volatile Runnable activityListener = () -> {};
 
-  /** {@code pauses} is needed if the delays are measured against a {@link BaseDelay}. */
-  PacedQueue(RateController controller, int maxRunningCount, boolean pauses) {
-    this.pauses = pauses;
-    this.controller = controller;
-    bytesPerSecond = controller.updateRate(0, System.nanoTime());
-    this.maxRunningCount = maxRunningCount;
+  PacedQueue(ResourceProfile profile, DelaySignal delaySignal) {
+    controller = new AdmissionController(profile, delaySignal, System.nanoTime());
+    limit = controller.getLimit(0);
   }
 
   /** {@code listener} runs when the queue becomes active, and must not block. */
@@ -50,44 +42,40 @@ public final class PacedQueue {
     activityListener = listener;
   }
 
-  /** Takes one probe's latency above its {@link BaseDelay}. */
-  public synchronized void recordDelay(long delayNanos) {
-    controller.recordDelay(delayNanos, System.nanoTime());
+  public synchronized Status getStatus() {
+    advanceTime();
+    return new Status(limit, controller.getDelaySeconds(), controller.getBacklogFraction());
   }
 
-  /** Takes the fact that every probe is unanswered, so that a queue may be growing unseen. */
-  public synchronized void recordOverdueProbes() {
-    controller.suspendGrowth(System.nanoTime());
+  /** Returns the limit of a disk's operations per second. */
+  public synchronized double getOperationLimit() {
+    return controller.getLimit(1);
   }
 
-  public synchronized long getDelayNanos() {
-    return controller.getDelayNanos(System.nanoTime());
-  }
-
-  public synchronized double getBytesPerSecond() {
-    return bytesPerSecond;
-  }
-
-  public synchronized long getGrantedBytes() {
-    return grantedBytes;
+  /** Returns the sum of the admitted work's estimates, in the unit of {@link Status#limit}. */
+  public synchronized long getAdmittedAmount() {
+    return admittedAmount;
   }
 
   /** Returns whether work is waiting or has just been admitted, so that probes are needed. */
   public synchronized boolean isActive() {
-    return !waiters.isEmpty() || System.nanoTime() - nextGrantNanos < ACTIVITY_TIMEOUT_NANOS;
+    return !waiters.isEmpty() || System.nanoTime() - admissionNanos < ACTIVITY_TIMEOUT_NANOS;
   }
 
-  /** Waits uninterruptibly. A lower {@code priority} goes first. {@link #endWork} must follow. */
-  void beginWork(long costBytes, long priority) {
+  double getLimit() {
+    return limit;
+  }
+
+  synchronized void setCounter(UsageCounter counter) {
+    controller.setCounter(counter);
+  }
+
+  /** Waits uninterruptibly. A lower {@code priority} goes first. */
+  void awaitAdmission(Work work, long priority) {
     Waiter waiter = new Waiter(priority, Thread.currentThread());
-    synchronized (this) {
-      if (!isActive()) {
-        activityListener.run();
-      }
-      waiters.add(waiter);
-    }
+    long waitNanos = enqueueWaiter(waiter, work);
     boolean isInterrupted = false;
-    for (long waitNanos; (waitNanos = tryGrant(waiter, costBytes)) > 0; ) {
+    for (; waitNanos > 0; waitNanos = retryAdmission(waiter, work)) {
       LockSupport.parkNanos(this, waitNanos);
       isInterrupted |= Thread.interrupted();
     }
@@ -96,34 +84,44 @@ public final class PacedQueue {
     }
   }
 
-  synchronized void endWork() {
-    if (runningCount-- == maxRunningCount) {
+  synchronized void finishWork(Work work) {
+    if (controller.finishWork(work)) {
       wakeFirstWaiter();
     }
   }
 
+  private synchronized long enqueueWaiter(Waiter waiter, Work work) {
+    if (!isActive()) {
+      activityListener.run();
+    }
+    advanceTime();
+    waiters.add(waiter);
+    return tryAdmit(waiter, work);
+  }
+
+  private synchronized long retryAdmission(Waiter waiter, Work work) {
+    advanceTime();
+    return tryAdmit(waiter, work);
+  }
+
   /** Returns 0 if the work is admitted, and otherwise how long to wait unless woken. */
-  private synchronized long tryGrant(Waiter waiter, long costBytes) {
-    if (!waiter.equals(waiters.peek()) || runningCount == maxRunningCount) {
+  private long tryAdmit(Waiter waiter, Work work) {
+    if (!waiter.equals(waiters.peek())) {
       return Long.MAX_VALUE;
     }
-    long nowNanos = System.nanoTime();
-    if (nextGrantNanos - nowNanos > 0) {
-      return nextGrantNanos - nowNanos;
+    long waitNanos = controller.tryAdmit(work);
+    if (waitNanos == 0) {
+      admissionNanos = System.nanoTime();
+      admittedAmount += work.amount();
+      waiters.remove();
+      wakeFirstWaiter();
     }
-    long remainingPauseNanos = PAUSE_NANOS - Math.floorMod(nowNanos, PAUSE_PERIOD_NANOS);
-    if (pauses && remainingPauseNanos > 0) {
-      return remainingPauseNanos;
-    }
-    bytesPerSecond = controller.updateRate(costBytes, nowNanos);
-    nextGrantNanos =
-        Math.max(nextGrantNanos, nowNanos - MAX_BURST_NANOS)
-            + (long) (costBytes * 1e9 / bytesPerSecond);
-    grantedBytes += costBytes;
-    runningCount++;
-    waiters.remove();
-    wakeFirstWaiter();
-    return 0;
+    return waitNanos;
+  }
+
+  private void advanceTime() {
+    controller.advanceTime(System.nanoTime(), !waiters.isEmpty());
+    limit = controller.getLimit(0);
   }
 
   private void wakeFirstWaiter() {

@@ -12,14 +12,15 @@ import java.nio.file.Path;
  * The time that a thread has spent on a processor, and runnable in the kernel's run queue. A
  * virtual thread has the times of its current carrier.
  *
+ * @param dispatchCount how often it has left the run queue for a processor
  * @param carrierId identifies that carrier, and is empty for a platform thread
  */
-record ThreadTimes(long cpuNanos, long runQueueNanos, String carrierId) {
+record ThreadTimes(long cpuNanos, long runQueueNanos, long dispatchCount, String carrierId) {
   private static final Path THREAD_DIRECTORY = Path.of("/proc/thread-self");
   private static final int MAX_FILE_BYTES = 64;
 
   ThreadTimes(long cpuNanos, long runQueueNanos) {
-    this(cpuNanos, runQueueNanos, "");
+    this(cpuNanos, runQueueNanos, 0, "");
   }
 
   /** Returns zeros if the kernel keeps no scheduler statistics. */
@@ -31,6 +32,7 @@ record ThreadTimes(long cpuNanos, long runQueueNanos, String carrierId) {
       return new ThreadTimes(
           Long.parseLong(fields[0]),
           Long.parseLong(fields[1]),
+          Long.parseLong(fields[2].strip()),
           hasCarrier ? Files.readSymbolicLink(THREAD_DIRECTORY).toString() : "");
     } catch (IOException e) {
       return new ThreadTimes(0, 0);
@@ -38,13 +40,24 @@ record ThreadTimes(long cpuNanos, long runQueueNanos, String carrierId) {
   }
 
   ThreadTimes minus(ThreadTimes earlier) {
-    return new ThreadTimes(cpuNanos - earlier.cpuNanos, runQueueNanos - earlier.runQueueNanos);
+    return new ThreadTimes(
+        cpuNanos - earlier.cpuNanos,
+        runQueueNanos - earlier.runQueueNanos,
+        dispatchCount - earlier.dispatchCount,
+        "");
   }
 
-  /** Reduces both times in proportion, so that the CPU time is at most {@code maxCpuNanos}. */
+  /**
+   * Reduces the times and the count in proportion, so that the CPU time is at most {@code
+   * maxCpuNanos}.
+   */
   ThreadTimes limitCpuTime(long maxCpuNanos) {
     return cpuNanos <= maxCpuNanos
         ? this
-        : new ThreadTimes(maxCpuNanos, (long) ((double) runQueueNanos * maxCpuNanos / cpuNanos));
+        : new ThreadTimes(
+            maxCpuNanos,
+            (long) ((double) runQueueNanos * maxCpuNanos / cpuNanos),
+            Math.ceilDiv(dispatchCount * maxCpuNanos, cpuNanos),
+            "");
   }
 }

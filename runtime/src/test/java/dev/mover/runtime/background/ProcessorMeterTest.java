@@ -71,7 +71,7 @@ class ProcessorMeterTest {
   @Test
   void virtualThreadIsChargedAtMostOneSliceOfOneCarrier() {
     for (String carrierId : List.of("first", "second")) {
-      threadTimes = new ThreadTimes(threadTimes.cpuNanos(), 0, carrierId);
+      threadTimes = new ThreadTimes(threadTimes.cpuNanos(), 0, 0, carrierId);
       advanceClocks(SLICE_NANOS, 0, 0);
       meter.awaitSliceIfDue();
     }
@@ -104,6 +104,7 @@ class ProcessorMeterTest {
         new ThreadTimes(
             threadTimes.cpuNanos() + cpuNanos,
             threadTimes.runQueueNanos() + runQueueNanos,
+            0,
             threadTimes.carrierId());
   }
 }

@@ -32,19 +32,47 @@ public record StorageMetrics(
         layout.countTrashEntries());
     metrics.addSample(
         "storage.payload.bytes", "Payload files of the log's entries", payloads.measureFileBytes());
-    addQueueMetrics(metrics, "disk", BackgroundScheduler.PROCESS.getDisk());
-    addQueueMetrics(metrics, "uplink", BackgroundScheduler.PROCESS.getUplink());
+    addSchedulerMetrics(metrics, BackgroundScheduler.PROCESS);
   }
 
-  private static void addQueueMetrics(NodeMetrics metrics, String resource, PacedQueue queue) {
-    String prefix = "storage.background." + resource;
+  private static void addSchedulerMetrics(NodeMetrics metrics, BackgroundScheduler scheduler) {
+    addDiskMetrics(metrics, "read", scheduler.getDiskReads());
+    addDiskMetrics(metrics, "write", scheduler.getDiskWrites());
     metrics.addSample(
-        prefix + ".rate.bytes",
-        "Bytes per second that background work may use of the " + resource,
-        queue.getBytesPerSecond());
+        "storage.background.uplink.rate.bytes",
+        "Bytes per second on the uplink above which background work waits",
+        addQueueMetrics(metrics, "uplink", "the uplink", scheduler.getUplink()).limit());
     metrics.addSample(
-        prefix + ".delay.seconds",
-        "Measured queueing delay of the " + resource,
-        queue.getDelayNanos() / 1e9);
+        "storage.background.processors.rate.cores",
+        "Processors in use by this node above which background work waits",
+        addQueueMetrics(metrics, "processors", "the processors", scheduler.getProcessors()).limit()
+            / 1e9);
+  }
+
+  private static void addDiskMetrics(NodeMetrics metrics, String direction, PacedQueue queue) {
+    String resource = "disk." + direction;
+    String description = "the disk's " + direction + "s";
+    metrics.addSample(
+        "storage.background." + resource + ".rate.bytes",
+        "Bytes per second of " + description + " above which background work waits",
+        addQueueMetrics(metrics, resource, description, queue).limit());
+    metrics.addSample(
+        "storage.background." + resource + ".rate.operations",
+        "Operations per second of " + description + " above which background work waits",
+        queue.getOperationLimit());
+  }
+
+  private static PacedQueue.Status addQueueMetrics(
+      NodeMetrics metrics, String resource, String description, PacedQueue queue) {
+    PacedQueue.Status status = queue.getStatus();
+    metrics.addSample(
+        "storage.background." + resource + ".delay.seconds",
+        "Measured queueing delay of " + description,
+        status.delaySeconds());
+    metrics.addSample(
+        "storage.background." + resource + ".backlog.ratio",
+        "Part of the last second during which background work waited for " + description,
+        status.backlogFraction());
+    return status;
   }
 }

@@ -7,19 +7,26 @@ import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.server.RpcServer;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.background.BaseDelay;
+import dev.mover.runtime.background.LinkDelay;
 import dev.mover.runtime.background.PacedQueue;
 import dev.mover.runtime.concurrent.PeriodicTask;
-import dev.mover.runtime.file.DirectIo;
+import dev.mover.runtime.concurrent.WorkerThreads;
+import dev.mover.runtime.text.Addresses;
 import dev.mover.storage.peer.PeerMethods;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.nio.channels.DatagramChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,12 +34,13 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  *
  * <p>The uplink's delay is the lowest among the latest round trips to a few current receivers, so
- * one receiver that is slow or paused does not count as congestion here. The disk's delay comes
- * from the log's syncs, and from a probe of the same kind while the log is idle.
+ * one receiver that is slow or paused does not count as congestion here. The delay of the disk's
+ * writes comes from the log's syncs, and from a probe of the same kind while the log is idle.
  */
 public final class DelayProbes {
   private static final Duration UPLINK_INTERVAL = Duration.ofMillis(4);
-  private static final Duration DISK_INTERVAL = Duration.ofMillis(25);
+  private static final Duration READ_INTERVAL = Duration.ofMillis(15);
+  private static final Duration WRITE_INTERVAL = Duration.ofMillis(25);
   private static final Duration IDLE_INTERVAL = Duration.ofSeconds(5);
   private static final int MAX_TARGET_COUNT = 3;
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
@@ -46,13 +54,18 @@ public final class DelayProbes {
 
   private final BackgroundScheduler scheduler = BackgroundScheduler.PROCESS;
   private final RpcClient client;
-  private final Path probeFile;
-  private final ByteBuffer readBuffer = DirectIo.allocateBuffer(DirectIo.ALIGNMENT_BYTES);
+  private final Path dataDirectory;
+  private final DiskProbe disk;
   private final SequencedMap<String, Target> targets = new LinkedHashMap<>();
+
+  // Only the uplink's task uses these fields.
+  private final Set<String> routedAddresses = new HashSet<>();
+  private boolean hasInterface;
 
   public DelayProbes(RpcClient client, Path dataDirectory) {
     this.client = client;
-    this.probeFile = dataDirectory.resolve("sync-probe");
+    this.dataDirectory = dataDirectory;
+    disk = new DiskProbe(dataDirectory.resolve("sync-probe"));
   }
 
   public void registerMethods(RpcServer server) {
@@ -66,25 +79,50 @@ public final class DelayProbes {
 
   /** The tasks sleep while the scheduler has no work. */
   public List<PeriodicTask> startTasks() {
+    scheduler.observeDevice(dataDirectory);
     return List.of(
         startTask("uplink-probe", scheduler.getUplink(), UPLINK_INTERVAL, this::probeUplink),
-        startTask("disk-probe", scheduler.getDisk(), DISK_INTERVAL, this::probeDisk));
+        startTask(
+            "read-probe",
+            scheduler.getDiskReads(),
+            READ_INTERVAL,
+            () -> scheduler.probeReads(disk::measureRead)),
+        startTask(
+            "write-probe",
+            scheduler.getDiskWrites(),
+            WRITE_INTERVAL,
+            () -> scheduler.probeWrites(WRITE_INTERVAL, disk::measureSync)));
   }
 
   private static PeriodicTask startTask(
       String name, PacedQueue queue, Duration interval, PeriodicTask.Action probe) {
     PeriodicTask task =
-        PeriodicTask.start(
-            name,
-            IDLE_INTERVAL,
+        PeriodicTask.start(name, IDLE_INTERVAL, () -> probeWhileActive(queue, interval, probe));
+    queue.setActivityListener(task::trigger);
+    return task;
+  }
+
+  /** Uses a platform thread: a stalled disk would block the carrier of a virtual one. */
+  private static void probeWhileActive(
+      PacedQueue queue, Duration interval, PeriodicTask.Action probe) throws Exception {
+    if (!queue.isActive()) {
+      return;
+    }
+    FutureTask<PacedQueue> loop =
+        new FutureTask<>(
             () -> {
               while (queue.isActive()) {
                 probe.run();
                 Uninterruptibles.sleepUninterruptibly(interval);
               }
+              return queue;
             });
-    queue.setActivityListener(task::trigger);
-    return task;
+    WorkerThreads.startOptionalTask(loop);
+    try {
+      var _ = loop.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException failure ? failure : e;
+    }
   }
 
   /** Makes the path to {@code address} a candidate for probes. It may be empty. */
@@ -95,7 +133,7 @@ public final class DelayProbes {
   }
 
   /** Sends a probe to the next receiver that has none outstanding. Does not wait for the reply. */
-  private void probeUplink() {
+  private void probeUplink() throws IOException {
     String address = selectTarget();
     if (address != null) {
       long startNanos = System.nanoTime();
@@ -108,34 +146,39 @@ public final class DelayProbes {
                   ByteString.EMPTY,
                   PROBE_TIMEOUT)
               .whenComplete((_, failure) -> recordReply(address, startNanos, failure == null));
+      if (!hasInterface && routedAddresses.add(address)) {
+        identifyInterface(address);
+      }
     } else if (hasTargets()) {
-      scheduler.getUplink().recordOverdueProbes();
+      scheduler.getLinkDelay().recordOverdueProbes();
     }
   }
 
-  private void probeDisk() throws IOException {
-    if (scheduler.needsSyncSample(DISK_INTERVAL)) {
-      scheduler.recordSync(syncProbeFile());
+  /** The uplink is the interface of the route to the first receiver on another host. */
+  private void identifyInterface(String address) throws IOException {
+    InetSocketAddress receiver = Addresses.resolve(address);
+    if (receiver.isUnresolved()) {
+      return;
+    }
+    // Connecting a datagram socket selects a route, and sends nothing.
+    try (DatagramChannel channel = DatagramChannel.open().connect(receiver)) {
+      InetAddress local = ((InetSocketAddress) channel.getLocalAddress()).getAddress();
+      NetworkInterface route = NetworkInterface.getByInetAddress(local);
+      if (route != null && !route.isLoopback() && !local.equals(receiver.getAddress())) {
+        scheduler.observeInterface(route.getName());
+        hasInterface = true;
+      }
     }
   }
 
-  /** Reads the block of {@link #syncProbeFile} from the device. One caller at a time. */
+  /** Reads the block of {@link #syncProbeFile} from the device. */
   public void readProbeFile() throws IOException {
-    try (FileChannel channel =
-        FileChannel.open(probeFile, StandardOpenOption.READ, DirectIo.OPEN_OPTION)) {
-      channel.read(readBuffer.clear(), 0);
-    }
+    var _ = disk.measureRead();
   }
 
   /** Writes and syncs one block, and returns the duration in nanoseconds. */
   public long syncProbeFile() throws IOException {
-    try (FileChannel channel =
-        FileChannel.open(probeFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      long startNanos = System.nanoTime();
-      channel.write(ByteBuffer.allocate(4096), 0);
-      channel.force(false);
-      return System.nanoTime() - startNanos;
-    }
+    return disk.measureSync();
   }
 
   private synchronized boolean hasTargets() {
@@ -161,14 +204,14 @@ public final class DelayProbes {
       targets.remove(address);
       return;
     }
-    PacedQueue uplink = scheduler.getUplink();
+    LinkDelay delay = scheduler.getLinkDelay();
     long nowNanos = System.nanoTime();
     long roundTripNanos = nowNanos - startNanos;
     if (target.base == null) {
       // The first reply has already passed through the queue that the other targets have measured.
-      target.base = new BaseDelay(Math.max(0, roundTripNanos - uplink.getDelayNanos()), nowNanos);
+      target.base = new BaseDelay(Math.max(0, roundTripNanos - delay.getQueueNanos()), nowNanos);
     }
     target.isProbing = false;
-    uplink.recordDelay(target.base.addSample(roundTripNanos, nowNanos));
+    delay.addSample(target.base.addSample(roundTripNanos, nowNanos));
   }
 }

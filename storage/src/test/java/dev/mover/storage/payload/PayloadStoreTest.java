@@ -173,12 +173,12 @@ final class PayloadStoreTest {
     new Random(1).nextBytes(content);
     Payload bulk = store.addPayload(Files.write(store.allocateTemporaryPath(), content));
     PayloadStore follower = new PayloadStore(followerDirectory);
-    long previousBytes = BackgroundScheduler.PROCESS.getDisk().getGrantedBytes();
+    long previousBytes = BackgroundScheduler.PROCESS.getDiskWrites().getAdmittedAmount();
 
     follower.receivePayload(bulk, new ByteArrayInputStream(content), _ -> {});
 
     assertThat(Files.mismatch(follower.getPath(bulk), store.getPath(bulk))).isEqualTo(-1);
-    assertThat(BackgroundScheduler.PROCESS.getDisk().getGrantedBytes() - previousBytes)
+    assertThat(BackgroundScheduler.PROCESS.getDiskWrites().getAdmittedAmount() - previousBytes)
         .isGreaterThanOrEqualTo(content.length);
   }
 

@@ -1,0 +1,27 @@
+package dev.mover.runtime.background;
+
+import java.util.Optional;
+
+/** Summarizes the delay samples of one resource for each interval. Thread-safe. */
+interface DelaySignal {
+  /**
+   * One interval's summary.
+   *
+   * @param queueSeconds how long the resource needs for the work in its queue
+   * @param targetSeconds the longest queue that is no sign of saturation
+   * @param growthSeconds the part of the queue that this interval has added, if the resource's
+   *     usage counter may already include it
+   */
+  record Delay(double queueSeconds, double targetSeconds, double growthSeconds) {}
+
+  /** Returns the delay so far of a probe that has not returned. */
+  default double getPendingSeconds(long nowNanos) {
+    return 0;
+  }
+
+  /**
+   * Ends an interval of {@code seconds}. Returns empty if every probe is unanswered, so that a
+   * queue may be growing unseen.
+   */
+  Optional<Delay> finishInterval(double seconds, long nowNanos);
+}

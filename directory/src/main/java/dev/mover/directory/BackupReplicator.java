@@ -11,6 +11,7 @@ import dev.mover.protocol.TokenRevocation;
 import dev.mover.protocol.directory.DirectoryStateMachine;
 import dev.mover.protocol.namespace.BackupState;
 import dev.mover.rpc.RpcException;
+import dev.mover.rpc.service.NamespaceClient;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;
 import java.util.List;

@@ -19,12 +19,14 @@ import java.util.List;
 /** Runs the backup to the namespaces and the rebuild from them, while this member leads. */
 final class BackupService implements Closeable {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
+  private static final Duration RECOVERY_INTERVAL = Duration.ofMillis(250);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private final LocalDirectory directory;
   private final BackupReplicator replicator;
   private final PeriodicTask backupTask;
   private final PeriodicTask backfillTask;
+  private final PeriodicTask recoveryTask;
 
   BackupService(LocalDirectory directory) {
     this.directory = directory;
@@ -33,6 +35,9 @@ final class BackupService implements Closeable {
     backfillTask =
         PeriodicTask.start(
             "name-backfill", INTERVAL, INTERVAL, new NameBackfill(directory)::backfillNames);
+    recoveryTask =
+        PeriodicTask.start(
+            "recovery", RECOVERY_INTERVAL, () -> DirectoryReconciler.continueRecovery(directory));
   }
 
   /**
@@ -69,7 +74,7 @@ final class BackupService implements Closeable {
 
   synchronized RebuildReport rebuildDirectory(RebuildRequest request) throws IOException {
     awaitFirstReport();
-    return DirectoryRebuild.runRebuild(directory, request);
+    return DirectoryReconciler.runRebuild(directory, request);
   }
 
   /** A directory that has just started empty learns of its loss from the next heartbeat. */
@@ -85,5 +90,6 @@ final class BackupService implements Closeable {
   public void close() {
     backupTask.close();
     backfillTask.close();
+    recoveryTask.close();
   }
 }

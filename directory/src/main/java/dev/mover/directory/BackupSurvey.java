@@ -2,6 +2,7 @@ package dev.mover.directory;
 
 import dev.mover.protocol.DirectoryBackup.Configuration;
 import dev.mover.protocol.DirectoryConfiguration;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.IncarnationVerdict;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NodeHeartbeat;
@@ -11,18 +12,21 @@ import dev.mover.protocol.directory.Namespaces;
 import dev.mover.protocol.namespace.BackupState;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.config.NodeRole;
+import dev.mover.runtime.failure.Failpoints;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Collectors;
 
 /**
  * The union of the namespaces' backups of the directory. Heartbeats lead to the first namespaces,
@@ -30,35 +34,44 @@ import java.util.concurrent.ConcurrentSkipListSet;
  */
 final class BackupSurvey {
   private static final int NAMESPACE_CONCURRENCY = 16;
-  private static final Comparator<Configuration> CONFIGURATION_ORDER =
-      Comparator.comparingLong(Configuration::getEpochFloor)
-          .thenComparingLong(Configuration::getLogIndex);
 
   private final LocalDirectory directory;
+  private final boolean isRecovery;
   private final Map<String, NamespaceRecord> namespaces = new TreeMap<>();
   private final Map<String, ReadBackupResponse> responses = new ConcurrentHashMap<>();
   private final Map<String, String> failures = new ConcurrentSkipListMap<>();
   private final Set<String> revokedTokenIds = new ConcurrentSkipListSet<>();
   private DirectoryConfiguration latest = DirectoryConfiguration.getDefaultInstance();
 
-  private BackupSurvey(LocalDirectory directory) {
+  /** With {@code isRecovery}, the directory's own records of namespaces replace the backups'. */
+  BackupSurvey(LocalDirectory directory, boolean isRecovery) throws IOException {
     this.directory = directory;
+    this.isRecovery = isRecovery;
+    List<NamespaceRecord> unread = listUnreadNamespaces();
+    while (!unread.isEmpty()) {
+      ParallelTasks.runAll(unread, NAMESPACE_CONCURRENCY, this::readBackup);
+      unread = listUnreadNamespaces();
+    }
   }
 
-  /** Throws unless every namespace in use answers, or is one of {@code lostNamespaces}. */
-  static BackupSurvey readBackups(LocalDirectory directory, List<String> lostNamespaces)
-      throws IOException {
-    BackupSurvey survey = new BackupSurvey(directory);
-    List<NamespaceRecord> unread = survey.listUnreadNamespaces();
-    while (!unread.isEmpty()) {
-      ParallelTasks.runAll(unread, NAMESPACE_CONCURRENCY, survey::readBackup);
-      unread = survey.listUnreadNamespaces();
-    }
-    for (String name : lostNamespaces) {
-      survey.declareLost(name);
-    }
-    survey.checkComplete();
-    return survey;
+  /** Returns the namespaces in use that do not answer, or cannot apply Supersede. */
+  Set<String> listUnusableNamespaces() {
+    return namespaces.values().stream()
+        .filter(Namespaces::isInUse)
+        .map(NamespaceRecord::getName)
+        .filter(
+            name ->
+                responses
+                        .getOrDefault(name, ReadBackupResponse.getDefaultInstance())
+                        .getFeatureLevel()
+                    < FeatureLevel.RELEASE_0_4)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  Configuration findLatestConfiguration() {
+    return listConfigurations().stream()
+        .max(BackupState.CONFIGURATION_ORDER)
+        .orElse(Configuration.getDefaultInstance());
   }
 
   /** Returns the latest configuration, with the current members and the declared losses. */
@@ -72,7 +85,7 @@ final class BackupSurvey {
             latest.getDrainsList().stream()
                 .filter(
                     drain ->
-                        LocalDirectory.isInUse(
+                        Namespaces.isInUse(
                             Objects.requireNonNull(namespaces.get(drain.getNamespace()))))
                 .toList())
         .build();
@@ -86,12 +99,13 @@ final class BackupSurvey {
     return listConfigurations().stream().map(Configuration::getDirectoryId).distinct().toList();
   }
 
-  long computeEpochFloor(String directoryId) {
-    return BackupState.computeEpochFloor(responses.values(), directoryId);
+  Collection<ReadBackupResponse> getResponses() {
+    return responses.values();
   }
 
   private void readBackup(NamespaceRecord namespace) {
     try {
+      Failpoints.reach("directory.readBackup");
       ReadBackupResponse.Builder response = directory.connect(namespace).readBackup().toBuilder();
       revokedTokenIds.addAll(response.getBackup().getRevokedTokenIdsList());
       response.getBackupBuilder().clearRevokedTokenIds();
@@ -103,18 +117,13 @@ final class BackupSurvey {
 
   /** Merges the latest configuration, the records of an interrupted run, and the heartbeats. */
   private List<NamespaceRecord> listUnreadNamespaces() throws IOException {
-    latest =
-        DirectoryConfiguration.parseFrom(
-            listConfigurations().stream()
-                .max(CONFIGURATION_ORDER)
-                .orElse(Configuration.getDefaultInstance())
-                .getContent());
+    latest = DirectoryConfiguration.parseFrom(findLatestConfiguration().getContent());
     DirectoryConfiguration local =
         directory
             .store()
             .read(
                 state ->
-                    state.isRebuilding()
+                    isRecovery || state.isRebuilding()
                         ? state.describeConfiguration()
                         : DirectoryConfiguration.getDefaultInstance());
     namespaces.clear();
@@ -126,7 +135,7 @@ final class BackupSurvey {
         .filter(report -> report.getVerdict() != IncarnationVerdict.FENCED)
         .forEach(this::mergeReport);
     return namespaces.values().stream()
-        .filter(LocalDirectory::isInUse)
+        .filter(Namespaces::isInUse)
         .filter(namespace -> !responses.containsKey(namespace.getName()))
         .filter(namespace -> !failures.containsKey(namespace.getName()))
         .toList();
@@ -141,7 +150,7 @@ final class BackupSurvey {
             || known.getIncarnationId().equals(report.getIncarnationId());
     boolean isNew =
         known.getName().isEmpty()
-            || (!LocalDirectory.isInUse(known)
+            || (!Namespaces.isInUse(known)
                 && !isSameIncarnation
                 && !known.getFencedIncarnationIdsList().contains(report.getIncarnationId()));
     NamespaceRecord.Builder merged = known.toBuilder();
@@ -161,12 +170,12 @@ final class BackupSurvey {
     namespaces.put(report.getNamespace(), merged.build());
   }
 
-  private void declareLost(String name) throws IOException {
+  void declareLost(String name) throws IOException {
     NamespaceRecord namespace = namespaces.get(name);
     if (namespace == null) {
       throw new IOException("no backup lists a namespace '" + name + "'");
     }
-    if (LocalDirectory.isInUse(namespace)) {
+    if (Namespaces.isInUse(namespace)) {
       if (responses.containsKey(name)) {
         throw new IOException("namespace " + name + " answers, so it is not lost");
       }
@@ -182,10 +191,11 @@ final class BackupSurvey {
     }
   }
 
-  private void checkComplete() throws IOException {
+  /** Throws unless every namespace in use has answered. */
+  void checkComplete() throws IOException {
     List<String> problems = new ArrayList<>();
     for (NamespaceRecord namespace : namespaces.values()) {
-      if (LocalDirectory.isInUse(namespace) && failures.containsKey(namespace.getName())) {
+      if (Namespaces.isInUse(namespace) && failures.containsKey(namespace.getName())) {
         problems.add(failures.get(namespace.getName()));
       }
     }

@@ -3,7 +3,8 @@ package dev.mover.directory;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.ListCopiesRequest;
 import dev.mover.protocol.ListCopiesResponse;
-import dev.mover.protocol.plan.RebuildPlanner;
+import dev.mover.protocol.plan.ReconciliationPlanner;
+import dev.mover.rpc.service.NamespaceClient;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -17,7 +18,15 @@ final class CopyScanner {
   private final PriorityQueue<Cursor> cursors =
       new PriorityQueue<>(Comparator.comparing(Cursor::getResourceId));
 
-  CopyScanner(Collection<NamespaceClient> namespaces) throws IOException {
+  /** Creates the planner of one resource. */
+  @FunctionalInterface
+  interface PlannerFactory {
+    ReconciliationPlanner createPlanner(String resourceId) throws IOException;
+  }
+
+  /** {@code directory} adds the ids of resources that may be in no namespace's listing. */
+  CopyScanner(Collection<NamespaceClient> namespaces, Listing directory) throws IOException {
+    enqueueCursor(new Cursor("", directory));
     for (NamespaceClient namespace : namespaces) {
       enqueueCursor(new Cursor(namespace.getName(), namespace::listCopies));
       // A member keeps a modified replica of a DELETED copy, and only that member knows.
@@ -30,15 +39,18 @@ final class CopyScanner {
   }
 
   /** Returns a planner that has every listed copy of the next resource. */
-  Optional<RebuildPlanner> readResource() throws IOException {
+  Optional<ReconciliationPlanner> readResource(PlannerFactory factory) throws IOException {
     if (cursors.isEmpty()) {
       return Optional.empty();
     }
     String resourceId = cursors.element().getResourceId();
-    RebuildPlanner planner = new RebuildPlanner(resourceId);
+    ReconciliationPlanner planner = factory.createPlanner(resourceId);
     while (!cursors.isEmpty() && cursors.element().getResourceId().equals(resourceId)) {
       Cursor cursor = cursors.remove();
-      planner.addExistingCopy(cursor.namespace, cursor.records.removeFirst());
+      CopyRecord record = cursor.records.removeFirst();
+      if (!cursor.namespace.isEmpty()) {
+        planner.addExistingCopy(cursor.namespace, record);
+      }
       enqueueCursor(cursor);
     }
     return Optional.of(planner);
@@ -54,7 +66,7 @@ final class CopyScanner {
   }
 
   @FunctionalInterface
-  private interface Listing {
+  interface Listing {
     ListCopiesResponse readPage(ListCopiesRequest.Builder request) throws IOException;
   }
 

@@ -69,12 +69,12 @@ final class DirectoryService implements Closeable {
     this.store = store;
     this.log = log;
     this.heartbeats = heartbeats;
-    this.incarnations =
-        new IncarnationService(clusterNamespaces, store, log, heartbeats, this::executeCommand);
+    LocalDirectory directory =
+        new LocalDirectory(store, log, heartbeats, client, this::executeBatch);
+    this.incarnations = new IncarnationService(clusterNamespaces, directory, this::executeCommand);
     this.clock = clock;
     this.redundancyCheck = new RedundancyCheck(store, heartbeats, client);
-    this.backups =
-        new BackupService(new LocalDirectory(store, log, heartbeats, client, this::executeBatch));
+    this.backups = new BackupService(directory);
   }
 
   @Override

@@ -43,6 +43,7 @@ final class IncarnationService {
   }
 
   private final List<String> clusterNamespaces;
+  private final LocalDirectory directory;
   private final DirectoryStore store;
   private final ReplicatedLog<DirectoryResults> log;
   private final HeartbeatRegistry heartbeats;
@@ -52,21 +53,19 @@ final class IncarnationService {
   private volatile boolean hadNamespaces;
 
   IncarnationService(
-      List<String> clusterNamespaces,
-      DirectoryStore store,
-      ReplicatedLog<DirectoryResults> log,
-      HeartbeatRegistry heartbeats,
-      CommandExecutor executor) {
+      List<String> clusterNamespaces, LocalDirectory directory, CommandExecutor executor) {
     this.clusterNamespaces = clusterNamespaces;
-    this.store = store;
-    this.log = log;
-    this.heartbeats = heartbeats;
+    this.directory = directory;
+    this.store = directory.store();
+    this.log = directory.log();
+    this.heartbeats = directory.heartbeats();
     this.executor = executor;
   }
 
   /** Throws if the directory's answers would come from lost or unconfirmed state. */
   void checkServing() throws IOException {
-    if (isServing()) {
+    // A new leader knows its history only once it has committed an entry.
+    if (log.getStatus().leader() && isServing() && !directory.awaitsReconciliation()) {
       return;
     }
     log.awaitReadIndex();
@@ -85,6 +84,11 @@ final class IncarnationService {
                           " (node %s has used another directory; a new cluster needs it to restart with an empty data directory)"
                               .formatted(id))
                   .orElseGet(this::describeSilentNamespaces));
+    }
+    if (directory.awaitsReconciliation()) {
+      throw new RpcException(
+          RpcException.Status.UNAVAILABLE,
+          "the directory may have lost entries, and serves once it has read the namespaces");
     }
   }
 
@@ -165,12 +169,22 @@ final class IncarnationService {
         switch (decideVerdict(registration)) {
           case CONFIRMED -> true;
           case REFUSED -> !hasReadyMember(registration.getNamespace());
-          case UNDECIDED -> registration.getEstablished() || mayRegisterNewNamespace();
+          case UNDECIDED ->
+              registration.getEstablished()
+                  ? !isRegisteredByReconciliation(registration)
+                  : mayRegisterNewNamespace();
           case FENCED, UNRECOGNIZED -> false;
         };
     if (isAllowed) {
       executor.executeCommand(DirectoryCommand.newBuilder().setRegisterNamespace(registration));
     }
+  }
+
+  /** A recovery may have lost the registration, which is then no sign of an erased directory. */
+  private boolean isRegisteredByReconciliation(RegisterNamespace registration) throws IOException {
+    return directory.awaitsReconciliation()
+        && List.of("", store.read(DirectoryStateMachine::getPosition).getDirectoryId())
+            .contains(registration.getDirectoryId());
   }
 
   private IncarnationVerdict decideVerdict(RegisterNamespace registration) throws IOException {

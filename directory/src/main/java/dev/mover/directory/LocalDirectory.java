@@ -11,6 +11,7 @@ import dev.mover.protocol.directory.DirectoryStateMachine;
 import dev.mover.protocol.directory.Namespaces;
 import dev.mover.replication.ReplicatedLog;
 import dev.mover.rpc.client.RpcClient;
+import dev.mover.rpc.service.NamespaceClient;
 import java.io.IOException;
 import java.util.List;
 
@@ -48,10 +49,19 @@ record LocalDirectory(
         && store.read(DirectoryStateMachine::findLoss).isEmpty();
   }
 
+  /** Returns whether the directory may have lost entries since it last read the namespaces. */
+  boolean awaitsReconciliation() throws IOException {
+    long historyId = log.getHistory().getId();
+    return store
+        .read(DirectoryStateMachine::findReconciliation)
+        .filter(pass -> !pass.getIsComplete() || pass.getHistoryId() != historyId)
+        .isPresent();
+  }
+
   /** Returns the namespaces that may hold copies. */
   List<NamespaceStatus> listNamespaces() throws IOException {
     return store.read(DirectoryStateMachine::describeConfiguration).getNamespacesList().stream()
-        .filter(LocalDirectory::isInUse)
+        .filter(Namespaces::isInUse)
         .map(heartbeats::getStatus)
         .toList();
   }
@@ -71,10 +81,5 @@ record LocalDirectory(
 
   NamespaceClient connect(NamespaceRecord namespace) {
     return new NamespaceClient(client, namespace);
-  }
-
-  /** Returns false for a namespace that an operator has removed or given up. */
-  static boolean isInUse(NamespaceRecord namespace) {
-    return namespace.getState() != NamespaceRecord.State.REMOVED && !Namespaces.isFenced(namespace);
   }
 }

@@ -8,6 +8,7 @@ import dev.mover.protocol.ListCopiesResponse;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.ResourceRecord;
+import dev.mover.rpc.service.NamespaceClient;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;
 import java.util.HashMap;

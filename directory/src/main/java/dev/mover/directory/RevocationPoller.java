@@ -5,6 +5,7 @@ import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.rpc.client.RpcClient;
+import dev.mover.rpc.service.NamespaceClient;
 import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.concurrent.PeriodicTask;
 import java.io.Closeable;

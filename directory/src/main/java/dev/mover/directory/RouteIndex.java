@@ -14,8 +14,8 @@ import java.util.Optional;
  * merged: a resource's epoch never decreases, a name never returns to an earlier owner, and a route
  * is removed only when the directory says that its resource is purged, never because it is absent.
  *
- * <p>The exception is a recovery of the directory, which may have lost creates and moves. Its
- * routes replace the earlier ones, so that every gateway writes to the copy that it lists.
+ * <p>The exception is a recovery or a rebuild of the directory. Its routes replace the earlier
+ * ones, some of which may lead to copies that are lost.
  */
 @SuppressWarnings("UndefinedEquals") // The strategies of the sets compare array contents.
 final class RouteIndex {
@@ -56,11 +56,13 @@ final class RouteIndex {
   /**
    * Declares that later revisions belong to a new history of the directory. Keeps every route.
    *
-   * <p>A recovery keeps the directory id. A directory with another id overrides no route: it was
-   * either rebuilt from the namespaces, or erased and has yet to notice.
+   * <p>A recovery keeps the directory id. A directory with another id overrides no route unless it
+   * was rebuilt from the namespaces: it may have been erased, and have yet to notice.
    */
   synchronized void beginGeneration(ChangePosition start) {
-    isRecoveredGeneration = start.getDirectoryId().equals(generationStart.getDirectoryId());
+    isRecoveredGeneration =
+        start.getHasReadNamespaces()
+            || start.getDirectoryId().equals(generationStart.getDirectoryId());
     generation++;
     generationStart = start;
     lastRemovalRevision = 0;

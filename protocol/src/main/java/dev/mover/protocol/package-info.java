@@ -14,6 +14,8 @@
  *   <li>{@code MoveTransitions} and {@code ResourceTransitions}: epochs, routes and names.
  *   <li>{@code ReplicaState}: when a member repairs its files and from where, and when it may
  *       truncate its log. No repair lowers a replica's version or overwrites a modified old copy.
+ *   <li>{@code ReconciliationPlanner} and {@code NamespaceReconciler}: how a group that has lost
+ *       entries in an operator's recovery, even a Seal, restores the facts below before it serves.
  * </ol>
  *
  * <h2>Why the promises hold</h2>

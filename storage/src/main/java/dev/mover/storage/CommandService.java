@@ -5,6 +5,7 @@ import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.Digest;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.NamespaceCommand;
@@ -14,6 +15,7 @@ import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.RestoreProgress;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.namespace.RecoveryRules;
+import dev.mover.protocol.recovery.NamespaceReconciler;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.storage.peer.NamespaceGroup;
@@ -59,6 +61,9 @@ final class CommandService {
         request.hasStoreBackup() || ReplicaLayout.parseName(Copies.formatId(id)).isPresent(),
         "malformed copy id " + Copies.formatId(id));
     group.checkLeader();
+    if (NamespaceReconciler.needsSealCheck(request)) {
+      state.requireSealCheck();
+    }
     NamespaceCommand.Builder command =
         request.toBuilder().setFeatureLevel(group.getStatus().featureLevel());
     switch (request.getOperationCase()) {
@@ -83,17 +88,12 @@ final class CommandService {
       case RECOVER -> {
         return recoverCopy(command);
       }
-      case ABORT -> {
-        if (!request.getAbort().getLacksDestination()) {
-          state.requireSealCheck();
-        }
-      }
-      case PIN, PAUSE, RESUME, RETIRE, DISCARD, SET_NAME, STORE_BACKUP -> {}
+      case SUPERSEDE ->
+          checkValid(
+              command.getFeatureLevel() >= FeatureLevel.RELEASE_0_4,
+              "SUPERSEDE needs every member of the namespace to be upgraded");
+      case PIN, PAUSE, RESUME, RETIRE, ABORT, DISCARD, SET_NAME, STORE_BACKUP -> {}
       case QUARANTINE, PURGE -> {
-        if (request.getPurge().getRequiresNoRecoveryMark()) {
-          // Every mark precedes the SealCheck in the log.
-          state.requireSealCheck();
-        }
         return endRetention(command);
       }
       case WRITE,

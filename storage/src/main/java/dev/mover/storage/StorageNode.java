@@ -3,8 +3,6 @@ package dev.mover.storage;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.Empty;
-import dev.mover.protocol.DirectoryPage;
-import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.IncarnationVerdict;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.StorageReport;
@@ -43,6 +41,7 @@ import dev.mover.storage.reclaim.ReconcileService;
 import dev.mover.storage.reclaim.ReplicaReclaimer;
 import dev.mover.storage.reclaim.ReportCollector;
 import dev.mover.storage.reclaim.ReportService;
+import dev.mover.storage.recovery.NamespaceRecovery;
 import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.replica.ReplicaLayout;
 import dev.mover.storage.replica.ReplicaMaintenance;
@@ -85,12 +84,6 @@ public final class StorageNode implements Closeable {
   @FunctionalInterface
   public interface ReportSink {
     void send(StorageReport report, Consumer<IncarnationVerdict> listener) throws IOException;
-  }
-
-  /** Reads the directory's records. */
-  @FunctionalInterface
-  public interface DirectoryReader {
-    DirectoryPage query(DirectoryQuery query) throws IOException;
   }
 
   private final Settings settings;
@@ -184,7 +177,7 @@ public final class StorageNode implements Closeable {
       RpcServer server,
       RpcClient client,
       NamespaceLocator namespaces,
-      DirectoryReader directory,
+      NamespaceRecovery.DirectoryReader directory,
       GroupWitness witness,
       ReportSink reportSink)
       throws IOException {
@@ -200,16 +193,21 @@ public final class StorageNode implements Closeable {
     RaftOptions options =
         RaftOptions.fromConfig(config, () -> namespaces.fetchRecord(config.namespace()));
     node.group.attachLog(RaftLog.start(options, node.state, witness, server, client));
-    LostSealRecovery seals = new LostSealRecovery(node.group, node.state, namespaces, directory);
     server.setCallGuard(
         method -> {
           node.diskWatchdog.checkCall(method);
           node.incarnationCheck.checkCall(method);
-          seals.checkCall(method);
+          if (method.equals(StorageMethods.READ) || method.equals(StorageMethods.WRITE)) {
+            node.state.requireSealCheck();
+          }
         });
     node.registerMethods(server, secret);
     node.startTasks(server, reportSink);
-    node.startTask("lost-seals", HOUSEKEEPING_INTERVAL, seals::recoverSeals);
+    node.startTask(
+        "recovery",
+        HOUSEKEEPING_INTERVAL,
+        new NamespaceRecovery(config.namespace(), node.group, node.state, directory)
+            ::continueRecovery);
     server.register(StorageMethods.ERASE_LOG, id -> node.eraseLog(id.getValue(), eraser, witness));
     return node;
   }

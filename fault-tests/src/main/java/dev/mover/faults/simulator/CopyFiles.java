@@ -37,6 +37,14 @@ final class CopyFiles {
     }
   }
 
+  CopyFiles createCopy() {
+    CopyFiles copy = new CopyFiles();
+    copy.changes.addAll(changes);
+    copy.digest = digest;
+    copy.isComplete = isComplete;
+    return copy;
+  }
+
   /** Leaves the files as before the first restore, or after an interrupted one. */
   void invalidateFiles() {
     restoreSnapshot(List.of());

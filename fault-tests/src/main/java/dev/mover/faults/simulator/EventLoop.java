@@ -53,11 +53,22 @@ final class EventLoop {
   void advanceTime(long durationMillis) {
     long endMillis = nowMillis + durationMillis;
     while (!events.isEmpty() && events.element().timeMillis() <= endMillis) {
-      Event event = events.remove();
-      nowMillis = event.timeMillis();
-      event.action().run();
+      runNextEvent();
     }
-    nowMillis = endMillis;
+    nowMillis = Math.max(nowMillis, endMillis);
+  }
+
+  /** Lets an event wait for a reply. Later events run inside this call. */
+  void runUntil(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      runNextEvent();
+    }
+  }
+
+  private void runNextEvent() {
+    Event event = events.remove();
+    nowMillis = event.timeMillis();
+    event.action().run();
   }
 
   int drawInteger(int bound) {

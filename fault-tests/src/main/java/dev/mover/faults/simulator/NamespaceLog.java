@@ -20,12 +20,14 @@ final class NamespaceLog {
   private final String name;
   private final EventLoop loop;
   private final Network network;
-  private final SafetyChecker checker;
+  private final Checker checker;
   private final Map<CopyId, CopyFiles> filesByCopy = new HashMap<>();
   private NamespaceStateMachine state = new NamespaceStateMachine();
   private int term;
+  private int rebuildCount;
+  private boolean isLost;
 
-  NamespaceLog(String name, EventLoop loop, Network network, SafetyChecker checker) {
+  NamespaceLog(String name, EventLoop loop, Network network, Checker checker) {
     this.name = name;
     this.loop = loop;
     this.network = network;
@@ -38,6 +40,9 @@ final class NamespaceLog {
     loop.scheduleAction(
         network.drawDelayMillis(),
         () -> {
+          if (isLost) {
+            return;
+          }
           if (proposalTerm == term) {
             onApplied.accept(applyCommand(command));
           } else if (loop.drawBoolean(0.5)) {
@@ -49,7 +54,47 @@ final class NamespaceLog {
   /** Replaces the leader with a member that has restarted from a checkpoint. */
   void restartFromCheckpoint() {
     term++;
-    state = NamespaceStateMachine.fromCheckpoint(state.createCheckpoint());
+    state = copyState();
+  }
+
+  /** Returns the disk of a member that receives no later entry. */
+  NamespaceLog createCopy() {
+    NamespaceLog copy = new NamespaceLog(name, loop, network, checker);
+    copy.state = copyState();
+    filesByCopy.forEach((id, files) -> copy.filesByCopy.put(id, files.createCopy()));
+    return copy;
+  }
+
+  /** Ends this history, and returns the next one, which has only what {@code survivor} has. */
+  NamespaceLog rebuildFrom(NamespaceLog survivor) {
+    isLost = true;
+    term++;
+    NamespaceLog rebuilt = survivor.createCopy();
+    rebuilt.rebuildCount = rebuildCount + 1;
+    return rebuilt;
+  }
+
+  boolean isLost() {
+    return isLost;
+  }
+
+  int getTerm() {
+    return term;
+  }
+
+  int getRebuildCount() {
+    return rebuildCount;
+  }
+
+  boolean isAwaitingSealCheck() {
+    return rebuildCount > state.getSealCheck().getRebuildCount();
+  }
+
+  private NamespaceStateMachine copyState() {
+    NamespaceStateMachine copy = NamespaceStateMachine.fromCheckpoint(state.createCheckpoint());
+    copy.getBackup().restoreCheckpoint(state.getBackup().createCheckpoint());
+    copy.restoreSealCheck(state.getSealCheck());
+    return copy;
   }
 
   String getName() {
@@ -80,6 +125,9 @@ final class NamespaceLog {
       return result;
     }
     loop.recordEvent(name, operation, command);
+    if (!command.hasCopy()) {
+      return result;
+    }
     CopyFiles files = getFiles(command.getCopy());
     if (command.hasStage()) {
       files.invalidateFiles();

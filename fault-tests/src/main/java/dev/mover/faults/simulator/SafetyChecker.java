@@ -18,22 +18,24 @@ import java.util.Objects;
 import java.util.Set;
 
 /** Checks the invariants after every entry of every log, and on every acknowledgement. */
-final class SafetyChecker {
+final class SafetyChecker implements Checker {
   private final Map<String, ResourceModel> modelsByResourceId = new HashMap<>();
   private final Map<String, String> resourceIdsByName = new HashMap<>();
   private final Map<ByteString, WriteRequest> requestsById = new HashMap<>();
   private final Set<ByteString> refusedRequestIds = new HashSet<>();
 
-  void recordRequest(WriteRequest request) {
+  @Override
+  public void recordRequest(WriteRequest request) {
     requestsById.put(request.getRequestId(), request);
   }
 
-  long getCommittedVersion(String resourceId) {
+  @Override
+  public long getCommittedVersion(String resourceId) {
     return getModel(resourceId).getVersion();
   }
 
-  /** Takes an accepted entry of a namespace's log, with the copy's state after it. */
-  void checkEntry(NamespaceCommand command, CopyRecord record, CopyFiles files) {
+  @Override
+  public void checkEntry(NamespaceCommand command, CopyRecord record, CopyFiles files) {
     ResourceModel model = getModel(record.getId().getResourceId());
     for (Change change : command.getWrite().getChangesList()) {
       WriteRequest request = requestsById.get(change.getReceipt().getRequestId());
@@ -46,7 +48,8 @@ final class SafetyChecker {
     model.checkEntry(command, record, files);
   }
 
-  void checkDirectoryResult(DirectoryResult result) {
+  @Override
+  public void checkDirectoryResult(DirectoryResult result) {
     if (result.hasResource()) {
       checkResource(result.getResource());
     }
@@ -60,15 +63,16 @@ final class SafetyChecker {
         drain);
   }
 
-  void checkAcknowledged(String resourceId, WriteRequest request) {
+  @Override
+  public void checkAcknowledged(String resourceId, WriteRequest request) {
     checkInvariant(
         getModel(resourceId).isApplied(request.getRequestId()),
         "an acknowledged write was not applied",
         request);
   }
 
-  /** Takes a write whose client was told that it is not applied and never will be. */
-  void checkRefused(String resourceId, WriteRequest request) {
+  @Override
+  public void checkRefused(String resourceId, WriteRequest request) {
     checkInvariant(
         !getModel(resourceId).isApplied(request.getRequestId()),
         "a refused write was applied",

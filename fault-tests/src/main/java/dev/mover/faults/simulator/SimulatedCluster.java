@@ -23,21 +23,25 @@ final class SimulatedCluster {
   static final String DIRECTORY = "directory";
   static final List<String> NAMESPACES = List.of("ns-1", "ns-2", "ns-3");
 
+  private record DirectoryEntry(long timeMillis, DirectoryCommand command) {}
+
   private final EventLoop loop;
   private final int featureLevel;
   private final Network network;
-  private final SafetyChecker checker = new SafetyChecker();
-  private final DirectoryStateMachine directory =
-      new DirectoryStateMachine(new InMemoryKeyValueStore());
+  private final Checker checker;
+  private final List<DirectoryEntry> directoryLog = new ArrayList<>();
   private final List<SimulatedNamespace> namespaces = new ArrayList<>();
   private final List<SkewedClock> clocks = new ArrayList<>();
   private final SkewedClock directoryClock;
+  private DirectoryStateMachine directory = new DirectoryStateMachine(new InMemoryKeyValueStore());
+  private long directoryHistoryId;
 
-  SimulatedCluster(EventLoop loop, int featureLevel) {
+  SimulatedCluster(EventLoop loop, int featureLevel, Checker checker) {
     this.loop = loop;
     this.featureLevel = featureLevel;
     this.network = new Network(loop);
     this.directoryClock = createClock();
+    this.checker = checker;
     DirectoryCommand.Builder initialize = DirectoryCommand.newBuilder();
     initialize.getInitializeBuilder().setDirectoryId(loop.generateId());
     applyDirectoryCommand(initialize.build());
@@ -46,9 +50,19 @@ final class SimulatedCluster {
 
   /** Sends a planner's step, as the coordinator's executor does. */
   void sendStep(Step step, Consumer<Reply> onReply) {
+    // A Create that is in flight across a recovery of its namespace is the known issue
+    // request-outlives-recovery. Every other step may be.
+    NamespaceLog receiver =
+        step instanceof Step.Execute(String name, NamespaceCommand command) && command.hasCreate()
+            ? getNamespace(name).getLog()
+            : null;
     network.sendRequest(
         step instanceof Step.NamespaceStep request ? request.namespace() : DIRECTORY,
-        respond -> serveStep(step, respond),
+        respond -> {
+          if (receiver == null || !receiver.isLost()) {
+            serveStep(step, respond);
+          }
+        },
         onReply,
         () -> onReply.accept(new Reply.Failure("timeout")));
   }
@@ -80,8 +94,42 @@ final class SimulatedCluster {
 
   /** Calls {@code onReply} only if the reply arrives. */
   void sendQuery(DirectoryQuery query, Consumer<DirectoryPage> onReply) {
-    network.sendRequest(
-        DIRECTORY, respond -> respond.accept(readDirectory(query)), onReply, () -> {});
+    network.sendRequest(DIRECTORY, respond -> serveQuery(query, respond), onReply, () -> {});
+  }
+
+  void serveQuery(DirectoryQuery query, Consumer<DirectoryPage> respond) {
+    if (isDirectoryServing()) {
+      respond.accept(readDirectory(query));
+    }
+  }
+
+  /** Starts a history of the directory that lacks the entries after {@code timeMillis}. */
+  void recoverDirectory(long timeMillis) {
+    directoryLog.removeIf(entry -> entry.timeMillis() > Math.max(timeMillis, 0));
+    directory = new DirectoryStateMachine(new InMemoryKeyValueStore());
+    directoryLog.forEach(entry -> directory.apply(entry.command()));
+    directoryHistoryId++;
+  }
+
+  boolean isDirectoryServing() {
+    return directory
+        .findReconciliation()
+        .map(pass -> pass.getIsComplete() && pass.getHistoryId() == directoryHistoryId)
+        .orElse(directoryHistoryId == 0);
+  }
+
+  /** Returns whether any group has lost committed entries. */
+  boolean hasLostEntries() {
+    return directoryHistoryId > 0
+        || namespaces.stream().anyMatch(namespace -> namespace.getLog().getRebuildCount() > 0);
+  }
+
+  DirectoryStateMachine getDirectory() {
+    return directory;
+  }
+
+  long getDirectoryHistoryId() {
+    return directoryHistoryId;
   }
 
   /** Reads without the network, for checkers and for choosing the target of an operation. */
@@ -118,7 +166,7 @@ final class SimulatedCluster {
     return network;
   }
 
-  SafetyChecker getChecker() {
+  Checker getChecker() {
     return checker;
   }
 
@@ -158,17 +206,21 @@ final class SimulatedCluster {
       case Step.Inspect(String name, CopyId id) ->
           respond.accept(new Reply.InspectReply(getNamespace(name).inspectCopy(id)));
       case Step.UpdateDirectory(DirectoryCommand command) ->
-          respond.accept(new Reply.DirectoryReply(applyDirectoryCommand(command)));
+          respond.accept(
+              isDirectoryServing()
+                  ? new Reply.DirectoryReply(applyDirectoryCommand(command))
+                  : new Reply.Failure("the directory is reconciling"));
     }
   }
 
-  private DirectoryResult applyDirectoryCommand(DirectoryCommand command) {
-    DirectoryResult result =
-        directory.apply(
-            command.toBuilder()
-                .setTimeMillis(directoryClock.getTimeMillis())
-                .setFeatureLevel(featureLevel)
-                .build());
+  DirectoryResult applyDirectoryCommand(DirectoryCommand command) {
+    DirectoryCommand entry =
+        command.toBuilder()
+            .setTimeMillis(directoryClock.getTimeMillis())
+            .setFeatureLevel(featureLevel)
+            .build();
+    directoryLog.add(new DirectoryEntry(loop.getTimeMillis(), entry));
+    DirectoryResult result = directory.apply(entry);
     String suffix = result.getRejection().isEmpty() ? "" : " rejected";
     loop.recordEvent(DIRECTORY, command.getOperationCase().name() + suffix, command);
     checker.checkDirectoryResult(result);

@@ -119,7 +119,8 @@ final class SimulatedGateway {
 
   private void createFirstCopy(ResourceRecord resource) {
     NamespaceCommand.Builder create =
-        NamespaceCommand.newBuilder().setCopy(Copies.createId(resource.getId(), 1));
+        NamespaceCommand.newBuilder()
+            .setCopy(Copies.createId(resource.getId(), resource.getRoute().getEpoch()));
     create.getCreateBuilder().setSpec(resource.getSpec()).setName(resource.getName());
     cluster.sendStep(
         new Step.Execute(resource.getRoute().getNamespace(), create.build()),

@@ -18,6 +18,7 @@ import dev.mover.protocol.namespace.Admission;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.namespace.ReceiptLog;
 import dev.mover.protocol.plan.CurrentCopyCheck;
+import dev.mover.protocol.recovery.NamespaceReconciler;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -28,8 +29,8 @@ final class SimulatedNamespace {
 
   private final String name;
   private final SimulatedCluster cluster;
-  private final NamespaceLog log;
   private final SkewedClock clock;
+  private NamespaceLog log;
 
   SimulatedNamespace(String name, SimulatedCluster cluster, NamespaceLog log) {
     this.name = name;
@@ -46,14 +47,21 @@ final class SimulatedNamespace {
     return log;
   }
 
+  void recoverFrom(NamespaceLog survivor) {
+    log = log.rebuildFrom(survivor);
+  }
+
   void executeCommand(NamespaceCommand request, Consumer<CommandResult> respond) {
+    if (log.isAwaitingSealCheck() && NamespaceReconciler.needsSealCheck(request)) {
+      return;
+    }
     NamespaceCommand.Builder command =
         request.toBuilder()
             .setTimeMillis(clock.getTimeMillis())
             .setFeatureLevel(cluster.getFeatureLevel());
     CopyFiles files = log.getFiles(request.getCopy());
     if (request.hasSeal()) {
-      command.getSealBuilder().setSourceDigest(files.getDigest());
+      command.getSealBuilder().setSourceDigest(files.getDigest()).setRequiresNoHold(true);
     } else if (request.hasReclaim()) {
       Optional<String> rejection = checkCurrentCopy(request);
       if (rejection.isPresent()) {
@@ -78,13 +86,18 @@ final class SimulatedNamespace {
 
   InspectResponse inspectCopy(CopyId id) {
     InspectResponse.Builder response = InspectResponse.newBuilder().setRecord(log.getRecord(id));
-    if (response.getRecord().getState() != CopyState.DELETED) {
+    CopyState state = response.getRecord().getState();
+    if (state != CopyState.DELETED && state != CopyState.ABSENT) {
       return response
           .addAllReports(log.getFiles(id).inspectReplicas(InspectRequest.Depth.CONTENT))
           .build();
     }
     for (String member : CopyFiles.MEMBERS) {
-      response.addReportsBuilder().setNodeId(member).setCondition(ReplicaReport.Condition.MISSING);
+      response
+          .addReportsBuilder()
+          .setNodeId(member)
+          .setCondition(ReplicaReport.Condition.MISSING)
+          .setHasNoFiles(true);
     }
     return response.build();
   }
@@ -95,6 +108,9 @@ final class SimulatedNamespace {
   }
 
   void serveWrite(WriteRequest request, Consumer<AccessResponse> respond) {
+    if (log.isAwaitingSealCheck()) {
+      return;
+    }
     CopyRecord record = log.getRecord(request.getCredential().getCopy());
     ReceiptLog receipts = log.getState().getReceipts(record.getId());
     switch (Admission.checkWrite(record, receipts, request, clock.getTimeMillis())) {

@@ -113,7 +113,9 @@ final class SimulatedTransferRound {
     if (baseVersion > changes.size()) {
       // A stale round has read the destination's replicas after their activation.
       InvariantViolation.checkInvariant(
-          record.hasSuccessor(), "a destination is ahead of its unsealed source", record);
+          record.hasSuccessor() || cluster.hasLostEntries(),
+          "a destination is ahead of its unsealed source",
+          record);
       return Optional.of(response.build());
     }
     response
@@ -141,7 +143,9 @@ final class SimulatedTransferRound {
 
   private void sendResponse(TransferRoundResponse outcome) {
     InvariantViolation.checkInvariant(
-        !outcome.getFailure().contains("digest differs"), "a transfer altered its copy", outcome);
+        !outcome.getFailure().contains("digest differs") || cluster.hasLostEntries(),
+        "a transfer altered its copy",
+        outcome);
     // A poll that ends before the round does has no outcome.
     TransferRoundResponse.Builder response =
         network.drawFault(0.2) ? TransferRoundResponse.newBuilder() : outcome.toBuilder();

@@ -12,7 +12,8 @@ import java.util.stream.Stream;
  * One run, determined by its seed: operations under faults, then convergence without faults, then
  * the deletion of every resource. The state machines, write admission and planners are production
  * code; replication, files and threads are simulated. Each seed runs at the lowest and at the
- * highest feature level. A {@link ReplicaSimulation} follows with the same seed.
+ * highest feature level. A {@link ReplicaSimulation} and a {@link RecoverySimulation} follow with
+ * the same seed.
  */
 final class Simulation {
   private static final int FAULT_PHASE_MILLIS = 20_000;
@@ -31,7 +32,7 @@ final class Simulation {
 
   private Simulation(EventLoop loop, int featureLevel) {
     this.loop = loop;
-    this.cluster = new SimulatedCluster(loop, featureLevel);
+    this.cluster = new SimulatedCluster(loop, featureLevel, new SafetyChecker());
   }
 
   static Result runSeed(long seed) {
@@ -42,6 +43,7 @@ final class Simulation {
       baselineEventCount = trace.getEventCount();
       new Simulation(new EventLoop(seed, trace), FeatureLevel.CURRENT).runPhases();
       new ReplicaSimulation(new EventLoop(seed, trace)).runPhases();
+      new RecoverySimulation(new EventLoop(seed, trace)).runPhases();
       return new Result(seed, Optional.empty(), trace, baselineEventCount);
     } catch (RuntimeException e) {
       return new Result(seed, Optional.of(e), trace, baselineEventCount);
@@ -50,7 +52,7 @@ final class Simulation {
 
   private void runPhases() {
     Workload workload = new Workload(cluster);
-    FaultInjector faults = new FaultInjector(cluster, startCoordinators());
+    FaultInjector faults = new FaultInjector(cluster, startCoordinators(cluster));
     ConvergenceChecker checker = new ConvergenceChecker(cluster);
     workload.startOperations();
     faults.startFaults();
@@ -75,8 +77,10 @@ final class Simulation {
     }
   }
 
-  private List<SimulatedCoordinator> startCoordinators() {
-    SweepPolicy policy = new SweepPolicy(drawAge(), drawAge(), drawAge().plusMillis(10));
+  static List<SimulatedCoordinator> startCoordinators(SimulatedCluster cluster) {
+    EventLoop loop = cluster.getLoop();
+    SweepPolicy policy =
+        new SweepPolicy(drawAge(loop), drawAge(loop), drawAge(loop).plusMillis(10));
     List<SimulatedCoordinator> coordinators =
         Stream.generate(() -> new SimulatedCoordinator(cluster, cluster.createClock(), policy))
             .limit(1 + loop.drawInteger(3))
@@ -85,7 +89,7 @@ final class Simulation {
     return coordinators;
   }
 
-  private Duration drawAge() {
+  private static Duration drawAge(EventLoop loop) {
     return loop.drawBoolean(0.6) ? Duration.ZERO : Duration.ofSeconds(2);
   }
 }

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source loses a Seal in a forced recovery. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -100,9 +99,6 @@ final class ForcedRecoveryTest extends RecoveryTestBase {
 
   @Test
   @Order(4)
-  @ExpectedToFail(
-      value = "forced-source-forgets-move",
-      withExceptions = DivergentWriteException.class)
   void sourceThatLostThePinHoldsItsClientsWithoutTheDirectory()
       throws IOException, DivergentWriteException {
     String rolledBackId = saveMemberDisk();

@@ -8,12 +8,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The directory is rebuilt without a namespace whose routes a running gateway has cached. */
 final class LostNamespaceNameTest extends RecoveryTestBase {
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class, value = "lost-name-answers-503")
   void nameInALostNamespaceIsUnknown() throws IOException {
     TestResource lost = createResource(Kind.REPOSITORY, destination, 4096);
     waitUntil(

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The directory is rebuilt from a member that lacks routes which a running gateway has cached. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -39,29 +38,34 @@ final class LostRouteTest extends RecoveryTestBase {
     assertThat(unlisted.tryWrite()).isFalse();
     listed.completeWrite();
     listed.assertContent();
+    runMover("repo rename recovered/%s %1$s".formatted(unlisted.getName()));
+    unlisted.completeWrite();
+    unlisted.assertContent();
   }
 
   @Test
   @Order(2)
-  void gatewayWritesToTheListedCopyIfTheSourceLostTheMoveToo() throws IOException {
+  void runningGatewayKeepsTheDestinationIfTheSourceLostTheMoveToo() throws IOException {
     TestResource resource = createResource(Kind.REPOSITORY, source, 4096);
 
     loseMoveInDirectoryAndSource(resource, resource::writeUnrecordedData);
 
     waitUntil(
-        "the gateway serves the listed copy",
+        "the gateway serves the destination",
         () -> {
           HttpResponse<String> refs = requestRefs(resource);
-          return refs.statusCode() == 200 && !refs.body().contains("refs/heads/unrecorded");
+          return refs.statusCode() == 200 && refs.body().contains("refs/heads/unrecorded");
         });
     resource.completeWrite();
+    String refs = requestRefs(resource).body();
     restartGateway(resource);
-    resource.assertContent();
+    assertThat(requestRefs(resource).body()).isEqualTo(refs).contains("refs/heads/unrecorded");
+    assertThat(runMover("repo show " + resource.getName()).get("namespace").asText())
+        .isEqualTo(destination.name());
   }
 
   @Test
   @Order(3)
-  @ExpectedToFail(withExceptions = AssertionError.class, value = "lost-move-hides-destination")
   void destinationOfAMoveThatTwoGroupsLostKeepsItsWrites() throws IOException {
     TestResource resource = createResource(Kind.REPOSITORY, source, 4096);
 
@@ -73,7 +77,6 @@ final class LostRouteTest extends RecoveryTestBase {
 
   @Test
   @Order(4)
-  @ExpectedToFail(withExceptions = AssertionError.class, value = "cut-off-gateway-keeps-lost-route")
   void cutOffGatewayRefusesARepositoryWhoseCreateWasLost() throws IOException {
     String survivorId = stopCurrentFollower(directory);
     TestResource unlisted = createResource(Kind.REPOSITORY, source, 4096);

@@ -7,14 +7,10 @@ import dev.mover.faults.injection.FaultCluster;
 import dev.mover.faults.recovery.TestResource.Kind;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The directory loses a move, whose source is then declared lost. */
 final class UnlistedCopyLossTest extends RecoveryTestBase {
   @Test
-  @ExpectedToFail(
-      withExceptions = AssertionError.class,
-      value = "declare-lost-ignores-unlisted-copy")
   void resourceWithAnUnlistedCurrentCopyIsNotLost() throws IOException {
     TestGroup directory = new TestGroup(cluster, FaultCluster.DIRECTORY_GROUP);
     TestResource resource = createResource(Kind.REPOSITORY, source, 4096);

@@ -8,6 +8,7 @@ import dev.mover.faults.fixture.TestCluster;
 import dev.mover.faults.fixture.WitnessFiles;
 import dev.mover.faults.injection.FaultCluster;
 import dev.mover.faults.injection.NodeDisk;
+import dev.mover.faults.injection.NodeFailpoints;
 import dev.mover.faults.schedules.TestResource.Kind;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.RunSweepResponse;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 
 /** F2: neither a wrong directory state nor a shared data directory causes a deletion. */
 class MisconfigurationTest extends ScheduleTestBase {
+  private static final String READ_FAILPOINT = "directory.readBackup";
   private static final String UNLISTED_REASON = "the directory has no record of this copy";
 
   @Test
@@ -53,6 +55,10 @@ class MisconfigurationTest extends ScheduleTestBase {
 
     awaitWitnessesOfDirectory();
     stopDirectory(NodeDisk::restoreSnapshot);
+    // The directory stays stale while it can read no namespace.
+    for (String memberId : faults.getNodeIds(NodeRole.DIRECTORY)) {
+      faults.getFailpoints(memberId).setAction(READ_FAILPOINT, NodeFailpoints.Action.THROW);
+    }
     startRolledBackDirectory();
 
     assertThat(moved.showResource().get("namespace").asText()).isEqualTo(SOURCE);
@@ -60,6 +66,16 @@ class MisconfigurationTest extends ScheduleTestBase {
     assertThat(findKeptReason(sweep, created, 1)).contains(UNLISTED_REASON);
     assertThat(findKeptReason(sweep, moved, 2)).contains(UNLISTED_REASON);
     assertThat(findKeptReason(sweep, returned, 3)).contains(UNLISTED_REASON);
+    ParallelTasks.runAll(listedResources, 1, TestResource::assertContent);
+
+    for (String memberId : faults.getNodeIds(NodeRole.DIRECTORY)) {
+      faults.getFailpoints(memberId).clearAction(READ_FAILPOINT);
+    }
+    ScheduleCluster.waitUntil(
+        "the directory lists the destination",
+        () -> moved.showResource().get("namespace").asText().equals(DESTINATION));
+    cluster.sweepUntilReplicaCount(moved, 3);
+    cluster.sweepUntilReplicaCount(returned, 3);
     ParallelTasks.runAll(listedResources, 1, TestResource::assertContent);
   }
 

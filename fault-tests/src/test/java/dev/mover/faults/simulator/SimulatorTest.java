@@ -37,6 +37,11 @@ final class SimulatorTest {
             "PURGE rejected",
             "RECORD_DIVERGED",
             "RESOLVE",
+            "HOLD_CLIENTS",
+            "SUPERSEDE",
+            "RESTORE_RESOURCE",
+            "fault: directory loses entries",
+            "fault: namespace loses entries",
             "fault: crash before a flush",
             "fault: modified replica",
             "log pinned",
@@ -89,7 +94,8 @@ final class SimulatorTest {
   void convergesWhenEveryGatewayIsMoreMovesBehindThanItHasAttempts() {
     Trace trace = new Trace();
     EventLoop loop = new EventLoop(1, trace);
-    SimulatedCluster cluster = new SimulatedCluster(loop, FeatureLevel.CURRENT);
+    SimulatedCluster cluster =
+        new SimulatedCluster(loop, FeatureLevel.CURRENT, new SafetyChecker());
     cluster.getNetwork().healFaults();
     SweepPolicy policy = new SweepPolicy(Duration.ZERO, Duration.ZERO, Duration.ofSeconds(2));
     new SimulatedCoordinator(cluster, cluster.createClock(), policy).startProcess();

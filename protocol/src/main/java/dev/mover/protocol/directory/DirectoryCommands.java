@@ -63,6 +63,7 @@ public final class DirectoryCommands {
           BEGIN_REBUILD,
           RESTORE_RESOURCE,
           FINISH_REBUILD,
+          RECORD_RECONCILIATION,
           OPERATION_NOT_SET ->
           false;
     };

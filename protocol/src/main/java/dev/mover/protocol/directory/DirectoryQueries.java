@@ -32,7 +32,10 @@ final class DirectoryQueries {
 
   DirectoryPage query(DirectoryQuery query) {
     checkCount("limit", query.getLimit());
-    DirectoryPage.Builder page = DirectoryPage.newBuilder().setPosition(getPosition());
+    DirectoryPage.Builder page =
+        DirectoryPage.newBuilder()
+            .setPosition(getPosition())
+            .addAllUnreadNamespaces(tables.listUnreadNamespaces());
     switch (query.getSelectorCase()) {
       case RESOURCE_NAME ->
           tables.findResourceByName(query.getResourceName()).ifPresent(page::addResources);
@@ -63,6 +66,7 @@ final class DirectoryQueries {
     return ChangePosition.newBuilder()
         .setDirectoryId(tables.metadata.find(DirectoryTables.DIRECTORY_ID).orElse(""))
         .setRevision(tables.getCounter(DirectoryTables.REVISION))
+        .setHasReadNamespaces(tables.getEpochFloor() > 0)
         .build();
   }
 

@@ -12,6 +12,8 @@ import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.IncarnationVerdict;
 import dev.mover.protocol.NamespaceRecord;
+import dev.mover.protocol.Reconciliation;
+import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.RouteChanges;
 import dev.mover.protocol.SweepRecord;
 import dev.mover.protocol.TokenRevocation;
@@ -100,6 +102,10 @@ public final class DirectoryStateMachine {
     return tables.namespaces.find(namespace);
   }
 
+  public Optional<ResourceRecord> findResource(String id) {
+    return tables.resources.find(id);
+  }
+
   /** Returns whether any namespace has ever registered. */
   public boolean hasNamespaces() {
     return !tables.namespaces.listAfter("", 1).isEmpty();
@@ -135,6 +141,16 @@ public final class DirectoryStateMachine {
   /** Returns whether a rebuild has begun and not finished. */
   public boolean isRebuilding() {
     return rebuilds.hasBegun();
+  }
+
+  /** Returns nothing until the directory has reached feature level 4. */
+  public Optional<Reconciliation> findReconciliation() {
+    return tables.findReconciliation();
+  }
+
+  /** Returns the namespaces that may hold unlisted copies, and are not declared lost. */
+  public List<String> listUnreadNamespaces() {
+    return tables.listUnreadNamespaces();
   }
 
   /** Returns what namespaces store for a rebuild, besides the revocations. */
@@ -204,8 +220,9 @@ public final class DirectoryStateMachine {
       }
       case RECORD_SWEEP -> recordSweep(command.getRecordSweep());
       case BEGIN_REBUILD -> rebuilds.beginRebuild(command.getBeginRebuild());
-      case RESTORE_RESOURCE ->
-          rebuilds.restoreResource(command.getRestoreResource(), command.getTimeMillis());
+      case RESTORE_RESOURCE -> rebuilds.restoreResource(command);
+      case RECORD_RECONCILIATION ->
+          rebuilds.recordReconciliation(command.getRecordReconciliation());
       case FINISH_REBUILD -> rebuilds.finishRebuild(command);
       case INITIALIZE -> {
         if (!tables.metadata.contains(DirectoryTables.DIRECTORY_ID)) {

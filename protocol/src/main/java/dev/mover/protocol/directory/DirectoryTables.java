@@ -7,10 +7,12 @@ import dev.mover.protocol.DrainFailure;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceRecord;
+import dev.mover.protocol.Reconciliation;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.SettledResource;
 import dev.mover.protocol.SweepRecord;
 import dev.mover.protocol.TokenRevocation;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -63,6 +65,8 @@ final class DirectoryTables {
 
   final Table<String> metadata;
 
+  private final Table<Reconciliation> reconciliations;
+
   /**
    * The ids of pruned ABORTED moves. A delayed BeginMove of a pruned COMPLETED move needs no entry:
    * it has either a receipt or an outdated source epoch.
@@ -98,6 +102,7 @@ final class DirectoryTables {
     receipts = Table.ofMessages(store, "receipt", DirectoryResult.parser());
     changes = Table.ofStrings(store, "change");
     metadata = Table.ofStrings(store, "metadata");
+    reconciliations = Table.ofMessages(store, "reconciliation", Reconciliation.parser());
   }
 
   Optional<ResourceRecord> findResourceByName(String name) {
@@ -176,6 +181,26 @@ final class DirectoryTables {
   /** An erased directory may have allocated every epoch up to this one, for any resource. */
   long getEpochFloor() {
     return getCounter(EPOCH_FLOOR);
+  }
+
+  Optional<Reconciliation> findReconciliation() {
+    return reconciliations.find("latest");
+  }
+
+  void putReconciliation(Reconciliation pass) {
+    reconciliations.put("latest", pass);
+  }
+
+  boolean isReconciling() {
+    return findReconciliation().filter(pass -> !pass.getIsComplete()).isPresent();
+  }
+
+  /** Returns the namespaces that may hold unlisted copies, and are not declared lost. */
+  List<String> listUnreadNamespaces() {
+    return findReconciliation().stream()
+        .flatMap(pass -> pass.getUnreadNamespacesList().stream())
+        .filter(name -> !Namespaces.isFenced(namespaces.get(name)))
+        .toList();
   }
 
   long getCounter(String name) {

@@ -19,6 +19,7 @@ import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.Route;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -127,6 +128,10 @@ final class MoveTransitions {
         name,
         source.getNamespace());
     namespaces.requireOpen(begin.getDestination());
+    require(
+        !tables.listUnreadNamespaces().contains(source.getNamespace()),
+        "%s",
+        Namespaces.describeUnread(List.of(source.getNamespace())));
     if (!begin.getDrainId().isEmpty()) {
       drainProgress.requireMoveAllowed(begin.getDrainId(), resource);
     }

@@ -4,6 +4,7 @@ import dev.mover.protocol.IncarnationVerdict;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceRecord.Condition;
 import dev.mover.protocol.StorageReport;
+import java.util.List;
 
 /** Functions on namespace records. */
 public final class Namespaces {
@@ -31,6 +32,11 @@ public final class Namespaces {
   public static boolean isFenced(NamespaceRecord namespace) {
     return namespace.getCondition() == Condition.DECLARED_LOST
         || namespace.getCondition() == Condition.REMOVING;
+  }
+
+  /** Returns false for a namespace that an operator has removed or given up. */
+  public static boolean isInUse(NamespaceRecord namespace) {
+    return namespace.getState() != NamespaceRecord.State.REMOVED && !isFenced(namespace);
   }
 
   /** Returns the record with {@code condition}, which is DECLARED_LOST or REMOVING. */
@@ -69,6 +75,12 @@ public final class Namespaces {
     return ("namespace %s is LOST: its members run without the data that the directory records."
             + " Restore their disks, or run `mover namespace declare-lost %s`")
         .formatted(name, name);
+  }
+
+  /** Returns why the directory cannot tell which copies are current. */
+  public static String describeUnread(List<String> names) {
+    return "the directory has lost entries, and namespaces %s may hold copies that it does not list; start each, or give it up with `mover namespace declare-lost`"
+        .formatted(names);
   }
 
   /** Returns why a namespace with copies cannot be removed. */

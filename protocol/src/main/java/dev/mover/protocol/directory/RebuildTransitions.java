@@ -3,6 +3,7 @@ package dev.mover.protocol.directory;
 import static dev.mover.protocol.directory.GuardException.require;
 
 import dev.mover.protocol.DirectoryCommand;
+import dev.mover.protocol.DirectoryCommand.AbortMove;
 import dev.mover.protocol.DirectoryCommand.BeginRebuild;
 import dev.mover.protocol.DirectoryCommand.FinishRebuild;
 import dev.mover.protocol.DirectoryCommand.RestoreResource;
@@ -10,17 +11,19 @@ import dev.mover.protocol.DirectoryConfiguration;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceRecord;
+import dev.mover.protocol.Reconciliation;
 import dev.mover.protocol.ResourceRecord;
 import java.util.List;
 
 /**
- * Refills a directory that has lost its state.
+ * Refills a directory that was erased, or has lost entries.
  *
  * <pre>
  * lost -BeginRebuild-> lost, with an epoch floor -RestoreResource…-> -FinishRebuild-> serving
+ * recovered -RecordReconciliation-> with an epoch floor -RestoreResource…, RecordReconciliation-> serving
  * </pre>
  *
- * <p>A lost directory serves nobody, so only these commands change it. Each may be repeated, and
+ * <p>Such a directory serves nobody, so only these commands change it. Each may be repeated, and
  * all are rejected once the rebuild has finished.
  */
 final class RebuildTransitions {
@@ -82,9 +85,7 @@ final class RebuildTransitions {
         "the directory holds outdated resources; start all of its members with empty data directories first");
     tables.metadata.put(BEGUN_KEY, "");
     incarnations.recordPredecessors(begin.getPreviousDirectoryIdsList());
-    tables.metadata.put(
-        DirectoryTables.EPOCH_FLOOR,
-        Long.toString(Math.max(tables.getEpochFloor(), begin.getEpochFloor())));
+    raiseEpochFloor(begin.getEpochFloor());
     for (NamespaceRecord namespace : begin.getNamespacesList()) {
       NamespaceRecord counts =
           tables.namespaces.find(namespace.getName()).orElse(NamespaceRecord.getDefaultInstance());
@@ -92,13 +93,37 @@ final class RebuildTransitions {
     }
   }
 
-  /** An earlier run's records are kept: they are only a more stale view. */
-  void restoreResource(RestoreResource restore, long timeMillis) throws GuardException {
-    require(hasBegun(), "no rebuild is in progress");
+  void recordReconciliation(Reconciliation pass) {
+    tables.putReconciliation(pass.toBuilder().clearEpochFloor().clearNamespaces().build());
+    raiseEpochFloor(pass.getEpochFloor());
+    for (NamespaceRecord namespace : pass.getNamespacesList()) {
+      if (tables
+          .namespaces
+          .find(namespace.getName())
+          .filter(
+              known ->
+                  known.getState() != NamespaceRecord.State.REMOVED
+                      || known.getIncarnationId().equals(namespace.getIncarnationId()))
+          .isEmpty()) {
+        tables.namespaces.put(
+            namespace.getName(), copyCounts(NamespaceRecord.getDefaultInstance(), namespace));
+      }
+    }
+  }
+
+  /** A rebuild keeps the records of an earlier run: they are only a more stale view. */
+  void restoreResource(DirectoryCommand command) throws GuardException {
+    RestoreResource restore = command.getRestoreResource();
+    long timeMillis = command.getTimeMillis();
+    boolean isRecovery = !hasBegun();
+    require(!isRecovery || tables.isReconciling(), "no rebuild is in progress");
     ResourceRecord.Builder resource = restore.getResource().toBuilder();
-    if (tables.resources.contains(resource.getId())) {
+    ResourceRecord replaced =
+        tables.resources.find(resource.getId()).orElse(ResourceRecord.getDefaultInstance());
+    if (!isRecovery && replaced.hasSpec()) {
       return;
     }
+    require(replaced.equals(restore.getReplaced()), "%s has changed", replaced.getName());
     for (String namespace : listNamespaces(restore)) {
       require(
           tables.namespaces.contains(namespace),
@@ -106,22 +131,52 @@ final class RebuildTransitions {
           resource.getId(),
           namespace);
     }
-    if (resource.getName().isEmpty() || tables.findResourceByName(resource.getName()).isPresent()) {
-      boolean isTaken = !resource.getName().isEmpty();
+    if (!replaced.getOpenMoveId().isEmpty()
+        && !replaced.getOpenMoveId().equals(resource.getOpenMoveId())) {
+      moves.abortMove(
+          AbortMove.newBuilder()
+              .setMoveId(replaced.getOpenMoveId())
+              .setReason("a recovery of the directory has lost its end")
+              .setDestinationFenced(true)
+              .build(),
+          timeMillis);
+    }
+    boolean isTaken =
+        tables
+                .findResourceByName(resource.getName())
+                .filter(owner -> !owner.getId().equals(replaced.getId()))
+                .isPresent()
+            || (isRecovery
+                && !Resources.isLive(replaced)
+                && tables.resourceIndex.contains(IndexKeys.getPendingNameKey(resource.getName())));
+    if (isTaken || resource.getName().isEmpty()) {
       resource.setName(ResourceNames.createSubstitute(resource.getId()));
-      if (isTaken
-          && restore.getWritesSubstitute()
-          && resource.getState() == ResourceRecord.State.LIVE) {
-        resource =
-            RenameTransitions.setPendingName(
-                resource.build(), resource.getName(), tables.getEpochFloor());
-      }
+    }
+    if (((isTaken && restore.getWritesSubstitute()) || (isRecovery && !replaced.hasSpec()))
+        && resource.getState() == ResourceRecord.State.LIVE) {
+      resource =
+          RenameTransitions.setPendingName(
+              resource.build(), resource.getName(), tables.getEpochFloor());
     }
     if (resource.getState() == ResourceRecord.State.PURGED) {
       // Gateways that have missed the purge drop the route.
       resource.setRevision(tables.appendChange(resource.getId()));
     }
-    tables.putResource(resource.setCreatedAtMillis(timeMillis));
+    tables.putResource(replaced.hasSpec() ? resource : resource.setCreatedAtMillis(timeMillis));
+    if (isRecovery) {
+      if (!resource.getRoute().equals(replaced.getRoute()) || !Resources.isLive(resource.build())) {
+        drainProgress.recordResourceRemoved(replaced);
+      }
+      resource
+          .getCopiesList()
+          .forEach(copy -> drainProgress.markChanged(copy.getRoute().getNamespace()));
+      tables.appendEvent(
+          command,
+          "resource.reconcile",
+          resource.getName(),
+          "epoch %d in %s"
+              .formatted(resource.getRoute().getEpoch(), resource.getRoute().getNamespace()));
+    }
     for (MoveRecord move : restore.getMovesList()) {
       boolean hasEnded =
           move.getState() == MoveRecord.State.ABORTED
@@ -132,7 +187,8 @@ final class RebuildTransitions {
               .setResourceId(resource.getId())
               .setResourceName(resource.getName())
               .setSpec(resource.getSpec())
-              .setCreatedAtMillis(timeMillis)
+              // The age of the copy's content is unknown. See Resources.isRecordedTime.
+              .setCreatedAtMillis(resource.getCreatedAtMillis())
               .setFinishedAtMillis(hasEnded ? timeMillis : 0));
     }
   }
@@ -154,6 +210,11 @@ final class RebuildTransitions {
     }
     incarnations.adoptNamespaces();
     tables.appendEvent(command, "directory.rebuild", "", "epoch floor " + tables.getEpochFloor());
+  }
+
+  private void raiseEpochFloor(long floor) {
+    tables.metadata.put(
+        DirectoryTables.EPOCH_FLOOR, Long.toString(Math.max(tables.getEpochFloor(), floor)));
   }
 
   /** The backup may lack the latest pause or cancellation, so no drain resumes by itself. */

@@ -81,6 +81,10 @@ final class RemovalTransitions {
         "namespace %s is not declared lost: a member has reported, or another declaration has begun",
         name);
     fenceNamespace(command, namespace, Condition.DECLARED_LOST, "namespace.declare-lost");
+    if (!tables.listUnreadNamespaces().isEmpty()) {
+      // A listed move may have been followed by a lost one, so the repeat decides it.
+      return;
+    }
     for (String moveId : tables.moveIndex.listAll(IndexKeys.UNFINISHED_MOVES)) {
       MoveRecord move = tables.moves.get(moveId);
       if (move.getDestination().getNamespace().equals(name)) {
@@ -177,6 +181,7 @@ final class RemovalTransitions {
     NamespaceRecord namespace = requireFound(tables.namespaces.find(name), "namespace", name);
     require(Namespaces.isFenced(namespace), "namespace %s is not fenced", name);
     NamespaceTransitions.requireEmpty(namespace);
+    requireAllRead();
     if (namespace.getState() != State.REMOVED) {
       tables.namespaces.put(name, namespace.toBuilder().setState(State.REMOVED).build());
       tables.appendEvent(command, "namespace.set-state", name, State.REMOVED.name());
@@ -259,6 +264,13 @@ final class RemovalTransitions {
             == Condition.DECLARED_LOST,
         "namespace %s is not declared lost",
         name);
+    requireAllRead();
+  }
+
+  /** An unlisted copy may be the current one, or may forward to the namespace that ends. */
+  private void requireAllRead() throws GuardException {
+    List<String> unreadNames = tables.listUnreadNamespaces();
+    require(unreadNames.isEmpty(), "%s", Namespaces.describeUnread(unreadNames));
   }
 
   private ResourceRecord requireResource(String id) throws GuardException {

@@ -31,6 +31,12 @@ public final class ResourceNames {
     return "recovered/" + resourceId;
   }
 
+  /** Returns the name of a resource whose create a recovery of the directory has lost. */
+  public static String createRecoveredName(String resourceId, String formerName) {
+    String name = "recovered/" + formerName;
+    return findViolation(name).isEmpty() ? name : createSubstitute(resourceId);
+  }
+
   /** Returns an error message if {@code name} is invalid. */
   public static Optional<String> findViolation(String name) {
     if (name.isEmpty() || name.length() > MAX_LENGTH) {

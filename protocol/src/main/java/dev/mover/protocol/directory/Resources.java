@@ -13,6 +13,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Functions on resource records. */
 public final class Resources {
@@ -41,7 +42,32 @@ public final class Resources {
         && findCopy(resource, copy.getId().getEpoch()).isEmpty();
   }
 
-  static boolean isOldCopy(CopyLocation copy) {
+  /** Returns the copies that the directory knows to have been activated, in any order. */
+  public static List<Route> listActivatedRoutes(ResourceRecord resource) {
+    return Stream.concat(
+            wasCommitted(resource) ? Stream.of(resource.getRoute()) : Stream.empty(),
+            resource.getCopiesList().stream()
+                .filter(Resources::isOldCopy)
+                .map(CopyLocation::getRoute))
+        .toList();
+  }
+
+  /** Returns whether {@code moveEpoch} was allocated, and its move is no longer open. */
+  public static boolean hasEndedMove(ResourceRecord resource, long moveEpoch) {
+    return moveEpoch != 0
+        && moveEpoch <= resource.getLastEpoch()
+        && findOpenDestination(resource).filter(open -> open.getEpoch() == moveEpoch).isEmpty();
+  }
+
+  /** Returns the destination of the open move. */
+  public static Optional<Route> findOpenDestination(ResourceRecord resource) {
+    return resource.getCopiesList().stream()
+        .filter(copy -> copy.getRole() == Role.STAGING)
+        .map(CopyLocation::getRoute)
+        .findAny();
+  }
+
+  public static boolean isOldCopy(CopyLocation copy) {
     return copy.getRole() == Role.OLD || copy.getRole() == Role.DIVERGED;
   }
 

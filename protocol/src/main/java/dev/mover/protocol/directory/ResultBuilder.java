@@ -50,6 +50,7 @@ final class ResultBuilder {
       case RESTORE_RESOURCE -> addResource(command.getRestoreResource().getResource().getId());
       case BEGIN_REBUILD,
           FINISH_REBUILD,
+          RECORD_RECONCILIATION,
           ROTATE_NAMES,
           REGISTER_GATEWAY,
           REMOVE_GATEWAY,

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -23,6 +24,16 @@ import java.util.concurrent.ConcurrentSkipListSet;
  * cannot overwrite it.
  */
 public final class BackupState {
+  public static final Comparator<Configuration> CONFIGURATION_ORDER =
+      Comparator.comparingLong(Configuration::getEpochFloor)
+          .thenComparingLong(Configuration::getLogIndex);
+
+  /**
+   * Only a lost or unread namespace knows a resource's latest epochs, and gateways still cache
+   * them. Each move of the resource takes one.
+   */
+  public static final long LOST_EPOCH_MARGIN = 1_000_000;
+
   private final NavigableSet<String> revokedTokenIds = new ConcurrentSkipListSet<>();
   private volatile Configuration configuration = Configuration.getDefaultInstance();
   private volatile long revocationFingerprint;
@@ -57,6 +68,13 @@ public final class BackupState {
     return highestEpoch + 1;
   }
 
+  /** Unlike an interrupted rebuild, a recovered directory has allocated epochs above its floor. */
+  public static long computeRecoveryFloor(
+      Collection<ReadBackupResponse> responses, long ownFloor, boolean lacksNamespace) {
+    return Math.max(computeEpochFloor(responses, ""), ownFloor + 1)
+        + (lacksNamespace ? LOST_EPOCH_MARGIN : 0);
+  }
+
   /** Returns the configuration and at most {@code limit} token ids above {@code afterTokenId}. */
   DirectoryBackup readPage(String afterTokenId, int limit) {
     return DirectoryBackup.newBuilder()
@@ -80,7 +98,7 @@ public final class BackupState {
     return configuration.getDirectoryId();
   }
 
-  Configuration getConfiguration() {
+  public Configuration getConfiguration() {
     return configuration;
   }
 
@@ -123,7 +141,7 @@ public final class BackupState {
     return epoch > floor
         ? Optional.empty()
         : Optional.of(
-            "epoch %d is from before the directory's rebuild, whose epoch floor is %d"
+            "epoch %d is from before the directory's rebuild or recovery, whose epoch floor is %d"
                 .formatted(epoch, floor));
   }
 

@@ -8,6 +8,7 @@ import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.ImportRecord;
 import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.Route;
 import java.util.Comparator;
 import java.util.List;
 
@@ -40,6 +41,37 @@ public final class Copies {
   /** Returns whether the copy has owned the resource at some time. Stays true. */
   public static boolean wasActivated(CopyRecord copy) {
     return isCurrent(copy) || copy.hasSuccessor() || copy.getPurged();
+  }
+
+  /** Returns whether the copy exists, and is neither retired nor deleted. */
+  public static boolean precedesRetirement(CopyRecord copy) {
+    return isCurrent(copy)
+        || copy.getState() == CopyState.STAGING
+        || copy.getState() == CopyState.SEALED;
+  }
+
+  /** Returns the command that retires {@code copy}, given that {@code successor} was activated. */
+  public static NamespaceCommand createSupersession(CopyRecord copy, Route successor) {
+    return NamespaceCommand.newBuilder()
+        .setCopy(copy.getId())
+        .setSupersede(NamespaceCommand.Supersede.newBuilder().setSuccessor(successor))
+        .build();
+  }
+
+  /** Returns the Abort of a move whose destination is discarded, or was never staged. */
+  public static NamespaceCommand createAbortWithoutDestination(CopyRecord source, long moveEpoch) {
+    return NamespaceCommand.newBuilder()
+        .setCopy(source.getId())
+        .setAbort(
+            NamespaceCommand.Abort.newBuilder().setMoveEpoch(moveEpoch).setLacksDestination(true))
+        .build();
+  }
+
+  public static NamespaceCommand createDiscard(CopyId id) {
+    return NamespaceCommand.newBuilder()
+        .setCopy(id)
+        .setDiscard(NamespaceCommand.Discard.getDefaultInstance())
+        .build();
   }
 
   /** Returns whether the copy has data but no name, so that a rebuild could not name it. */

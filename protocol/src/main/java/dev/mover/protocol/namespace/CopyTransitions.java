@@ -16,10 +16,12 @@ import dev.mover.protocol.ChangeRange;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.Digest;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.ResourceKind;
+import dev.mover.protocol.Route;
 import dev.mover.protocol.WriterFence;
 import java.util.List;
 import java.util.Set;
@@ -34,6 +36,7 @@ import java.util.Set;
  *              while STAGING: unverified ─Verify→ verified ─Restage→ unverified
  *              verified ─[FastForward]─Recover→ ACTIVE, once the source's namespace is declared lost
  * lifetime     ABSENT ─Create→ ACTIVE ─Purge→ DELETED
+ * recovery     STAGING | ACTIVE | PAUSED | SEALED ─Supersede→ RETIRED
  * </pre>
  *
  * <p>Guards are checked when an entry is applied and read only the entry and the record, so a
@@ -65,16 +68,17 @@ final class CopyTransitions {
       case ACTIVATE -> applyActivate(command.getActivate());
       case RECOVER -> applyRecover(command);
       case FAST_FORWARD -> applyFastForward(command.getFastForward());
-      case HOLD_CLIENTS -> applyHoldClients(command.getHoldClients().getMoveEpoch());
+      case HOLD_CLIENTS -> applyHoldClients(command);
       case MARK_CLOSED_BEFORE_RECOVERY -> applyMarkClosedBeforeRecovery();
       case RETIRE -> applyRetire(command);
       case ABORT -> applyAbort(command.getAbort());
       case DISCARD -> applyDiscard();
       case QUARANTINE -> applyQuarantine(command);
       case RECLAIM -> applyReclaim(command.getReclaim());
-      case PURGE -> applyPurge(command.getPurge(), command.getTimeMillis());
+      case PURGE -> applyPurge(command);
       case RESOLVE -> applyResolve(command.getResolve());
-      case SET_NAME -> applySetName(command.getSetName().getName());
+      case SET_NAME -> applySetName(command);
+      case SUPERSEDE -> applySupersede(command);
       case STORE_BACKUP, RECORD_SEAL_CHECK, OPERATION_NOT_SET ->
           throw new IllegalArgumentException(
               "unknown operation for copy " + Copies.formatId(copy.getId()));
@@ -95,7 +99,17 @@ final class CopyTransitions {
     return supported.build();
   }
 
-  private CommandResult applySetName(String name) {
+  private CommandResult applySetName(NamespaceCommand command) {
+    String name = command.getSetName().getName();
+    long nameVersion = command.getSetName().getNameVersion();
+    if (command.getFeatureLevel() >= FeatureLevel.RELEASE_0_4 && nameVersion != 0) {
+      return applyIf(
+          Copies.isCurrent(copy) && nameVersion > copy.getAttributes().getNameVersion(),
+          "SetName needs a current copy with a lower name version",
+          copy.toBuilder()
+              .setAttributes(
+                  copy.getAttributes().toBuilder().setName(name).setNameVersion(nameVersion)));
+    }
     return applyIf(
         Copies.needsName(copy) && !name.isEmpty(),
         "SetName needs a name, and an existing copy that has none",
@@ -208,9 +222,14 @@ final class CopyTransitions {
             .clearUnconfirmedMoveEpoch());
   }
 
-  private CommandResult applyHoldClients(long moveEpoch) {
+  /** A STAGING copy may have lost its Activate too, which any gateway can repeat. */
+  private CommandResult applyHoldClients(NamespaceCommand command) {
+    long moveEpoch = command.getHoldClients().getMoveEpoch();
+    boolean mayServe =
+        Copies.isCurrent(copy)
+            || (hasState(STAGING) && command.getFeatureLevel() >= FeatureLevel.RELEASE_0_4);
     return applyIf(
-        moveEpoch == 0 || (Copies.isCurrent(copy) && !Copies.isAbortedFor(copy, moveEpoch)),
+        moveEpoch == 0 || (mayServe && !Copies.isAbortedFor(copy, moveEpoch)),
         "HoldClients needs a current copy and a move that is not aborted",
         copy.toBuilder().setUnconfirmedMoveEpoch(moveEpoch));
   }
@@ -294,6 +313,25 @@ final class CopyTransitions {
         enterState(RETIRED).clearPinEpoch().setRetiredAtMillis(timeMillis));
   }
 
+  /**
+   * A lost Seal takes its digest with it. No replica matches the unknown one, so the sweep keeps
+   * the copy as DIVERGED. A STAGING copy has no retention, because its files may be incomplete.
+   */
+  private CommandResult applySupersede(NamespaceCommand command) {
+    Route successor = command.getSupersede().getSuccessor();
+    CopyRecord.Builder next =
+        enterState(RETIRED)
+            .clearPinEpoch()
+            .clearUnconfirmedMoveEpoch()
+            .setRetiredAtMillis(hasState(STAGING) ? 0 : command.getTimeMillis());
+    return applyIf(
+        Copies.precedesRetirement(copy) && successor.getEpoch() > copy.getId().getEpoch(),
+        "Supersede needs a copy that is not retired, and a later successor",
+        copy.hasSuccessor()
+            ? next
+            : next.setSuccessor(successor).setDigest(Digest.UNKNOWN.toBytes()));
+  }
+
   private CommandResult applyAbort(NamespaceCommand.Abort abort) {
     long moveEpoch = abort.getMoveEpoch();
     boolean holdsPin = Copies.isCurrent(copy) && copy.getPinEpoch() == moveEpoch;
@@ -314,7 +352,7 @@ final class CopyTransitions {
     return applyIf(
         hasState(ABSENT) || hasState(STAGING),
         "Discard needs an ABSENT or STAGING copy",
-        enterState(DELETED).clearDigest());
+        enterState(DELETED).clearDigest().clearUnconfirmedMoveEpoch());
   }
 
   private CommandResult applyQuarantine(NamespaceCommand command) {
@@ -352,7 +390,11 @@ final class CopyTransitions {
         : result;
   }
 
-  private CommandResult applyPurge(NamespaceCommand.Purge purge, long timeMillis) {
+  private CommandResult applyPurge(NamespaceCommand command) {
+    NamespaceCommand.Purge purge = command.getPurge();
+    if (command.getFeatureLevel() >= FeatureLevel.RELEASE_0_4 && Admission.isHeld(copy)) {
+      return applyIf(false, "Purge needs a copy that is known to be current", copy.toBuilder());
+    }
     if (purge.getRequiresNoRecoveryMark() && copy.getAttributes().getClosedBeforeRecovery()) {
       return applyIf(
           false, "Purge needs a copy that was closed after the last recovery", copy.toBuilder());
@@ -362,7 +404,7 @@ final class CopyTransitions {
             && copy.getAttributes().getClosed()
             && copy.getPinEpoch() == 0
             && copy.getVersion() == purge.getVersion()
-            && timeMillis >= purge.getNotBeforeMillis(),
+            && command.getTimeMillis() >= purge.getNotBeforeMillis(),
         "Purge needs an ACTIVE, closed, unpinned copy at the expected version, after its retention",
         enterState(DELETED).setPurged(true));
   }

@@ -206,7 +206,9 @@ public final class NamespaceStateMachine {
     } else if (command.hasWrite() || command.hasAppend()) {
       ReceiptLog receipts = getReceipts(id);
       Copies.getChanges(command).forEach(change -> receipts.addReceipt(change.getReceipt()));
-    } else if (command.hasRetire() || record.getState() == CopyState.DELETED) {
+    } else if (command.hasRetire()
+        || command.hasSupersede()
+        || record.getState() == CopyState.DELETED) {
       receiptLogs.remove(id);
     }
   }

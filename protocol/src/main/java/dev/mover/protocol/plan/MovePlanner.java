@@ -77,6 +77,9 @@ final class MovePlanner {
           ? planActivation()
           : planCleanup();
     }
+    if (isSourceRecordLost()) {
+      return planWithoutSource();
+    }
     if (view.source().getPurged() && !move.getCancelRequested() && !view.purgeReported()) {
       return planRecordPurge();
     }
@@ -101,6 +104,24 @@ final class MovePlanner {
   /** If the destination is unreachable, the sweep discards its copy later. */
   private Plan planCleanup() {
     return isDiscarded() || view.discardAttempted() ? planAbortMove() : destination.planDiscard();
+  }
+
+  /** A move's source has been activated, unless a recovery of its namespace has lost that. */
+  private boolean isSourceRecordLost() {
+    return view.source().hasId() && !Copies.wasActivated(view.source());
+  }
+
+  /** The Seal may be lost too, so only the destination shows whether it holds later writes. */
+  private Plan planWithoutSource() {
+    if (Copies.wasActivated(view.destination())) {
+      return planCommitMove();
+    }
+    if (isDiscarded()) {
+      return planAbortMove();
+    }
+    return move.getCancelRequested()
+        ? destination.planDiscard()
+        : new Plan.Run(List.of(destination.createRead(), source.createRead()));
   }
 
   /** With the source gone, the destination's log decides between Recover and Discard. */
@@ -247,7 +268,7 @@ final class MovePlanner {
   private Plan planRetirement() {
     boolean isRetired =
         Copies.isSealedFor(view.source(), epoch) && view.source().getState() != CopyState.SEALED;
-    if (!isRetired && !move.getSourceLost()) {
+    if (!isRetired && !move.getSourceLost() && !isSourceRecordLost()) {
       return source.planCommand(
           command ->
               command.setRetire(

@@ -92,6 +92,9 @@ public final class MoveProcedure {
         purgeReported |= ((Step.UpdateDirectory) step).command().hasRecordDeleted();
         resource = result.getResource();
         if (result.hasMove() || result.getNotFound()) {
+          if (!failure.isEmpty()) {
+            forgetCommit();
+          }
           acceptMove(result.getMove());
         }
       }
@@ -168,6 +171,11 @@ public final class MoveProcedure {
     return new MoveOutcome(move, resource, records);
   }
 
+  /** A recovery of the directory may have lost the CommitMove. Its next record shows that. */
+  private void forgetCommit() {
+    move = move.toBuilder().setCommitted(false).build();
+  }
+
   private long getPauseBudgetMillis(long nowMillis) {
     if (sealRejectedInPause) {
       return 0;
@@ -189,7 +197,9 @@ public final class MoveProcedure {
               ? "copy %s is still %s".formatted(Copies.formatId(record.getId()), record.getState())
               : result.getRejection();
     }
+    boolean isSourceUnchanged = record.equals(source);
     acceptCopy(record, nowMillis);
+    acceptSignsOfRecovery(command, result, isSourceUnchanged);
     if (command.hasSeal()
         && Copies.isPinnedBy(record, move.getDestination().getEpoch())
         && record.getVersion() <= command.getSeal().getVersion()) {
@@ -199,6 +209,28 @@ public final class MoveProcedure {
       if (++sealMismatchCount >= MAX_SEAL_MISMATCH_COUNT) {
         abortReason = "the source does not confirm the destination's digest: " + failure;
       }
+    }
+  }
+
+  /** Drops the facts that a group has lost since it reported them. */
+  private void acceptSignsOfRecovery(
+      NamespaceCommand command, CommandResult result, boolean isSourceUnchanged) {
+    CopyRecord record = result.getRecord();
+    long epoch = move.getDestination().getEpoch();
+    if (command.hasRetire() && Copies.isAbortedFor(record, epoch)) {
+      forgetCommit();
+    } else if (command.hasActivate() && record.getState() == CopyState.STAGING) {
+      source = CopyRecord.getDefaultInstance();
+    } else if (isSourceUnchanged
+        && Copies.isPinnedBy(record, epoch)
+        && destination.getState() == CopyState.DELETED
+        && !Copies.wasActivated(destination)) {
+      abortReason = "a recovery has discarded its destination";
+    } else if ((command.hasPin() || command.hasStage())
+        && !result.getRejection().isEmpty()
+        && Copies.predictResult(record, command).getRejection().isEmpty()) {
+      // Only the epoch floor rejects what the record allows, and it never falls.
+      abortReason = result.getRejection();
     }
   }
 

@@ -10,6 +10,7 @@ import dev.mover.protocol.DirectoryCommand.RecordDeleted;
 import dev.mover.protocol.DirectoryCommand.SetClosed;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.InspectResponse;
+import dev.mover.protocol.NamespaceCommand.Abort;
 import dev.mover.protocol.NamespaceCommand.Purge;
 import dev.mover.protocol.NamespaceCommand.Quarantine;
 import dev.mover.protocol.NamespaceCommand.Reclaim;
@@ -37,6 +38,7 @@ import java.util.stream.Collectors;
  * ABORTED                 ABSENT or STAGING        Discard, RecordDeleted
  * OLD                     RETIRED                  Quarantine, Reclaim, and RecordDeleted or
  *                                                  RecordDiverged
+ * OLD                     STAGING                  Supersede, and then as for RETIRED
  * OLD                     ABSENT                   Inspect both copies, RecordDeleted
  * </pre>
  *
@@ -120,6 +122,11 @@ record SweepPlanner(
   private Plan planCurrentCopy(CopyAddress address, CopyRecord copy) {
     if (copy.getPurged()) {
       return planRecordDeleted(address, copy, "purged after sweep.deletedRetention");
+    }
+    if (Resources.hasEndedMove(resource, copy.getPinEpoch()) && Copies.isCurrent(copy)) {
+      // A recovery has lost the Abort that fenced a delayed Pin.
+      Abort.Builder abort = Abort.newBuilder().setMoveEpoch(copy.getPinEpoch());
+      return address.planCommand(command -> command.setAbort(abort));
     }
     if (!resource.getOpenMoveId().isEmpty() || copy.getPinEpoch() != 0) {
       return new Plan.Wait(("source of the open move " + resource.getOpenMoveId()).strip());
@@ -210,7 +217,12 @@ record SweepPlanner(
     }
     return switch (copy.getState()) {
       case ABSENT -> planReclaimChecks(address, copy).orElseGet(() -> planLostCopy(address, copy));
-      case STAGING, ACTIVE, PAUSED, UNRECOGNIZED -> keepUnexplained("as moved", copy);
+      case STAGING ->
+          // A recovery has lost the Activate of this copy, and the move from it.
+          Plan.runStep(
+              new Step.Execute(
+                  address.namespace(), Copies.createSupersession(copy, resource.getRoute())));
+      case ACTIVE, PAUSED, UNRECOGNIZED -> keepUnexplained("as moved", copy);
       case SEALED -> new Plan.Wait("its move has not retired it yet");
       case RETIRED ->
           planReclaimChecks(address, copy)

@@ -70,7 +70,7 @@ final class ErasedRouteTest {
         CopyRecord.newBuilder().setId(Copies.createId(RESOURCE_ID, 1)).setState(state);
     oldCopy.getSpecBuilder().setKind(ResourceKind.REPOSITORY);
     oldCopy.getSuccessorBuilder().setNamespace("ns-2").setEpoch(2);
-    RebuildPlanner planner = new RebuildPlanner(RESOURCE_ID);
+    ReconciliationPlanner planner = RebuildPlannerTest.createPlanner(RESOURCE_ID);
     planner.addExistingCopy("ns-1", oldCopy.build());
     var _ = planner.resolveErasedRoute(List.of(namespaces));
     if (planner.planNext(/* dryRun= */ true).orElse(null)

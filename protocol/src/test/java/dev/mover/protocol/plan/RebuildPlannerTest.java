@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Erases the directory at each step, and finishes the work from the rebuilt one. */
@@ -159,7 +160,7 @@ final class RebuildPlannerTest {
         .getCreateBuilder()
         .setSpec(cluster.getResource().getSpec())
         .setName("acme/web");
-    RebuildPlanner second = new RebuildPlanner(secondId);
+    ReconciliationPlanner second = createPlanner(secondId);
     second.addExistingCopy("ns-3", new NamespaceStateMachine().apply(create.build()).getRecord());
     assertThat(second.planNext(false)).isEmpty();
     RestoreResource restore = second.createCommand().orElseThrow();
@@ -275,6 +276,13 @@ final class RebuildPlannerTest {
     assertThat(cluster.isDirectoryLost()).isFalse();
   }
 
+  static ReconciliationPlanner createPlanner(String resourceId) {
+    return new ReconciliationPlanner(
+        resourceId,
+        ResourceRecord.getDefaultInstance(),
+        new ReconciliationPlanner.Pass(Long.MAX_VALUE, /* isRecovery= */ false, Set.of()));
+  }
+
   private List<MoveRecord> rebuildDirectory() {
     return rebuildDirectory(NAMESPACES, () -> {});
   }
@@ -283,7 +291,7 @@ final class RebuildPlannerTest {
   private List<MoveRecord> rebuildDirectory(List<String> scanOrder, Runnable interference) {
     cluster.eraseDirectory();
     fenceNamespaces(scanOrder);
-    RebuildPlanner planner = new RebuildPlanner(RESOURCE_ID);
+    ReconciliationPlanner planner = createPlanner(RESOURCE_ID);
     for (String name : scanOrder) {
       listExistingCopies(name).forEach(copy -> planner.addExistingCopy(name, copy));
       interference.run();

@@ -6,11 +6,13 @@ import com.google.protobuf.ByteString;
 import dev.mover.protocol.Attributes;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.CommandResult;
+import dev.mover.protocol.CopyCheckpoint;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.Digest;
 import dev.mover.protocol.DirectoryCommand;
+import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.FeatureLevel;
@@ -199,6 +201,16 @@ final class ScriptedCluster {
 
   void eraseNamespace(String name) {
     namespaces.put(name, new NamespaceStateMachine());
+  }
+
+  /** Returns the action that takes the namespace back to its present records. */
+  Runnable saveNamespace(String name) {
+    List<CopyCheckpoint> checkpoint = namespaces.get(name).createCheckpoint();
+    return () -> namespaces.put(name, NamespaceStateMachine.fromCheckpoint(checkpoint));
+  }
+
+  DirectoryPage queryDirectory(DirectoryQuery query) {
+    return directory.query(query);
   }
 
   boolean isDirectoryLost() {

@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SweepProcedureTest {
   private static final Duration RETENTION = Duration.ofSeconds(10);
@@ -333,7 +332,6 @@ final class SweepProcedureTest {
   }
 
   @Test
-  @ExpectedToFail(value = "lost-inbound-move-stays-switched", withExceptions = AssertionError.class)
   void endsAMoveWhoseSourceHasLostItsActivation() {
     MoveRecord inbound = moveTo("ns-2");
     MoveRecord outbound = moveTo("ns-3");

@@ -20,6 +20,7 @@ import dev.mover.rpc.RpcException;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.failure.Failpoints;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,11 +86,20 @@ record LossDeclaration(
       Map<String, ResourceRecord> resources, boolean dryRun, ResourceAction action)
       throws IOException {
     Map<String, ResourceLoss> losses = new ConcurrentHashMap<>();
+    List<String> unreadNames =
+        new ArrayList<>(
+            directory
+                .query(DirectoryQuery.newBuilder().setDrain(namespace.getName()).build())
+                .getUnreadNamespacesList());
+    unreadNames.remove(namespace.getName());
     ParallelTasks.runAll(
         resources.values(),
         CONCURRENCY,
         resource -> {
           try {
+            if (!unreadNames.isEmpty()) {
+              throw HttpError.refused(Namespaces.describeUnread(unreadNames));
+            }
             losses.put(resource.getId(), action.applyTo(resource));
           } catch (HttpError | RpcException e) {
             losses.put(

@@ -1,4 +1,4 @@
-package dev.mover.directory;
+package dev.mover.rpc.service;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.MessageLite;
@@ -14,19 +14,19 @@ import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.ReadBackupRequest;
 import dev.mover.protocol.ReadBackupResponse;
+import dev.mover.protocol.recovery.NamespaceLeader;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcMethod;
 import dev.mover.rpc.client.GroupClient;
 import dev.mover.rpc.client.RpcClient;
-import dev.mover.rpc.service.StorageMethods;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The directory's calls to the leader of one namespace. A failure names the namespace. */
-final class NamespaceClient {
+/** Another group's calls to the leader of one namespace. A failure names the namespace. */
+public final class NamespaceClient implements NamespaceLeader {
   private static final Logger LOG = LoggerFactory.getLogger(NamespaceClient.class);
 
   /** Longer than an election. */
@@ -38,11 +38,11 @@ final class NamespaceClient {
   private final List<String> addresses;
   private final GroupClient group;
 
-  NamespaceClient(RpcClient client, NamespaceRecord namespace) {
+  public NamespaceClient(RpcClient client, NamespaceRecord namespace) {
     this(namespace, new GroupClient(client, () -> listAddresses(namespace)));
   }
 
-  NamespaceClient(NamespaceRecord namespace, GroupClient group) {
+  public NamespaceClient(NamespaceRecord namespace, GroupClient group) {
     this.addresses = listAddresses(namespace);
     this.name = namespace.getName();
     this.group = group;
@@ -52,30 +52,32 @@ final class NamespaceClient {
     return namespace.getMembersList().stream().map(NodeAddress::getAddress).toList();
   }
 
-  String getName() {
+  public String getName() {
     return name;
   }
 
-  /** Returns the copy's record after the command, whether or not its guard held. */
-  CopyRecord executeCommand(NamespaceCommand command) throws IOException {
+  @Override
+  public CopyRecord executeCommand(NamespaceCommand command) throws IOException {
     return callLeader(StorageMethods.EXECUTE, command).getRecord();
   }
 
-  CopyRecord readCopy(CopyId id) throws IOException {
+  public CopyRecord readCopy(CopyId id) throws IOException {
     return callLeader(StorageMethods.GET_COPIES, CopyIds.newBuilder().addIds(id).build())
         .getRecords(0);
   }
 
-  ListCopiesResponse listCopies(ListCopiesRequest.Builder request) throws IOException {
+  @Override
+  public ListCopiesResponse listCopies(ListCopiesRequest.Builder request) throws IOException {
     return callLeader(StorageMethods.LIST_COPIES, request.setLimit(PAGE_SIZE).build());
   }
 
-  List<String> getMemberAddresses() {
+  public List<String> getMemberAddresses() {
     return addresses;
   }
 
   /** A member that does not answer lists nothing, so that a majority is enough for a rebuild. */
-  ListCopiesResponse listPendingDeletions(String address, ListCopiesRequest.Builder request) {
+  public ListCopiesResponse listPendingDeletions(
+      String address, ListCopiesRequest.Builder request) {
     try {
       return group
           .getRpcClient()
@@ -91,7 +93,8 @@ final class NamespaceClient {
   }
 
   /** Returns the backup with all of its revocations. */
-  ReadBackupResponse readBackup() throws IOException {
+  @Override
+  public ReadBackupResponse readBackup() throws IOException {
     ReadBackupResponse.Builder result = ReadBackupResponse.newBuilder();
     ReadBackupRequest.Builder request = ReadBackupRequest.newBuilder();
     while (true) {
@@ -107,13 +110,13 @@ final class NamespaceClient {
     }
   }
 
-  void storeRevocations(List<String> tokenIds) throws IOException {
+  public void storeRevocations(List<String> tokenIds) throws IOException {
     for (List<String> page : Lists.partition(tokenIds, PAGE_SIZE)) {
       storeBackup(DirectoryBackup.newBuilder().addAllRevokedTokenIds(page));
     }
   }
 
-  void storeConfiguration(DirectoryBackup.Configuration configuration) throws IOException {
+  public void storeConfiguration(DirectoryBackup.Configuration configuration) throws IOException {
     storeBackup(DirectoryBackup.newBuilder().setConfiguration(configuration));
   }
 

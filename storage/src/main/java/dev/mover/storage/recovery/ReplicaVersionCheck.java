@@ -1,4 +1,4 @@
-package dev.mover.storage;
+package dev.mover.storage.recovery;
 
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.NamespaceCommand;
@@ -20,25 +20,21 @@ import org.slf4j.LoggerFactory;
  * would skip the next writes as a redo, so the leader accepts none until the record has its
  * version. Each leader of such a group checks its replicas once. Confined to one thread.
  */
-final class LostWriteRecovery {
-  private static final Logger LOG = LoggerFactory.getLogger(LostWriteRecovery.class);
+final class ReplicaVersionCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaVersionCheck.class);
 
   private final NamespaceGroup group;
   private final ReplicaSet replicas;
   private final Queue<Replica> uncheckedReplicas = new ArrayDeque<>();
   private long listedHistoryId;
 
-  LostWriteRecovery(NamespaceGroup group, ReplicaSet replicas) {
+  ReplicaVersionCheck(NamespaceGroup group, ReplicaSet replicas) {
     this.group = group;
     this.replicas = replicas;
   }
 
   /** Called periodically. A replica that is unavailable is checked again by the next call. */
-  void advanceRecords() throws IOException {
-    long historyId = LostSealRecovery.findLossyHistoryId(group).orElse(0);
-    if (historyId == 0) {
-      return;
-    }
+  void advanceRecords(long historyId) throws IOException {
     if (historyId != listedHistoryId) {
       uncheckedReplicas.clear();
       uncheckedReplicas.addAll(replicas.getReplicas());

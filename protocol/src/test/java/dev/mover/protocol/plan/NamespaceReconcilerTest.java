@@ -1,0 +1,168 @@
+package dev.mover.protocol.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mover.protocol.AccessResponse;
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.CopyState;
+import dev.mover.protocol.DirectoryPage;
+import dev.mover.protocol.DirectoryQuery;
+import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.MoveRecord;
+import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.NamespaceRecord;
+import dev.mover.protocol.ResourceRecord;
+import dev.mover.protocol.SealCheck;
+import dev.mover.protocol.directory.Resources;
+import dev.mover.protocol.namespace.Admission;
+import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.recovery.NamespaceLeader;
+import dev.mover.protocol.recovery.NamespaceReconciler;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** ns-1 loses entries. The simulator covers the orders in which several groups do. */
+final class NamespaceReconcilerTest {
+  private final ScriptedCluster cluster = ScriptedCluster.createWithResource();
+  private final Runnable rollBack = cluster.saveNamespace("ns-1");
+
+  @Test
+  void holdsACopyThatLostItsSealUntilTheGroupCanSupersedeIt() throws IOException {
+    moveResource();
+    rollBack.run();
+    cluster.featureLevel = FeatureLevel.RELEASE_0_3;
+
+    assertThat(reconcileCopies()).isFalse();
+    assertThat(Admission.checkRead(getCopy(), 0)).isEqualTo(AccessResponse.Status.RETRY);
+
+    cluster.featureLevel = FeatureLevel.RELEASE_0_4;
+    assertThat(reconcileCopies()).isTrue();
+    assertThat(getCopy().getState()).isEqualTo(CopyState.RETIRED);
+    assertThat(getCopy().getSuccessor()).isEqualTo(cluster.getResource().getRoute());
+  }
+
+  @Test
+  void supersedesACopyThatWasPinnedBelowTheEpochFloor() throws IOException {
+    MoveRecord move = moveResource();
+    rollBack.run();
+    NamespaceCommand.Builder floor = NamespaceCommand.newBuilder();
+    floor.getStoreBackupBuilder().getConfigurationBuilder().setDirectoryId("a").setEpochFloor(9);
+    cluster.getNamespace("ns-1").apply(floor.build());
+
+    assertThat(reconcileCopies()).isTrue();
+    cluster.runSweep(createSweep());
+
+    assertThat(cluster.readMove(move).getState()).isEqualTo(MoveRecord.State.DIVERGED);
+  }
+
+  @Test
+  void servesNoClientFromACopyWhosePurgeWasLost() throws IOException {
+    cluster.writeFirstCopy(true);
+    cluster.runSweep(createSweep());
+    assertThat(cluster.getResource().getState()).isEqualTo(ResourceRecord.State.RELEASED);
+    rollBack.run();
+
+    reconcileCopies();
+
+    assertThat(Admission.checkRead(getCopy(), 0)).isEqualTo(AccessResponse.Status.RETRY);
+  }
+
+  @Test
+  void purgeKeepsAHeldCopy() {
+    cluster.writeFirstCopy(true);
+    cluster.updateFirstCopy(command -> command.getHoldClientsBuilder().setMoveEpoch(2));
+
+    cluster.runSweep(createSweep());
+
+    assertThat(getCopy().getState()).isEqualTo(CopyState.ACTIVE);
+  }
+
+  @Test
+  @ExpectedToFail(value = "request-outlives-recovery", withExceptions = AssertionError.class)
+  void delayedCreateDoesNotReviveAMovedResource() throws IOException {
+    moveResource();
+    cluster.eraseNamespace("ns-1");
+    reconcileCopies();
+
+    NamespaceCommand.Builder create = NamespaceCommand.newBuilder().setCopy(getCopy().getId());
+    create.getCreateBuilder().setSpec(cluster.getResource().getSpec());
+    cluster.executeStep(new Step.Execute("ns-1", create.build()));
+
+    assertThat(Admission.checkRead(getCopy(), 0)).isNotEqualTo(AccessResponse.Status.OK);
+  }
+
+  @Test
+  @ExpectedToFail(value = "request-outlives-recovery", withExceptions = AssertionError.class)
+  void delayedReportOfALostPurgeLeavesAServedCopyListed() throws IOException {
+    cluster.writeFirstCopy(true);
+    SweepProcedure sweep = createSweep();
+    while (!getCopy().getPurged()) {
+      assertThat(cluster.runSweep(sweep, 1)).isNotEmpty();
+    }
+    cluster.runSweep(sweep, 1);
+    rollBack.run();
+    reconcileCopies();
+
+    cluster.runSweep(sweep);
+
+    assertThat(Resources.isLive(cluster.getResource()))
+        .isEqualTo(Copies.isCurrent(getCopy()) && !Admission.isHeld(getCopy()));
+  }
+
+  private MoveRecord moveResource() {
+    MoveRecord move = cluster.beginMove("ns-2", false);
+    cluster.runMove(cluster.createProcedure(move));
+    return move;
+  }
+
+  private CopyRecord getCopy() {
+    return cluster.getCopy("ns-1", 1);
+  }
+
+  private SweepProcedure createSweep() {
+    SweepPolicy policy = new SweepPolicy(Duration.ZERO, Duration.ZERO, Duration.ZERO);
+    return new SweepProcedure(cluster.getResource(), Map.of(), policy, false);
+  }
+
+  private boolean reconcileCopies() throws IOException {
+    boolean isServing = cluster.getNamespace("ns-1").getSealCheck().getRebuildCount() > 0;
+    return new NamespaceReconciler("ns-1", cluster.getNamespace("ns-1"), new Environment())
+        .reconcileCopies(SealCheck.newBuilder().setRebuildCount(1), isServing);
+  }
+
+  private final class Environment implements NamespaceReconciler.Environment {
+    @Override
+    public int getFeatureLevel() {
+      return cluster.featureLevel;
+    }
+
+    @Override
+    public CopyRecord proposeCommand(NamespaceCommand command) {
+      return ((Reply.CopyReply) cluster.executeStep(new Step.Execute("ns-1", command)))
+          .result()
+          .getRecord();
+    }
+
+    @Override
+    public void proposeConcurrently(List<NamespaceCommand> commands) {
+      commands.forEach(this::proposeCommand);
+    }
+
+    @Override
+    public DirectoryPage queryDirectory(DirectoryQuery query) {
+      return cluster.queryDirectory(query);
+    }
+
+    @Override
+    public NamespaceLeader connect(NamespaceRecord namespace) {
+      throw new IllegalStateException("no move is open, and the directory answers");
+    }
+
+    @Override
+    public void logWarning(String message) {}
+  }
+}

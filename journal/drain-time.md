@@ -43,6 +43,8 @@ The table's row on copying threads counts 4,700 stacks from before that crash. T
 
 ## Method
 
+The two scripts are in commit `3544b871`. The fleet benchmark now prints this table itself; [later runs](drain-cases.md) use it.
+
 ```sh
 jq '(.repositories[], .volumes[] | select(.placement == "SOURCE") | .count) |= (. / 2 | ceil)' bench/workloads/fleet.json >half.json
 sudo python3 journal/drain-time-sampler.py OUTPUT bench/fleet/one-host.sh --directory DATA --workload half.json --push-rate 4000 --link-rate 1gbit

@@ -8,15 +8,19 @@ import dev.mover.bench.fleet.FleetResult;
 import dev.mover.bench.fleet.MachineUsage;
 import dev.mover.bench.fleet.TimeTable;
 import dev.mover.runtime.text.Sizes;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 
 /** Formats where the time of a fleet run went. */
 final class TimeTableReport {
   private static final double MIB = 1 << 20;
   private static final double GIB = 1 << 30;
+  private static final int TOP_MACHINE_COUNT = 4;
 
   private final ReportBuilder report;
   private final FleetResult result;
@@ -61,6 +65,13 @@ final class TimeTableReport {
     addPeriod("Until 90% had switched", table.untilMostSwitched());
     addPeriod("Until the source was empty", table.remainder());
     report.addLine("");
+    addTopMachines(
+        "Most CPU time stolen",
+        usage ->
+            usage.getRate(Counter.HOST_STOLEN_MILLIS)
+                / Math.max(1, usage.getRate(Counter.HOST_TOTAL_MILLIS)));
+    addTopMachines(
+        "Most processor WAIT", usage -> usage.getRate(Counter.HOST_CPU_PRESSURE_MILLIS) / 1000);
     addLimit();
     addCosts();
   }
@@ -168,6 +179,23 @@ final class TimeTableReport {
         usage.getRate(Counter.DISK_FLUSHES),
         usage.getRate(Counter.DISK_BUSY_MILLIS) / 10,
         usage.getRate(Counter.HOST_IO_PRESSURE_MILLIS) / 10);
+  }
+
+  private void addTopMachines(String label, ToDoubleFunction<MachineUsage> getFraction) {
+    report.addField(
+        label,
+        "%s",
+        table.usageByMachine().entrySet().stream()
+            .sorted(Map.Entry.comparingByValue(Comparator.comparingDouble(getFraction).reversed()))
+            .limit(TOP_MACHINE_COUNT)
+            .map(
+                entry ->
+                    String.format(
+                        Locale.ROOT,
+                        "%s %.0f%%",
+                        entry.getKey(),
+                        100 * getFraction.applyAsDouble(entry.getValue())))
+            .collect(Collectors.joining(", ")));
   }
 
   private void addLimit() {

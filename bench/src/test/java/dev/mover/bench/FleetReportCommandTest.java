@@ -148,6 +148,7 @@ class FleetReportCommandTest {
             // The source's 20 s less 1 s, and the destination's 26 s less 8 s and 10 s.
             "27 s on all nodes",
             "stolen_percent=20.0",
+            "Most CPU time stolen destination-c 20%, source-a 0%",
             "destination_reads_per_byte=3.00");
   }
 

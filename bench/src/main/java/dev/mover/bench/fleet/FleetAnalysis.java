@@ -3,6 +3,7 @@ package dev.mover.bench.fleet;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.io.MoreFiles;
 import dev.mover.bench.drain.CutoverResult;
 import dev.mover.bench.drain.MovePhases;
 import dev.mover.bench.drain.ShardDrainLoad;
@@ -143,9 +144,14 @@ public final class FleetAnalysis {
         Objects.requireNonNullElseGet(
             shards.getFirst().moves(), () -> MovePhases.fromMoves(List.of()));
     ListMultimap<String, MachineSamples> samplesByRole = LinkedListMultimap.create();
+    Map<String, MachineUsage> usageByMachine = new LinkedHashMap<>();
     for (String role : TimeTable.ROLES) {
       for (Path file : listFiles("samples-" + role + "-*.txt")) {
-        samplesByRole.put(role, MachineSamples.readFile(file));
+        MachineSamples samples = MachineSamples.readFile(file);
+        samplesByRole.put(role, samples);
+        usageByMachine.put(
+            MoreFiles.getNameWithoutExtension(file).substring("samples-".length()),
+            MachineUsage.computeUsage(List.of(samples), startMillis, endMillis));
       }
     }
     Map<String, Double> emptySecondsByMember = new LinkedHashMap<>();
@@ -163,6 +169,7 @@ public final class FleetAnalysis {
         findLongestLimit((_, _) -> 0.0),
         moves,
         emptySecondsByMember,
+        usageByMachine,
         TimeTable.Period.measurePeriod(samplesByRole, referenceStartMillis, startMillis),
         TimeTable.Period.measurePeriod(samplesByRole, startMillis, mostSwitchedMillis),
         TimeTable.Period.measurePeriod(samplesByRole, mostSwitchedMillis, endMillis));

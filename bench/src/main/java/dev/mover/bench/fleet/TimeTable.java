@@ -13,12 +13,14 @@ import java.util.Map;
  * @param limit of the source namespace that needs longest
  * @param limitWithoutClients the same if the drain had all of the capacity
  * @param emptySecondsByMember lacks the members that never became empty
+ * @param usageByMachine during the whole drain; a key is a role and a host
  */
 public record TimeTable(
     DrainLimit limit,
     DrainLimit limitWithoutClients,
     MovePhases moves,
     Map<String, Double> emptySecondsByMember,
+    Map<String, MachineUsage> usageByMachine,
     Period reference,
     Period untilMostSwitched,
     Period remainder) {

@@ -7,6 +7,6 @@ Since [gateways follow the recovered directory](two-rebuilt-groups-split-reposit
 
 **Cause.** The command considers only the copies that the directory lists.
 
-**Open.** The detail now says only what the directory lists, and the runbook checks `audit` first. Listing the copy again was not tried; it is what [lost-move-hides-destination](lost-move-hides-destination.md) needs too. No copy is deleted.
+**Fix.** The recovered directory lists the copy before it serves, and `declare-lost` settles nothing while another namespace is unread. See [the reconciliation](../reconciliation.md).
 
-**Test.** `UnlistedCopyLossTest` is expected to fail.
+**Test.** `UnlistedCopyLossTest`.

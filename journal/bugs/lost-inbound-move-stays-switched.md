@@ -10,9 +10,9 @@ Each sweep keeps the old copy: `the directory lists it as moved, but its namespa
 **Fix.** A member without a replica now reports whether its disk has an entry at the copy's path. If none has, and the current copy passes the usual check, the sweep sends `RecordDeleted`.
 It deletes no file and writes no tombstone. Otherwise it keeps the copy listed and names the members; a member of 0.2.0 counts as having files.
 
-**What remains.** If the survivor has the `Stage` of the first move but not its `Activate`, the record is STAGING and the move still stays SWITCHED. `Discard` would delete its files
-without a comparison with the sealed digest, which was lost; keeping them as DIVERGED needs a new transition, and was not tried.
+If the survivor has the `Stage` of the first move but not its `Activate`, the record is STAGING. `Discard` would delete its files without a comparison,
+so it gets [`Supersede`](../reconciliation.md), and the sweep keeps it as DIVERGED.
 
-**Test.** `LostInboundMoveTest` fails without the fix. `SweepProcedureTest.endsAMoveWhoseSourceHasLostItsActivation` is expected to fail.
+**Test.** `LostInboundMoveTest` fails without the fix. `SweepProcedureTest.endsAMoveWhoseSourceHasLostItsActivation` covers the STAGING record.
 
 **Cost.** One new field in a replica's report.

@@ -6,4 +6,6 @@
 
 **Cause.** A rebuilt directory has another id, and a gateway [keeps its cached routes](unlisted-repository-accepts-pushes.md) beside such a directory, because an erased one can serve as new.
 
-**Open.** No fix was tried. `LostNamespaceNameTest` is expected to fail.
+**Fix.** The position of a directory now says whether it has read the namespaces, which an erased one has not. A gateway then drops the routes that it lacks. See [the reconciliation](../reconciliation.md).
+
+**Test.** `LostNamespaceNameTest`.

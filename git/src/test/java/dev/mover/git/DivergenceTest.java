@@ -1,5 +1,8 @@
 package dev.mover.git;
 
+import com.google.protobuf.ByteString;
+import dev.mover.runtime.file.FileTree;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -56,9 +59,13 @@ class DivergenceTest extends RepositoryFixture {
     assertThatThrownBy(() -> repository.store.verify(false))
         .isInstanceOf(CorruptCopyException.class)
         .hasMessageContaining(expectedMessage);
+    assertThatThrownBy(this::verifyOldCopy)
+        .isInstanceOf(CorruptCopyException.class)
+        .hasMessageContaining(expectedMessage);
     repository.restartStore();
     repository.store.flush();
     repository.restartStore();
+    assertThatThrownBy(this::verifyOldCopy).isInstanceOf(CorruptCopyException.class);
     assertThatThrownBy(() -> repository.store.verify(false))
         .isInstanceOf(CorruptCopyException.class);
   }
@@ -82,6 +89,7 @@ class DivergenceTest extends RepositoryFixture {
     repository.store.verify(true);
     assertThatThrownBy(repository.store::verifyOverwrittenData)
         .isInstanceOf(CorruptCopyException.class);
+    assertThatThrownBy(this::verifyOldCopy).isInstanceOf(CorruptCopyException.class);
     assertThatThrownBy(() -> repository.store.verifyBeforeRedo(List.of()))
         .isInstanceOf(CorruptCopyException.class);
     List<String> entries = new ArrayList<>();
@@ -100,7 +108,7 @@ class DivergenceTest extends RepositoryFixture {
     repository.store.flush();
     var hash = repository.store.hashRefs();
     repository.restartStore();
-    assertThat(repository.store.hashRefs()).isEqualTo(hash);
+    assertThat(repository.store.hashRefs()).isEqualTo(hash).isEqualTo(verifyOldCopy());
 
     replica.runScript(script);
 
@@ -227,5 +235,10 @@ class DivergenceTest extends RepositoryFixture {
   private CopyStore renameStore(Path directory) throws IOException {
     return ((BufferingCopyStore) repository.store)
         .reopenAfterRename(Files.move(repository.directory, directory));
+  }
+
+  @CanIgnoreReturnValue
+  private ByteString verifyOldCopy() throws IOException {
+    return repository.store.verifyOldCopy(FileTree.read(repository.directory), false);
   }
 }

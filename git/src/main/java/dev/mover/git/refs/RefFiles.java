@@ -1,5 +1,6 @@
 package dev.mover.git.refs;
 
+import dev.mover.runtime.file.FileTree;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import dev.mover.protocol.Digest;
@@ -110,6 +111,13 @@ public final class RefFiles {
       }
     }
     return digest.getPlain();
+  }
+
+  /** Returns false if {@link #scanRootRefs} would not report {@code entry}. */
+  public static boolean mayBeRootRef(FileTree.Entry entry) {
+    return entry.path().getNameCount() == 1
+        && !entry.isDirectory()
+        && (!entry.isRegularFile() || entry.sizeBytes() == Constants.OBJECT_ID_STRING_LENGTH + 1);
   }
 
   /** Reports refs beside HEAD, such as ORIG_HEAD, which git does not list. */

@@ -1,5 +1,6 @@
 package dev.mover.git.store;
 
+import dev.mover.runtime.file.FileTree;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -205,9 +206,7 @@ final class Flusher {
   /** {@code refsKnown} is false if the refs in memory were loaded from modified files. */
   void verifyFiles(boolean checkContent, boolean refsKnown) throws IOException {
     synchronized (fileLock) {
-      if (!files.isInitialized() || commitOutcomeUnknown) {
-        commitBatch(applied.beginFlush(), false);
-      }
+      commitIfStateFileIsUnknown();
       if (checkContent) {
         files.reloadCachedFiles();
       }
@@ -221,6 +220,22 @@ final class Flusher {
       } finally {
         mergeLock.unlock();
       }
+    }
+  }
+
+  /** Like {@link #verifyFiles} without content and {@link #compareRefFiles}, in one scan. */
+  void verifyListedFiles(FileTree tree, boolean refsKnown) throws IOException {
+    synchronized (fileLock) {
+      commitIfStateFileIsUnknown();
+      files.verifyStateFile();
+      files.createRefVerifier().verifyListedRefs(tree, flushed.refState().refs(), refsKnown);
+      packs.verifySizes(flushed.packs());
+    }
+  }
+
+  private void commitIfStateFileIsUnknown() throws IOException {
+    if (!files.isInitialized() || commitOutcomeUnknown) {
+      commitBatch(applied.beginFlush(), false);
     }
   }
 

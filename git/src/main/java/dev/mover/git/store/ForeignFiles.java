@@ -1,5 +1,7 @@
 package dev.mover.git.store;
 
+import java.nio.file.LinkOption;
+import dev.mover.runtime.file.FileTree;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Splitter;
@@ -61,41 +63,24 @@ record ForeignFiles(Path directory, List<String> names) {
       Pattern.compile("[A-Z_]+|config|description|shallow|(worktrees|hooks|logs|info)/.*");
 
   static ForeignFiles list(Path directory) throws IOException {
+    return DurableFiles.exists(directory, LinkOption.NOFOLLOW_LINKS) ? select(FileTree.read(directory)) : new ForeignFiles(directory, List.of());
+  }
+
+  static ForeignFiles select(FileTree tree) throws IOException {
     List<String> names = new ArrayList<>();
-    Files.walkFileTree(
-        directory,
-        new SimpleFileVisitor<>() {
-          @Override
-          public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes attributes) {
-            return path.equals(directory.resolve("refs"))
-                ? FileVisitResult.SKIP_SUBTREE
-                : FileVisitResult.CONTINUE;
-          }
-
-          @Override
-          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
-              throws IOException {
-            String name = directory.relativize(file).toString();
-            boolean isExplained =
-                name.equals(Constants.CONFIG)
-                    ? RepositoryFiles.isOwnConfig(file, attributes)
-                    : EXPLAINED_FILE.matcher(name).matches();
-            if (!isExplained) {
-              names.add(name);
-            }
-            return FileVisitResult.CONTINUE;
-          }
-
-          @Override
-          public FileVisitResult visitFileFailed(Path file, IOException failure)
-              throws IOException {
-            if (failure instanceof NoSuchFileException) {
-              return FileVisitResult.CONTINUE;
-            }
-            throw failure;
-          }
-        });
-    return new ForeignFiles(directory, names);
+    for (FileTree.Entry entry : tree.entries()) {
+      String name = entry.path().toString();
+      boolean isExplained =
+          entry.isDirectory()
+              || name.startsWith(Constants.R_REFS)
+              || (name.equals(Constants.CONFIG)
+                  ? entry.isRegularFile() && RepositoryFiles.isOwnConfig(tree.getPath(entry), entry.sizeBytes())
+                  : EXPLAINED_FILE.matcher(name).matches());
+      if (!isExplained) {
+        names.add(name);
+      }
+    }
+    return new ForeignFiles(tree.directory(), names);
   }
 
   /** Unlike the other files, these cannot remain from an interrupted flush or restore. */

@@ -1,5 +1,6 @@
 package dev.mover.git.store;
 
+import dev.mover.runtime.file.FileTree;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.hash.Hasher;
@@ -233,20 +234,25 @@ final class GitCopyStore implements BufferingCopyStore, RebuildableCopyStore {
 
   @Override
   public ByteString hashRefs() throws IOException {
-    Hasher hasher = Hashing.sha256().newHasher();
     try {
       flusher.compareRefFiles();
-      try (AppliedState.View view = applied.openView()) {
-        ProcessorMeter meter = BackgroundScheduler.PROCESS.createProcessorMeter();
-        for (Ref ref : view.state().refState().refs()) {
-          meter.awaitSliceIfDue();
-          hasher.putString(ref.getId().name() + ref.getName() + "\0", ISO_8859_1);
-        }
-      }
+      return hashAppliedRefs();
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
-    return ByteString.copyFrom(hasher.hash().asBytes());
+  }
+
+  @Override
+  public ByteString verifyOldCopy(FileTree files, boolean isVerified) throws IOException {
+    try {
+      flusher.verifyListedFiles(files, mismatch == null);
+      try (AppliedState.View view = applied.openView()) {
+        ForeignFiles.select(files).verifyRedundant(view.reader());
+      }
+      return hashAppliedRefs();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
   }
 
   @Override
@@ -322,6 +328,18 @@ final class GitCopyStore implements BufferingCopyStore, RebuildableCopyStore {
   /** See {@link Flusher#pageRefs}. */
   void pageRefs() throws IOException {
     flusher.pageRefs();
+  }
+
+  private ByteString hashAppliedRefs() throws IOException {
+    Hasher hasher = Hashing.sha256().newHasher();
+    try (AppliedState.View view = applied.openView()) {
+      ProcessorMeter meter = BackgroundScheduler.PROCESS.createProcessorMeter();
+      for (Ref ref : view.state().refState().refs()) {
+        meter.awaitSliceIfDue();
+        hasher.putString(ref.getId().name() + ref.getName() + "\0", ISO_8859_1);
+      }
+    }
+    return ByteString.copyFrom(hasher.hash().asBytes());
   }
 
   private void flushAfterApply() throws IOException {

@@ -1,5 +1,6 @@
 package dev.mover.git.store;
 
+import dev.mover.runtime.file.FileTree;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.Iterables;
@@ -68,16 +69,35 @@ final class RefVerifier {
         storedRefs.releasePages();
       }
     }
-    if (!differences.isEmpty()) {
-      throw new CorruptCopyException(describeDifferences());
-    }
+    throwIfDifferent();
   }
 
   /** Throws {@link CorruptCopyException} on any difference, even one that keeps the digest. */
   void verifyEachRef(RefTable expectedRefs) throws IOException {
+    var _ = compareEachRef(expectedRefs);
+    throwIfDifferent();
+  }
+
+  /**
+   * Like {@link #verifyRefs} and {@link #verifyEachRef}, but scans intact files only once.
+   *
+   * @param refsKnown false if {@code loadedRefs} were loaded from modified files
+   */
+  void verifyListedRefs(FileTree tree, RefTable loadedRefs, boolean refsKnown) throws IOException {
+    Digest digest = compareEachRef(loadedRefs);
+    if (!digest.equals(expectedDigest) || tree.entries().stream().anyMatch(RefFiles::mayBeRootRef)) {
+      differences.clear();
+      verifyRefs(refsKnown ? loadedRefs : null);
+      verifyEachRef(loadedRefs);
+    }
+    throwIfDifferent();
+  }
+
+  /** Returns the digest of the files. */
+  private Digest compareEachRef(RefTable expectedRefs) throws IOException {
     ProcessorMeter meter = BackgroundScheduler.PROCESS.createProcessorMeter();
     AtomicInteger refCount = new AtomicInteger();
-    var _ =
+    Digest digest =
         files.scanRefs(
             ref -> {
               meter.awaitSliceIfDue();
@@ -88,6 +108,10 @@ final class RefVerifier {
     if (refCount.get() != expectedRefs.getRefCount()) {
       addDifference("the files have " + refCount + " refs, expected " + expectedRefs.getRefCount());
     }
+    return digest;
+  }
+
+  private void throwIfDifferent() throws CorruptCopyException {
     if (!differences.isEmpty()) {
       throw new CorruptCopyException(describeDifferences());
     }

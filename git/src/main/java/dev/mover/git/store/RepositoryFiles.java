@@ -78,11 +78,10 @@ final class RepositoryFiles {
     this.stateFile = new StateFile(this.directory);
   }
 
-  /** Returns whether {@code file} has no line but those that some release writes to config. */
-  static boolean isOwnConfig(Path file, BasicFileAttributes attributes) throws IOException {
-    return attributes.isRegularFile()
-        && attributes.size() <= MAX_CONFIG_BYTES
-        && CONFIG.lines().toList().containsAll(Files.readAllLines(file, ISO_8859_1));
+  /** Returns whether the regular {@code file} has no line but those that some release writes to config. */
+  static boolean isOwnConfig(Path file, long sizeBytes) throws IOException {
+    return sizeBytes <= MAX_CONFIG_BYTES
+        && CONFIG.lines().toList().containsAll(new String(Files.readAllBytes(file), ISO_8859_1).lines().toList());
   }
 
   /** Replaces a config that has other lines, after linking it into {@code savedDirectory}. */
@@ -90,7 +89,7 @@ final class RepositoryFiles {
     Path file = directory.resolve("config");
     BasicFileAttributes attributes =
         DurableFiles.findAttributes(file, LinkOption.NOFOLLOW_LINKS).orElse(null);
-    if (attributes == null || !attributes.isRegularFile() || isOwnConfig(file, attributes)) {
+    if (attributes == null || !attributes.isRegularFile() || isOwnConfig(file, attributes.size())) {
       return;
     }
     Path savedFile = savedDirectory.resolve("config-" + RandomIds.generateId().substring(0, 8));
@@ -281,9 +280,14 @@ final class RepositoryFiles {
 
   /** Verifies the state file and the refs; see {@link RefVerifier#verifyRefs}. */
   void verifyMetadata(@Nullable RefTable expectedRefs) throws IOException {
+    verifyStateFile();
+    createRefVerifier().verifyRefs(expectedRefs);
+  }
+
+  /** Completes the pending writes, so that the ref files can be compared with the state file. */
+  void verifyStateFile() throws IOException {
     completePendingWrites();
     verifyManifest(readManifest());
-    createRefVerifier().verifyRefs(expectedRefs);
   }
 
   /** Throws unless {@code other} is the manifest that was last recovered or committed. */

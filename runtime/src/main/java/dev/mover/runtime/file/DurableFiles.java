@@ -1,5 +1,6 @@
 package dev.mover.runtime.file;
 
+import com.google.common.collect.Lists;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.failure.Failpoints;
@@ -40,7 +41,7 @@ public final class DurableFiles {
   private static final int MAX_TRUNCATION_STEP_COUNT = 32;
 
   /** Each grant needs a thread switch, which takes longer than an unlink on a busy host. */
-  private static final int UNLINKS_PER_GRANT = 8;
+  private static final int UNLINKS_PER_GRANT = 16;
 
   private static final ScopedValue<Boolean> HALT_SUPPRESSED = ScopedValue.newInstance();
   private static volatile boolean haltsOnSyncFailure;
@@ -196,54 +197,54 @@ public final class DurableFiles {
    * reappear after a power loss.
    */
   public static void deleteGradually(Path path) throws IOException {
-    deleteGradually(path, (_, _) -> true);
+    if (exists(path, LinkOption.NOFOLLOW_LINKS)) {
+      deleteGradually(FileTree.read(path));
+    }
   }
 
-  /** Keeps the files that fail {@code filter}, and the directories above them. */
-  public static void deleteGradually(Path path, BiPredicate<Path, BasicFileAttributes> filter)
-      throws IOException {
-    Files.walkFileTree(
-        path,
-        new DeletingVisitor() {
-          private long unlinkCount;
+  /**
+   * Deletes what {@code tree} lists, without another traversal. Keeps the files that were added,
+   * replaced or written since, and the directories above them.
+   */
+  public static void deleteGradually(FileTree tree) throws IOException {
+    for (List<FileTree.Entry> entries : Lists.partition(tree.entries(), UNLINKS_PER_GRANT)) {
+      var _ =
+          BackgroundScheduler.PROCESS.runMetadataWrite(
+              () -> {
+                for (FileTree.Entry entry : entries) {
+                  deleteEntry(tree, entry);
+                }
+                return entries;
+              });
+    }
+    deleteIfEmpty(tree.directory());
+  }
 
-          private void awaitUnlink() {
-            if (unlinkCount++ % UNLINKS_PER_GRANT == 0) {
-              BackgroundScheduler.PROCESS.awaitMetadataWrite();
-            }
-          }
+  private static void deleteEntry(FileTree tree, FileTree.Entry entry) throws IOException {
+    Path path = tree.getPath(entry);
+    if (entry.isDirectory()) {
+      deleteIfEmpty(path);
+    } else if (tree.isUnchanged(entry)) {
+      // A pack shares its inode with a payload for as long as the log refers to that.
+      if (entry.isRegularFile()
+          && entry.sizeBytes() > TRUNCATION_STEP_BYTES
+          && Files.isWritable(path)
+          && (int) Files.getAttribute(path, "unix:nlink") == 1) {
+        truncateGradually(path);
+      }
+      Files.deleteIfExists(path);
+    }
+  }
 
-          @Override
-          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
-              throws IOException {
-            awaitUnlink();
-            // The wait has outdated the attributes.
-            if (findAttributes(file, LinkOption.NOFOLLOW_LINKS)
-                .filter(current -> filter.test(file, current))
-                .isEmpty()) {
-              return FileVisitResult.CONTINUE;
-            }
-            // A pack shares its inode with a payload for as long as the log refers to that.
-            if (attributes.isRegularFile()
-                && attributes.size() > TRUNCATION_STEP_BYTES
-                && Files.isWritable(file)
-                && (int) Files.getAttribute(file, "unix:nlink") == 1) {
-              truncateGradually(file);
-            }
-            return super.visitFile(file, attributes);
-          }
-
-          @Override
-          public FileVisitResult postVisitDirectory(Path directory, @Nullable IOException failure)
-              throws IOException {
-            awaitUnlink();
-            try {
-              return super.postVisitDirectory(directory, failure);
-            } catch (DirectoryNotEmptyException _) {
-              return FileVisitResult.CONTINUE;
-            }
-          }
-        });
+  /** Keeps a file that has replaced {@code directory}. */
+  private static void deleteIfEmpty(Path directory) throws IOException {
+    try {
+      if (isDirectory(directory, LinkOption.NOFOLLOW_LINKS)) {
+        Files.deleteIfExists(directory);
+      }
+    } catch (DirectoryNotEmptyException _) {
+      // It holds a file that is kept.
+    }
   }
 
   /** Unlike {@link Files#exists}, throws if the file system cannot tell, as after {@code EIO}. */

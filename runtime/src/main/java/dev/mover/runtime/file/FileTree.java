@@ -14,12 +14,11 @@ import java.util.Objects;
 import java.util.Optional;
 
 /**
- * Everything below a directory, from one traversal that follows no symbolic link. It stays valid
- * when the directory is renamed.
+ * Everything below a directory, from one traversal that follows no symbolic link.
  *
  * @param entries in the order of their names, and each directory after its own entries
  */
-public record FileTree(List<Entry> entries) {
+public record FileTree(Path directory, List<Entry> entries) {
   private static final int TYPE_MASK = 0xf000;
   private static final int DIRECTORY_TYPE = 0x4000;
   private static final int REGULAR_FILE_TYPE = 0x8000;
@@ -42,7 +41,7 @@ public record FileTree(List<Entry> entries) {
   }
 
   /**
-   * Omits a file that is unlinked during the traversal. If {@code directory} is a file or a
+   * Omits an entry that is removed during the traversal. If {@code directory} is a file or a
    * symbolic link, it is the only entry, with an empty path.
    */
   public static FileTree read(Path directory) throws IOException {
@@ -55,11 +54,27 @@ public record FileTree(List<Entry> entries) {
     } else {
       entries.add(root);
     }
-    return new FileTree(List.copyOf(entries));
+    return new FileTree(directory, List.copyOf(entries));
+  }
+
+  /** Returns this tree after a rename of its directory. */
+  public FileTree withDirectory(Path renamed) {
+    return new FileTree(renamed, entries);
+  }
+
+  public Path getPath(Entry entry) {
+    return directory.resolve(entry.path());
+  }
+
+  /** Returns whether the file has been neither replaced nor written. A new link changes nothing. */
+  boolean isUnchanged(Entry entry) throws IOException {
+    return findEntry(directory, entry.path())
+        .filter(current -> current.inode() == entry.inode() && current.modificationTime().equals(entry.modificationTime()))
+        .isPresent();
   }
 
   /** Returns empty if {@code directory} has nothing at the relative {@code path}. */
-  public static Optional<Entry> findEntry(Path directory, Path path) throws IOException {
+  private static Optional<Entry> findEntry(Path directory, Path path) throws IOException {
     Map<String, Object> attributes;
     try {
       attributes =
@@ -86,7 +101,11 @@ public record FileTree(List<Entry> entries) {
       Entry entry = findEntry(directory, parent.resolve(child.getFileName())).orElse(null);
       if (entry != null) {
         if (entry.isDirectory()) {
-          addEntries(directory, entry.path(), entries);
+          try {
+            addEntries(directory, entry.path(), entries);
+          } catch (NoSuchFileException e) {
+            continue;
+          }
         }
         entries.add(entry);
       }

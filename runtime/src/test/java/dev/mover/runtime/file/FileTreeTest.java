@@ -1,5 +1,6 @@
 package dev.mover.runtime.file;
 
+import java.nio.file.attribute.FileTime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -33,6 +34,30 @@ final class FileTreeTest {
   void linkOrFileIsItsOwnOnlyEntry() throws IOException {
     assertThat(listPaths(directory.resolve("a"))).containsExactly("");
     assertThat(listPaths(directory.resolve("b/file"))).containsExactly("");
+  }
+
+  @Test
+  void deletionUnlinksALinkButNotItsTarget() throws IOException {
+    Path link = Files.createSymbolicLink(root.resolve("link"), outside);
+
+    DurableFiles.deleteGradually(link);
+    DurableFiles.deleteGradually(directory);
+
+    assertThat(listPaths(root)).containsExactly("outside/target", "outside");
+  }
+
+  @Test
+  void deletionKeepsWhatChangedSinceTheTraversal() throws IOException {
+    Path replaced = Files.createDirectory(directory.resolve("c"));
+    FileTree tree = FileTree.read(directory);
+    Files.setLastModifiedTime(directory.resolve("b/file"), FileTime.fromMillis(0));
+    Files.delete(replaced);
+    Files.createFile(replaced);
+    Files.createFile(directory.resolve("d"));
+
+    DurableFiles.deleteGradually(tree);
+
+    assertThat(listPaths(directory)).containsExactly("b/file", "b", "c", "d");
   }
 
   private static List<String> listPaths(Path path) throws IOException {

@@ -1,5 +1,6 @@
 package dev.mover.storage.reclaim;
 
+import dev.mover.runtime.background.BackgroundScheduler;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
@@ -159,6 +160,9 @@ public final class InspectionService {
     InspectRequest.Depth depth = request.getDepth();
     boolean isOld = replica.getRecord().hasSuccessor();
     boolean isReadBack = depth == InspectRequest.Depth.CONTENT && walk != Walk.ONLY && !isOld;
+    if (depth != InspectRequest.Depth.LOCATION) {
+      BackgroundScheduler.PROCESS.awaitMetadataRead();
+    }
     FileStamp stamp = isReadBack ? replica.getVolumeStamp().beginCheck() : FileStamp.UNKNOWN;
     try (ReplicaHandle handle = replica.acquireHandle()) {
       CopyStore store = handle.getStore();
@@ -191,16 +195,25 @@ public final class InspectionService {
       CopyStore store = handle.getStore();
       describeStore(replica, store, depth, report);
       Failpoints.reach("storage.verifyReplica");
-      if (depth == InspectRequest.Depth.CONTENT
-          || !replica.getVolumeStamp().isUnchangedSinceCheck(scan, report.getVersion())) {
+      boolean checksContent = depth == InspectRequest.Depth.CONTENT;
+      boolean isUnchanged = replica.getVolumeStamp().isUnchangedSinceCheck(scan, report.getVersion());
+      if (checksContent || !isUnchanged) {
         Failpoints.reach("storage.rereadOldCopy");
-        store.verify(depth == InspectRequest.Depth.CONTENT);
       }
-      store.verifyOverwrittenData();
-      report.setRefsHash(store.hashRefs());
+      if (checksContent) {
+        store.verify(true);
+      }
+      FileTree files = scan.tree().isPresent() ? scan.tree().get() : listFiles(replica, store);
+      report.setRefsHash(store.verifyOldCopy(files, checksContent || isUnchanged));
     } catch (IOException e) {
       throw replica.reportReadFailure(e);
     }
+  }
+
+  /** Follows a scan that failed. The store reports a missing directory as damage, or creates it. */
+  private static FileTree listFiles(Replica replica, CopyStore store) throws IOException {
+    store.verify(false);
+    return FileTree.read(replica.getPath());
   }
 
   private static void describeStore(

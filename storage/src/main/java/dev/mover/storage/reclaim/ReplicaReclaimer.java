@@ -50,7 +50,7 @@ public final class ReplicaReclaimer {
   private static final int CONCURRENCY = 16;
 
   /** Bounds the time between a replica's last check and its unlink. */
-  private static final int MAX_BATCH_SIZE = 64;
+  private static final int MAX_BATCH_SIZE = 256;
 
   private final ReplicaSet replicas;
   private final ReplicaLayout layout;
@@ -184,7 +184,7 @@ public final class ReplicaReclaimer {
     // No check could justify the deletion while a writer remains, so none reads the files.
     ReplicaScan scan = ReplicaScan.take(replica);
     if (scan.writers() == OpenFiles.Writers.SOME) {
-      checkNoWriter(replica.getPath(), scan.tree().orElseThrow());
+      checkNoWriter(scan.tree().orElseThrow());
     }
     // A check that has to flush the replica outdates its own stamp. The second one does not.
     for (int attemptCount = 0; attemptCount < 2; attemptCount++) {
@@ -210,18 +210,17 @@ public final class ReplicaReclaimer {
         && replicas.deleteReplicaIf(
             replica,
             record,
-            directory -> {
-              FileTree tree = FileTree.read(directory);
-              checkNoWriter(directory, tree);
-              return checked.stamp().matches(tree);
+            files -> {
+              checkNoWriter(files);
+              return checked.stamp().matches(files);
             });
   }
 
   /** A write through a descriptor that is already open would follow the comparison of the stamp. */
-  private static void checkNoWriter(Path directory, FileTree tree) throws IOException {
+  private static void checkNoWriter(FileTree tree) throws IOException {
     for (FileTree.Entry entry : tree.entries()) {
       if (entry.isRegularFile()
-          && OpenFiles.findWriters(directory.resolve(entry.path())) == OpenFiles.Writers.SOME) {
+          && OpenFiles.findWriters(tree.getPath(entry)) == OpenFiles.Writers.SOME) {
         throw new IOException("a process has " + entry.path() + " open for writing");
       }
     }

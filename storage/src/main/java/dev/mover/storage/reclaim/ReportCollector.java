@@ -26,8 +26,8 @@ import java.util.List;
  */
 public final class ReportCollector {
   private static final long MAX_BATCHED_BYTES = 4 << 20;
-  private static final Duration BATCH_INTERVAL = Duration.ofMillis(25);
-  private static final int MAX_BATCH_SIZE = 32;
+  private static final Duration BATCH_INTERVAL = Duration.ofMillis(50);
+  private static final int MAX_BATCH_SIZE = 256;
 
   private final NamespaceGroup group;
   private final NamespaceState state;

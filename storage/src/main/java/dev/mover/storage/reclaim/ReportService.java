@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 /** Answers a leader's requests for this member's reports. */
 public final class ReportService {
   /** An inspection mostly waits for the disk, and the whole batch waits for the last one. */
-  private static final int CONCURRENCY = 8;
+  private static final int CONCURRENCY = 16;
 
   private final NamespaceGroup group;
   private final InspectionService inspector;

@@ -34,16 +34,16 @@ public record FileStamp(HashCode hash, boolean isSettled) {
   private static final Duration MAX_CLOCK_LAG = Duration.ofSeconds(3);
 
   /**
-   * Stamps {@code tree}, which was just read from {@code directory}. If a file was just written,
+   * Stamps {@code tree}, which was just read. If a file was just written,
    * waits one clock tick. The stamp covers the reads that begin after this call.
    */
-  public static FileStamp take(Path directory, FileTree tree) throws IOException {
+  public static FileStamp take(FileTree tree) throws IOException {
     boolean isSettled =
         isOlder(tree, FileTime.from(Instant.now().minus(MAX_CLOCK_LAG)))
-            || isOlder(tree, readClock(directory));
+            || isOlder(tree, readClock(tree.directory()));
     if (!isSettled) {
       Uninterruptibles.sleepUninterruptibly(CLOCK_TICK);
-      isSettled = isOlder(tree, readClock(directory));
+      isSettled = isOlder(tree, readClock(tree.directory()));
     }
     return new FileStamp(hashTree(tree), isSettled);
   }

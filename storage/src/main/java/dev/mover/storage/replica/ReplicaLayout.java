@@ -1,5 +1,6 @@
 package dev.mover.storage.replica;
 
+import dev.mover.runtime.file.FileTree;
 import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import dev.mover.protocol.CopyId;
@@ -45,7 +46,7 @@ public final class ReplicaLayout {
   /** A test of the files below a directory. */
   @FunctionalInterface
   public interface DirectoryCondition {
-    boolean holdsFor(Path directory) throws IOException;
+    boolean holdsFor(FileTree files) throws IOException;
   }
 
   private final Path copiesDirectory;
@@ -56,7 +57,7 @@ public final class ReplicaLayout {
    * The files that passed the last check, by entry of the trash. A process that has one of the
    * directories open can still add or replace files.
    */
-  private final Map<Path, CheckedFiles> checkedFiles = new ConcurrentHashMap<>();
+  private final Map<Path, FileTree> checkedFiles = new ConcurrentHashMap<>();
 
   /** The replicas that a failed rename has left under the name of their last check. */
   private final Set<CopyId> unrenamedIds = ConcurrentHashMap.newKeySet();
@@ -169,9 +170,9 @@ public final class ReplicaLayout {
     boolean isTrashed = false;
     try {
       Failpoints.reach("storage.compareStamp");
-      CheckedFiles files = CheckedFiles.listFiles(recheckedPath);
-      if (condition.holdsFor(recheckedPath)) {
-        checkedFiles.put(getTrashPath(id), files);
+      FileTree files = FileTree.read(recheckedPath);
+      if (condition.holdsFor(files)) {
+        checkedFiles.put(getTrashPath(id), files.withDirectory(getTrashPath(id)));
         Files.move(recheckedPath, getTrashPath(id), StandardCopyOption.ATOMIC_MOVE);
         isTrashed = true;
       }
@@ -225,13 +226,12 @@ public final class ReplicaLayout {
   private void tryUnlinkEntry(Path entry) {
     try {
       Failpoints.reach("storage.beforeUnlink");
-      CheckedFiles files = checkedFiles.get(entry);
+      FileTree files = checkedFiles.get(entry);
       if (files == null) {
         DurableFiles.deleteGradually(entry);
         return;
       }
-      DurableFiles.deleteGradually(
-          entry, (file, attributes) -> files.containsFile(entry.relativize(file), attributes));
+      DurableFiles.deleteGradually(files);
       if (DurableFiles.exists(entry, LinkOption.NOFOLLOW_LINKS)) {
         SavedReplicas.saveRemainder(entry, copiesDirectory);
       }

@@ -1,5 +1,6 @@
 package dev.mover.storage.replica;
 
+import dev.mover.runtime.background.BackgroundScheduler;
 import com.google.common.collect.Comparators;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.runtime.file.FileTree;
@@ -25,9 +26,9 @@ public record ReplicaScan(Optional<FileTree> tree, FileStamp stamp, Writers writ
     }
     Path directory = replica.getPath();
     try {
-      FileTree tree = FileTree.read(directory);
-      FileStamp stamp = FileStamp.take(directory, tree);
-      Writers writers = isVolume ? findWriters(directory, tree) : Writers.UNKNOWN;
+      FileTree tree = BackgroundScheduler.PROCESS.runMetadataRead(() -> FileTree.read(directory));
+      FileStamp stamp = FileStamp.take(tree);
+      Writers writers = isVolume ? findWriters(tree) : Writers.UNKNOWN;
       return new ReplicaScan(
           Optional.of(tree), writers == Writers.SOME ? FileStamp.UNKNOWN : stamp, writers);
     } catch (IOException e) {
@@ -41,7 +42,7 @@ public record ReplicaScan(Optional<FileTree> tree, FileStamp stamp, Writers writ
     return writers == Writers.NONE;
   }
 
-  private static Writers findWriters(Path directory, FileTree tree) throws IOException {
+  private static Writers findWriters(FileTree tree) throws IOException {
     Writers writers = Writers.NONE;
     for (FileTree.Entry entry : tree.entries()) {
       if (!entry.isDirectory()) {
@@ -50,7 +51,7 @@ public record ReplicaScan(Optional<FileTree> tree, FileStamp stamp, Writers writ
             Comparators.max(
                 writers,
                 entry.isRegularFile()
-                    ? OpenFiles.findWriters(directory.resolve(entry.path()))
+                    ? OpenFiles.findWriters(tree.getPath(entry))
                     : Writers.UNKNOWN);
       }
     }

@@ -1,5 +1,6 @@
 package dev.mover.storage.spi;
 
+import dev.mover.runtime.file.FileTree;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Change;
 import java.io.Closeable;
@@ -150,6 +151,15 @@ public interface CopyStore extends Closeable {
   default ByteString hashRefs() throws IOException {
     return ByteString.EMPTY;
   }
+
+  /**
+   * Runs {@code verify(false)} and {@link #verifyOverwrittenData}, and returns {@link #hashRefs}, in
+   * one pass over the files.
+   *
+   * @param files the replica's directory, which the store then need not list
+   * @param isVerified {@link #verify} has passed since the files were last written
+   */
+  ByteString verifyOldCopy(FileTree files, boolean isVerified) throws IOException;
 
   /**
    * Deletes the data that changes up to {@code maxVersion} saved. The caller knows that the copy

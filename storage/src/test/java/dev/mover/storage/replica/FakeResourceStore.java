@@ -1,5 +1,6 @@
 package dev.mover.storage.replica;
 
+import dev.mover.runtime.file.FileTree;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.Digest;
@@ -148,6 +149,11 @@ public final class FakeResourceStore implements ResourceStore {
     @Override
     public Optional<ByteString> findUnwalkedContent() {
       return Optional.empty();
+    }
+
+    @Override
+    public ByteString verifyOldCopy(FileTree files, boolean isVerified) {
+      return ByteString.EMPTY;
     }
 
     @Override

@@ -28,7 +28,7 @@ final class FileStampTest {
 
   @Test
   void stampSurvivesARenameOfTheDirectory() throws IOException {
-    FileStamp stamp = FileStamp.take(directory, FileTree.read(directory));
+    FileStamp stamp = FileStamp.take(FileTree.read(directory));
 
     assertThat(stamp.isSettled()).isTrue();
     assertThat(stamp.matches(FileTree.read(Files.move(directory, root.resolve("renamed")))))
@@ -40,7 +40,7 @@ final class FileStampTest {
   void writeThatKeepsSizeAndModificationTimeChangesTheStamp() throws IOException {
     FileTime modificationTime = Files.getLastModifiedTime(file);
     for (int writeIndex = 0; writeIndex < 20; writeIndex++) {
-      FileStamp stamp = FileStamp.take(directory, FileTree.read(directory));
+      FileStamp stamp = FileStamp.take(FileTree.read(directory));
 
       Files.writeString(file, "%05d".formatted(writeIndex), StandardOpenOption.WRITE);
       Files.setLastModifiedTime(file, modificationTime);
@@ -51,11 +51,11 @@ final class FileStampTest {
 
   @Test
   void addedOrRemovedEntryChangesTheStamp() throws IOException {
-    FileStamp stamp = FileStamp.take(directory, FileTree.read(directory));
+    FileStamp stamp = FileStamp.take(FileTree.read(directory));
     Files.createDirectory(directory.resolve("added"));
     assertThat(stamp.matches(FileTree.read(directory))).isFalse();
 
-    stamp = FileStamp.take(directory, FileTree.read(directory));
+    stamp = FileStamp.take(FileTree.read(directory));
     Files.delete(file);
     assertThat(stamp.matches(FileTree.read(directory))).isFalse();
   }

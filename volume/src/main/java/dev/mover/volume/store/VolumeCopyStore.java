@@ -1,5 +1,6 @@
 package dev.mover.volume.store;
 
+import dev.mover.runtime.file.FileTree;
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 
 import com.google.common.base.Preconditions;
@@ -226,6 +227,15 @@ final class VolumeCopyStore implements CopyStore {
     if (!names.isEmpty()) {
       throw new CorruptCopyException("another program has written " + names.getFirst());
     }
+  }
+
+  @Override
+  public ByteString verifyOldCopy(FileTree tree, boolean isVerified) throws IOException {
+    if (!isVerified) {
+      verify(false);
+    }
+    verifyOverwrittenData();
+    return ByteString.EMPTY;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.mover.storage;
 
+import dev.mover.protocol.FeatureLevel;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
@@ -85,6 +86,10 @@ final class CommandService {
               .getResolveBuilder()
               .clearCurrentReports()
               .addAllCurrentReports(inspectCopy(id).getReportsList());
+      case KEEP_REPLICA ->
+          checkValid(
+              command.getFeatureLevel() >= FeatureLevel.RELEASE_0_4,
+              "KeepReplica needs every member of the namespace to be upgraded");
       case RECOVER -> {
         return recoverCopy(command);
       }

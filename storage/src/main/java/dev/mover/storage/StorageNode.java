@@ -1,5 +1,7 @@
 package dev.mover.storage;
 
+import dev.mover.storage.reclaim.DiskTasks;
+import dev.mover.storage.reclaim.KeptReplicaLog;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.Empty;
@@ -100,6 +102,7 @@ public final class StorageNode implements Closeable {
   private final SnapshotService snapshots;
   private final NamespaceState state;
   private final IncarnationCheck incarnationCheck;
+  private final DiskTasks diskTasks = new DiskTasks();
   private final InspectionService inspector;
   private final ReplicaReclaimer reclaimer;
   private final PayloadCollector payloadCollector;
@@ -140,7 +143,7 @@ public final class StorageNode implements Closeable {
         new NamespaceState(
             dataDirectory, group, replicas, payloads, payloadReplicator, repairer, diskSpace);
     inspector = new InspectionService(config.id(), replicas);
-    reclaimer = new ReplicaReclaimer(replicas, layout, inspector, state);
+    reclaimer = new ReplicaReclaimer(replicas, layout, inspector, state, diskTasks, new KeptReplicaLog(config.namespace(), group, namespaces));
     payloadCollector = new PayloadCollector(group, payloads, diskSpace, state::getDurableIndex);
     retentionTimers = new RetentionTimers(dataDirectory, Ticker.systemTicker());
     reads = new ReadService(group, state, replicas);
@@ -241,10 +244,10 @@ public final class StorageNode implements Closeable {
 
   private void registerMethods(RpcServer server, ClusterSecret secret) {
     WriterThrottle throttle = new WriterThrottle();
-    ReportService inspections = new ReportService(group, inspector, reclaimer);
-    ReportCollector reports = new ReportCollector(group, state, replicas);
+    ReportService inspections = new ReportService(group, inspector, reclaimer, diskTasks);
+    ReportCollector reports = new ReportCollector(group, state, replicas, diskTasks);
     ReconcileService reconciliation =
-        new ReconcileService(group, replicas, layout, reclaimer, payloadCollector);
+        new ReconcileService(group, replicas, layout, reclaimer, payloadCollector, diskTasks);
     RecordQueries queries = new RecordQueries(group, state, replicas);
     WriteService writes =
         new WriteService(

@@ -120,6 +120,7 @@ final class FailpointCatalog {
                 NamespaceCommand.OperationCase.MARK_CLOSED_BEFORE_RECOVERY,
                 NamespaceCommand.OperationCase.RECORD_SEAL_CHECK,
                 NamespaceCommand.OperationCase.RESOLVE,
+                NamespaceCommand.OperationCase.KEEP_REPLICA,
                 NamespaceCommand.OperationCase.OPERATION_NOT_SET))
         .stream()
         .map(Enum::name)

@@ -48,7 +48,6 @@ final class HungReadTest extends RecoveryTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = TimeoutException.class, value = "hung-follower-stops-all-sweeps")
   void sweepFinishesWithoutTheFollower() throws Exception {
     assertThat(sweep.get(SWEEP_TIMEOUT_SECONDS, TimeUnit.SECONDS).get("kept")).hasSize(1);
   }

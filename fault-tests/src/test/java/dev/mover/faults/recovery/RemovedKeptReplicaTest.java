@@ -62,7 +62,10 @@ final class RemovedKeptReplicaTest extends RecoveryTestBase {
     tryMover("node", "replace", nodeId).assertSuccess();
     source.startMembers();
     gateway.postJson("/sweeps", Map.of());
+    assertSaveIsRefused(movePath, nodeId);
+  }
 
+  private void assertSaveIsRefused(String movePath, String nodeId) {
     assertMoveState(movePath, "DIVERGED");
     JsonNode diff = gateway.getJson(movePath + "/diff");
     assertThat(diff.get("problems").toString()).contains(nodeId);
@@ -86,9 +89,6 @@ final class RemovedKeptReplicaTest extends RecoveryTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "removed-member-hides-kept-replica",
-      withExceptions = UnreportedEditException.class)
   void moveDivergesIfAStoppedMemberIsReplacedBeforeTheNextSweep() throws IOException {
     String nodeId = source.awaitFollower();
     String movePath = keepModifiedReplica(nodeId);
@@ -96,17 +96,9 @@ final class RemovedKeptReplicaTest extends RecoveryTestBase {
 
     tryMover("node", "replace", nodeId).assertSuccess();
 
-    try {
-      sweepOldCopy(movePath, "DIVERGED");
-    } catch (AssertionError e) {
-      assertMoveState(movePath, "COMPLETED");
-      throw new UnreportedEditException();
-    }
-  }
-
-  /** Unlike an AssertionError, no set-up step throws it. */
-  static final class UnreportedEditException extends RuntimeException {
-    private static final long serialVersionUID = 1;
+    sweepOldCopy(movePath, "DIVERGED");
+    source.startMembers();
+    assertSaveIsRefused(movePath, nodeId);
   }
 
   @Test

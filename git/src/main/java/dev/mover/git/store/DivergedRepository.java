@@ -1,5 +1,7 @@
 package dev.mover.git.store;
 
+import java.io.InputStream;
+import dev.mover.runtime.file.PendingReads;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.hash.Funnels;
@@ -47,7 +49,12 @@ record DivergedRepository(Path directory) implements DivergedReplica {
 
   @Override
   public void hashFile(Path file, Hasher hasher) throws IOException {
-    Files.copy(file, Funnels.asOutputStream(hasher));
+    byte[] buffer = new byte[64 << 10];
+    try (InputStream input = Files.newInputStream(file)) {
+      for (long count; (count = PendingReads.runRead(() -> input.read(buffer))) >= 0; ) {
+        hasher.putBytes(buffer, 0, (int) count);
+      }
+    }
   }
 
   @Override

@@ -76,6 +76,7 @@ final class CopyTransitions {
       case QUARANTINE -> applyQuarantine(command);
       case RECLAIM -> applyReclaim(command.getReclaim());
       case PURGE -> applyPurge(command);
+      case KEEP_REPLICA -> applyKeepReplica(command.getKeepReplica());
       case RESOLVE -> applyResolve(command.getResolve());
       case SET_NAME -> applySetName(command);
       case SUPERSEDE -> applySupersede(command);
@@ -409,6 +410,17 @@ final class CopyTransitions {
         enterState(DELETED).setPurged(true));
   }
 
+  /** After a Resolve, the move ends only once each member that it names has unlinked its replica. */
+  private CommandResult applyKeepReplica(ReplicaReport report) {
+    return applyIf(
+        hasState(DELETED)
+            && copy.hasSuccessor()
+            && copy.getResolvedReportsCount() == 0
+            && copy.getKeptReportsList().stream().noneMatch(kept -> kept.getNodeId().equals(report.getNodeId())),
+        "KeepReplica needs a reclaimed old copy without a Resolve or an earlier report of the member",
+        copy.toBuilder().addKeptReports(report));
+  }
+
   private CommandResult applyResolve(NamespaceCommand.Resolve resolve) {
     List<ReplicaReport> reports = resolve.getCurrentReportsList();
     boolean isUnchanged =
@@ -420,6 +432,7 @@ final class CopyTransitions {
         "Resolve needs a DIVERGED copy whose replicas are all as the operator saw them",
         enterState(DELETED)
             .clearMismatches()
+            .clearKeptReports()
             .clearResolvedReports()
             .addAllResolvedReports(reports));
   }

@@ -230,12 +230,17 @@ record SweepPlanner(
       case QUARANTINED ->
           planReclaimChecks(address, copy)
               .orElseGet(() -> address.planCommand(command -> command.setReclaim(createReclaim())));
-      case DELETED -> planRecordDeleted(address, copy, "old copy; it matched the sealed digest");
-      case DIVERGED ->
-          Plan.updateDirectory(
-              DirectoryCommand.newBuilder()
-                  .setRecordDiverged(Divergences.createRecordDiverged(copy)));
+      case DELETED ->
+          copy.getKeptReportsCount() == 0
+              ? planRecordDeleted(address, copy, "old copy; it matched the sealed digest")
+              : planRecordDiverged(ReclaimRules.includeKeptReplicas(copy, copy.getKeptReportsList()));
+      case DIVERGED -> planRecordDiverged(copy);
     };
+  }
+
+  private static Plan planRecordDiverged(CopyRecord copy) {
+    return Plan.updateDirectory(
+        DirectoryCommand.newBuilder().setRecordDiverged(Divergences.createRecordDiverged(copy)));
   }
 
   /** An old copy had a record, so a recovery has lost it. No file is deleted here. */

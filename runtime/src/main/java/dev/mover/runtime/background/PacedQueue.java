@@ -1,5 +1,6 @@
 package dev.mover.runtime.background;
 
+import dev.mover.runtime.concurrent.ProgressMonitor;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -75,9 +76,11 @@ public final class PacedQueue {
     Waiter waiter = new Waiter(priority, Thread.currentThread());
     long waitNanos = enqueueWaiter(waiter, work);
     boolean isInterrupted = false;
-    for (; waitNanos > 0; waitNanos = retryAdmission(waiter, work)) {
-      LockSupport.parkNanos(this, waitNanos);
-      isInterrupted |= Thread.interrupted();
+    try (var _ = ProgressMonitor.beginWait()) {
+      for (; waitNanos > 0; waitNanos = retryAdmission(waiter, work)) {
+        LockSupport.parkNanos(this, waitNanos);
+        isInterrupted |= Thread.interrupted();
+      }
     }
     if (isInterrupted) {
       Thread.currentThread().interrupt();

@@ -84,7 +84,7 @@ public final class ParallelTasks {
         if (item.isEmpty()) {
           return;
         }
-        threads.add(CompletableFuture.runAsync(() -> runWorker(item.get()), executor));
+        threads.add(CompletableFuture.runAsync(ProgressMonitor.inheritMonitor(() -> runWorker(item.get())), executor));
       }
     }
 
@@ -92,6 +92,7 @@ public final class ParallelTasks {
       try {
         for (Optional<T> item = Optional.of(firstItem); item.isPresent(); item = takeItem()) {
           action.run(item.get());
+          ProgressMonitor.recordProgress();
         }
       } catch (IOException | RuntimeException | Error e) {
         firstFailure.compareAndSet(null, e);

@@ -1,5 +1,6 @@
 package dev.mover.runtime.file;
 
+import dev.mover.runtime.concurrent.ProgressMonitor;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.runtime.failure.Failpoints;
 import java.io.IOException;
@@ -33,6 +34,7 @@ public final class PendingReads {
     } finally {
       COMPLETIONS.remove(completion);
       completion.countDown();
+      ProgressMonitor.recordProgress();
     }
   }
 

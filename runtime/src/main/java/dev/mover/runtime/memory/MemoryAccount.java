@@ -1,5 +1,6 @@
 package dev.mover.runtime.memory;
 
+import dev.mover.runtime.concurrent.ProgressMonitor;
 import com.google.common.collect.ImmutableList;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.runtime.text.Sizes;
@@ -112,7 +113,7 @@ public record MemoryAccount(MemoryBudget budget, MemoryPool pool, ImmutableList<
   }
 
   private static void awaitGrant(CompletableFuture<MemoryReservation> grant, long timeoutNanos) {
-    try {
+    try (var _ = ProgressMonitor.beginWait()) {
       Uninterruptibles.getUninterruptibly(grant, timeoutNanos, TimeUnit.NANOSECONDS);
     } catch (TimeoutException _) {
       // The caller examines the grant.

@@ -26,6 +26,9 @@ public final class StepDispatcher {
   private final HandlerPool transferPool = new HandlerPool(BULK_LIMITS);
   private final HandlerPool inspectionPool = new HandlerPool(BULK_LIMITS);
 
+  /** A Reclaim waits for another namespace's inspection, and that namespace's for this one's. */
+  private final HandlerPool reclaimPool = new HandlerPool(BULK_LIMITS);
+
   public StepDispatcher(RpcServer server) {
     this.server = server;
   }
@@ -33,7 +36,7 @@ public final class StepDispatcher {
   public void registerExecute(RpcServer.Handler<NamespaceCommand, CommandResult> handler) {
     server.registerPooled(
         StorageMethods.EXECUTE,
-        command -> command.hasReclaim() || command.hasRecover() ? inspectionPool : commitPool,
+        command -> command.hasReclaim() || command.hasRecover() ? reclaimPool : commitPool,
         command -> command.getCopy().getResourceId(),
         handler);
   }

@@ -1,5 +1,7 @@
 package dev.mover.storage.reclaim;
 
+import java.util.Set;
+import dev.mover.protocol.FeatureLevel;
 import com.google.common.base.Throwables;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
@@ -35,6 +37,9 @@ public final class ReclaimService {
   private final NamespaceLocator namespaces;
   private final Map<NamespaceCommand, CompletableFuture<CommandResult>> runningReclaims =
       new ConcurrentHashMap<>();
+
+  /** The read-backs in these namespaces share one connection. */
+  private final Set<String> upgradedNamespaces = ConcurrentHashMap.newKeySet();
 
   public ReclaimService(
       NamespaceGroup group, ReportCollector inspections, NamespaceLocator namespaces) {
@@ -109,9 +114,17 @@ public final class ReclaimService {
             .setDepth(InspectRequest.Depth.CONTENT)
             .setAcceptsWalkResults(true)
             .build();
-    return namespaces
-        .getClient(route.getNamespace())
-        .callBulkMethod(StorageMethods.INSPECT, request);
+    String namespace = route.getNamespace();
+    InspectResponse response =
+        namespaces
+            .getClient(namespace)
+            .callBulkMethod(
+                upgradedNamespaces.contains(namespace) ? StorageMethods.INSPECT.toMultiplexed() : StorageMethods.INSPECT,
+                request);
+    if (response.getFeatureLevel() >= FeatureLevel.RELEASE_0_4) {
+      upgradedNamespaces.add(namespace);
+    }
+    return response;
   }
 
   private static CommandResult createRejection(CopyRecord record, String rejection) {

@@ -25,13 +25,15 @@ public final class ReconcileService {
   private final ReplicaLayout layout;
   private final ReplicaReclaimer reclaimer;
   private final PayloadCollector payloadCollector;
+  private final DiskTasks diskTasks;
 
   public ReconcileService(
       NamespaceGroup group,
       ReplicaSet replicas,
       ReplicaLayout layout,
       ReplicaReclaimer reclaimer,
-      PayloadCollector payloadCollector) {
+      PayloadCollector payloadCollector, DiskTasks diskTasks) {
+    this.diskTasks = diskTasks;
     this.group = group;
     this.replicas = replicas;
     this.layout = layout;
@@ -65,8 +67,12 @@ public final class ReconcileService {
       reclaimer.finishAllDeletions();
       payloadCollector.awaitCollection();
     }
+    return diskTasks.startTask("listing", () -> describeDisk(request.getRequest())).awaitResult();
+  }
+
+  private ReconcileResponse describeDisk(ReconcileRequest request) throws IOException {
     ReconcileResponse.Builder response = ReconcileResponse.newBuilder();
-    if (request.getRequest().getScanDirectories()) {
+    if (request.getScanDirectories()) {
       List<Path> entries = layout.listEntries();
       response.setDirectoryCount(entries.size());
       entries.stream()

@@ -47,7 +47,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReplicaReclaimer {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaReclaimer.class);
-  private static final int CONCURRENCY = 16;
+
+  /** For each batch. The files' metadata is usually cached, and more threads only contend. */
+  private static final int CONCURRENCY = 4;
 
   /** Bounds the time between a replica's last check and its unlink. */
   private static final int MAX_BATCH_SIZE = 256;
@@ -56,17 +58,25 @@ public final class ReplicaReclaimer {
   private final ReplicaLayout layout;
   private final InspectionService inspector;
   private final NamespaceState state;
+  private final DiskTasks diskTasks;
+  private final KeptReplicaLog keptReplicaLog;
   private final Map<CopyId, CompletableFuture<Void>> runningDeletions = new ConcurrentHashMap<>();
   private final Map<CopyId, KeptReplica> keptReplicas = new ConcurrentHashMap<>();
 
   /** A replica that failed its last check under {@code record}. Resolve changes the record. */
   private record KeptReplica(CopyRecord record, String detail) {}
 
+  private interface Action {
+    void run() throws IOException;
+  }
+
   public ReplicaReclaimer(
       ReplicaSet replicas,
       ReplicaLayout layout,
       InspectionService inspector,
-      NamespaceState state) {
+      NamespaceState state, DiskTasks diskTasks, KeptReplicaLog keptReplicaLog) {
+    this.diskTasks = diskTasks;
+    this.keptReplicaLog = keptReplicaLog;
     this.replicas = replicas;
     this.layout = layout;
     this.inspector = inspector;
@@ -75,7 +85,7 @@ public final class ReplicaReclaimer {
 
   /** Empties the trash, and finishes every deletion that is not deferred. */
   public void finishAllDeletions() throws IOException {
-    layout.emptyTrash();
+    runUntilStall("trash", layout::emptyTrash);
     for (List<CopyId> batch :
         Iterables.partition(state.getPendingDeletions().keySet(), MAX_BATCH_SIZE)) {
       finishDeletions(batch);
@@ -98,12 +108,38 @@ public final class ReplicaReclaimer {
       }
     }
     try {
-      deleteReplicas(claimedIds);
+      if (!claimedIds.isEmpty()) {
+        runUntilStall(
+            completion,
+            () -> {
+              try {
+                deleteReplicas(claimedIds);
+              } finally {
+                claimedIds.forEach(runningDeletions::remove);
+              }
+            });
+      }
     } finally {
-      claimedIds.forEach(runningDeletions::remove);
       completion.complete(null);
     }
     concurrentDeletions.forEach(CompletableFuture::join);
+  }
+
+  /** What {@code action} has not finished at a stall counts as deferred. */
+  private void runUntilStall(Object key, Action action) throws IOException {
+    try {
+      var _ =
+          diskTasks
+              .startTask(
+                  key,
+                  () -> {
+                    action.run();
+                    return key;
+                  })
+              .awaitResult();
+    } catch (DiskTasks.StallException e) {
+      LOG.warn("A deletion is deferred, because {}", e.getMessage());
+    }
   }
 
   /**
@@ -172,7 +208,8 @@ public final class ReplicaReclaimer {
 
   private boolean deleteIfUnmodified(Replica replica, CopyRecord record) throws IOException {
     KeptReplica kept = keptReplicas.get(record.getId());
-    if (kept != null && kept.record().equals(record)) {
+    if (kept != null && kept.record().getResolvedReportsList().equals(record.getResolvedReportsList())) {
+      keptReplicaLog.logIfAbsent(record, kept.detail());
       return false;
     }
     keptReplicas.remove(record.getId());
@@ -234,6 +271,7 @@ public final class ReplicaReclaimer {
     replicas.advanceReplica(record.toBuilder().setState(CopyState.DIVERGED).build(), List.of());
     inspector.dropReport(record.getId());
     keptReplicas.put(record.getId(), new KeptReplica(record, detail));
+    keptReplicaLog.logIfAbsent(record, detail);
     replicas.relocateReplica(replica);
     LOG.warn("Keeping {}, because {}", replica.getPath(), detail);
   }

@@ -1,5 +1,7 @@
 package dev.mover.storage.reclaim;
 
+import dev.mover.protocol.CopyId;
+import java.util.OptionalLong;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.NodeAddress;
@@ -32,11 +34,13 @@ public final class ReportCollector {
   private final NamespaceGroup group;
   private final NamespaceState state;
   private final ReplicaSet replicas;
+  private final DiskTasks diskTasks;
   private final RequestBatcher<InspectRequest, InspectResponse> batcher =
       new RequestBatcher<>(
           requests -> inspectCopies(requests, Walk.IF_NEEDED), BATCH_INTERVAL, MAX_BATCH_SIZE);
 
-  public ReportCollector(NamespaceGroup group, NamespaceState state, ReplicaSet replicas) {
+  public ReportCollector(NamespaceGroup group, NamespaceState state, ReplicaSet replicas, DiskTasks diskTasks) {
+    this.diskTasks = diskTasks;
     this.group = group;
     this.state = state;
     this.replicas = replicas;
@@ -45,11 +49,7 @@ public final class ReportCollector {
   /** Each member first applies everything committed before the call. */
   public InspectResponse inspectCopy(InspectRequest request) throws IOException {
     group.checkLeader();
-    boolean isBatchable =
-        request.getDepth() != InspectRequest.Depth.LOCATION
-            && replicas.findReplica(request.getCopy()).map(Replica::getSizeBytes).orElse(0L)
-                <= MAX_BATCHED_BYTES;
-    if (isBatchable) {
+    if (request.getDepth() != InspectRequest.Depth.LOCATION && isSmall(request.getCopy())) {
       // A second call would cost more than each member's own walk.
       return batcher.sendRequest(request);
     }
@@ -58,6 +58,20 @@ public final class ReportCollector {
         SharedWalks.completeReports(
             response.getReportsList(), nodeId -> requestWalk(nodeId, request));
     return response.toBuilder().clearReports().addAllReports(reports).build();
+  }
+
+  private boolean isSmall(CopyId id) {
+    Replica replica = replicas.findReplica(id).orElse(null);
+    if (replica == null) {
+      return true;
+    }
+    try {
+      long sizeBytes = replica.hasKnownSize() ? replica.getSizeBytes() : diskTasks.queueSmallTask(id, replica::getSizeBytes).awaitResult();
+      return sizeBytes <= MAX_BATCHED_BYTES;
+    } catch (IOException e) {
+      // This member's report will name the stall.
+      return false;
+    }
   }
 
   private ReplicaReport requestWalk(String nodeId, InspectRequest request) {
@@ -80,6 +94,7 @@ public final class ReportCollector {
       batch.addRequestsBuilder().setRequest(request).setMinimumIndex(readIndex).setWalk(walk);
       responses.add(
           InspectResponse.newBuilder()
+              .setFeatureLevel(group.getStatus().featureLevel())
               .setConfiguredReplicaCount(group.getStatus().configuredReplicaCount())
               .setRecord(state.getRecords().getRecord(request.getCopy())));
     }

@@ -16,22 +16,21 @@ import java.util.stream.IntStream;
 
 /** Answers a leader's requests for this member's reports. */
 public final class ReportService {
-  /** An inspection mostly waits for the disk, and the whole batch waits for the last one. */
-  private static final int CONCURRENCY = 16;
-
   private final NamespaceGroup group;
   private final InspectionService inspector;
   private final ReplicaReclaimer reclaimer;
+  private final DiskTasks diskTasks;
 
   public ReportService(
-      NamespaceGroup group, InspectionService inspector, ReplicaReclaimer reclaimer) {
+      NamespaceGroup group, InspectionService inspector, ReplicaReclaimer reclaimer, DiskTasks diskTasks) {
+    this.diskTasks = diskTasks;
     this.group = group;
     this.inspector = inspector;
     this.reclaimer = reclaimer;
   }
 
   /**
-   * Inspects the replicas concurrently. A failure affects only that replica's report. A DELETED
+   * Inspects the replicas concurrently. A failure or a stall affects only that replica's report. A DELETED
    * copy is MISSING only once its files are unlinked.
    */
   public ReplicaReports inspectReplicas(InspectReplicasRequest batch) throws IOException {
@@ -42,12 +41,24 @@ public final class ReportService {
       ids.add(request.getRequest().getCopy());
     }
     reclaimer.finishDeletions(ids);
-    ReplicaReport[] reports = new ReplicaReport[ids.size()];
-    ParallelTasks.runAll(
-        IntStream.range(0, reports.length).boxed().toList(),
-        CONCURRENCY,
-        index -> reports[index] = createReport(batch.getRequests(index)));
-    return ReplicaReports.newBuilder().addAllReports(List.of(reports)).build();
+    List<DiskTasks.Task<ReplicaReport>> tasks = new ArrayList<>();
+    for (InspectReplicaRequest request : batch.getRequestsList()) {
+      CopyId id = request.getRequest().getCopy();
+      // The leader sends a large copy alone.
+      tasks.add(
+          ids.size() == 1
+              ? diskTasks.startTask(id, () -> createReport(request))
+              : diskTasks.queueSmallTask(id, () -> createReport(request)));
+    }
+    ReplicaReports.Builder reports = ReplicaReports.newBuilder();
+    for (DiskTasks.Task<ReplicaReport> task : tasks) {
+      try {
+        reports.addReports(task.awaitResult());
+      } catch (IOException e) {
+        reports.addReports(reportFailure(group.getNodeId(), e));
+      }
+    }
+    return reports.build();
   }
 
   static ReplicaReport reportFailure(String nodeId, IOException failure) {
@@ -58,15 +69,9 @@ public final class ReportService {
         .build();
   }
 
-  private ReplicaReport createReport(InspectReplicaRequest memberRequest) {
+  private ReplicaReport createReport(InspectReplicaRequest memberRequest) throws IOException {
     InspectRequest request = memberRequest.getRequest();
-    try {
-      Optional<ReplicaReport> pending = reclaimer.reportPendingDeletion(request.getCopy());
-      return pending.isPresent()
-          ? pending.get()
-          : inspector.inspectReplica(request, memberRequest.getWalk());
-    } catch (IOException e) {
-      return reportFailure(group.getNodeId(), e);
-    }
+    Optional<ReplicaReport> pending = reclaimer.reportPendingDeletion(request.getCopy());
+    return pending.isPresent() ? pending.get() : inspector.inspectReplica(request, memberRequest.getWalk());
   }
 }

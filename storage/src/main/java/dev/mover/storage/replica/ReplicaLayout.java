@@ -38,7 +38,7 @@ public final class ReplicaLayout {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaLayout.class);
   private static final Pattern DIRECTORY_NAME =
       Pattern.compile("([0-9a-f]{32})-([1-9][0-9]{0,17})");
-  private static final int UNLINK_CONCURRENCY = 12;
+  private static final int UNLINK_CONCURRENCY = 4;
 
   /** Marks a quarantined directory whose files are being compared for the last time. */
   private static final String RECHECK_SUFFIX = ".recheck";

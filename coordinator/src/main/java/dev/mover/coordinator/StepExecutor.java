@@ -116,6 +116,7 @@ final class StepExecutor {
             InspectRequest.newBuilder()
                 .setCopy(copy)
                 .setDepth(InspectRequest.Depth.CONTENT)
+                .setAcceptsWalkResults(true)
                 .build();
         yield new Reply.InspectReply(
             storage.callBulkMethod(namespace, StorageMethods.INSPECT, request));

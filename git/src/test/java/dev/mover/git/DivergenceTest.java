@@ -1,12 +1,12 @@
 package dev.mover.git;
 
-import com.google.protobuf.ByteString;
-import dev.mover.runtime.file.FileTree;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import dev.mover.git.wire.GitRequests;
+import dev.mover.runtime.file.FileTree;
 import dev.mover.storage.spi.BufferingCopyStore;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;

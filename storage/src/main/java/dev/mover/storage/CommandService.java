@@ -1,6 +1,5 @@
 package dev.mover.storage;
 
-import dev.mover.protocol.FeatureLevel;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;

@@ -1,7 +1,5 @@
 package dev.mover.storage;
 
-import dev.mover.storage.reclaim.DiskTasks;
-import dev.mover.storage.reclaim.KeptReplicaLog;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.Empty;
@@ -37,8 +35,10 @@ import dev.mover.storage.payload.PayloadStore;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.peer.StepDispatcher;
+import dev.mover.storage.reclaim.DiskTasks;
 import dev.mover.storage.reclaim.DivergenceService;
 import dev.mover.storage.reclaim.InspectionService;
+import dev.mover.storage.reclaim.KeptReplicaLog;
 import dev.mover.storage.reclaim.ReconcileService;
 import dev.mover.storage.reclaim.ReplicaReclaimer;
 import dev.mover.storage.reclaim.ReportCollector;
@@ -143,7 +143,14 @@ public final class StorageNode implements Closeable {
         new NamespaceState(
             dataDirectory, group, replicas, payloads, payloadReplicator, repairer, diskSpace);
     inspector = new InspectionService(config.id(), replicas);
-    reclaimer = new ReplicaReclaimer(replicas, layout, inspector, state, diskTasks, new KeptReplicaLog(config.namespace(), group, namespaces));
+    reclaimer =
+        new ReplicaReclaimer(
+            replicas,
+            layout,
+            inspector,
+            state,
+            diskTasks,
+            new KeptReplicaLog(config.namespace(), group, namespaces));
     payloadCollector = new PayloadCollector(group, payloads, diskSpace, state::getDurableIndex);
     retentionTimers = new RetentionTimers(dataDirectory, Ticker.systemTicker());
     reads = new ReadService(group, state, replicas);

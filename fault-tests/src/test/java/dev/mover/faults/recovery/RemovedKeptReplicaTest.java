@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A member is replaced after it has kept a replica that was modified after its report. */
 final class RemovedKeptReplicaTest extends RecoveryTestBase {

@@ -1,11 +1,11 @@
 package dev.mover.git.refs;
 
-import dev.mover.runtime.file.FileTree;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import dev.mover.protocol.Digest;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.runtime.file.FileTree;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;

@@ -1,10 +1,7 @@
 package dev.mover.git.store;
 
-import java.io.InputStream;
-import dev.mover.runtime.file.PendingReads;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.google.common.hash.Funnels;
 import com.google.common.hash.Hasher;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
@@ -17,12 +14,14 @@ import dev.mover.git.refs.RefTable;
 import dev.mover.git.wire.PacketLines;
 import dev.mover.protocol.DivergedEntry;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.runtime.file.PendingReads;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.DivergedReplica;
 import dev.mover.storage.spi.VersionedDigest;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,6 +1,5 @@
 package dev.mover.git.store;
 
-import dev.mover.runtime.file.FileTree;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -19,6 +18,7 @@ import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.background.ProcessorMeter;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.runtime.file.FileTree;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.runtime.memory.MemoryReservation;

@@ -1,7 +1,5 @@
 package dev.mover.git.store;
 
-import java.nio.file.LinkOption;
-import dev.mover.runtime.file.FileTree;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Splitter;
@@ -10,15 +8,14 @@ import dev.mover.git.pack.Pack;
 import dev.mover.git.pack.io.ByteCursor;
 import dev.mover.git.wire.PacketLines;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.runtime.file.FileTree;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.EOFException;
 import java.io.IOException;
-import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +60,9 @@ record ForeignFiles(Path directory, List<String> names) {
       Pattern.compile("[A-Z_]+|config|description|shallow|(worktrees|hooks|logs|info)/.*");
 
   static ForeignFiles list(Path directory) throws IOException {
-    return DurableFiles.exists(directory, LinkOption.NOFOLLOW_LINKS) ? select(FileTree.read(directory)) : new ForeignFiles(directory, List.of());
+    return DurableFiles.exists(directory, LinkOption.NOFOLLOW_LINKS)
+        ? select(FileTree.read(directory))
+        : new ForeignFiles(directory, List.of());
   }
 
   static ForeignFiles select(FileTree tree) throws IOException {
@@ -74,7 +73,8 @@ record ForeignFiles(Path directory, List<String> names) {
           entry.isDirectory()
               || name.startsWith(Constants.R_REFS)
               || (name.equals(Constants.CONFIG)
-                  ? entry.isRegularFile() && RepositoryFiles.isOwnConfig(tree.getPath(entry), entry.sizeBytes())
+                  ? entry.isRegularFile()
+                      && RepositoryFiles.isOwnConfig(tree.getPath(entry), entry.sizeBytes())
                   : EXPLAINED_FILE.matcher(name).matches());
       if (!isExplained) {
         names.add(name);

@@ -1,6 +1,5 @@
 package dev.mover.git.store;
 
-import dev.mover.runtime.file.FileTree;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.hash.Hasher;
@@ -14,6 +13,7 @@ import dev.mover.git.wire.GitRequests;
 import dev.mover.protocol.Change;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.background.ProcessorMeter;
+import dev.mover.runtime.file.FileTree;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;

@@ -1,6 +1,5 @@
 package dev.mover.git.store;
 
-import dev.mover.runtime.file.FileTree;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.Iterables;
@@ -14,6 +13,7 @@ import dev.mover.git.wire.PacketLines;
 import dev.mover.protocol.Digest;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.background.ProcessorMeter;
+import dev.mover.runtime.file.FileTree;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.util.LinkedHashSet;
@@ -85,7 +85,8 @@ final class RefVerifier {
    */
   void verifyListedRefs(FileTree tree, RefTable loadedRefs, boolean refsKnown) throws IOException {
     Digest digest = compareEachRef(loadedRefs);
-    if (!digest.equals(expectedDigest) || tree.entries().stream().anyMatch(RefFiles::mayBeRootRef)) {
+    if (!digest.equals(expectedDigest)
+        || tree.entries().stream().anyMatch(RefFiles::mayBeRootRef)) {
       differences.clear();
       verifyRefs(refsKnown ? loadedRefs : null);
       verifyEachRef(loadedRefs);

@@ -78,10 +78,16 @@ final class RepositoryFiles {
     this.stateFile = new StateFile(this.directory);
   }
 
-  /** Returns whether the regular {@code file} has no line but those that some release writes to config. */
+  /**
+   * Returns whether the regular {@code file} has no line but those that some release writes to
+   * config.
+   */
   static boolean isOwnConfig(Path file, long sizeBytes) throws IOException {
     return sizeBytes <= MAX_CONFIG_BYTES
-        && CONFIG.lines().toList().containsAll(new String(Files.readAllBytes(file), ISO_8859_1).lines().toList());
+        && CONFIG
+            .lines()
+            .toList()
+            .containsAll(new String(Files.readAllBytes(file), ISO_8859_1).lines().toList());
   }
 
   /** Replaces a config that has other lines, after linking it into {@code savedDirectory}. */

@@ -410,13 +410,16 @@ final class CopyTransitions {
         enterState(DELETED).setPurged(true));
   }
 
-  /** After a Resolve, the move ends only once each member that it names has unlinked its replica. */
+  /**
+   * After a Resolve, the move ends only once each member that it names has unlinked its replica.
+   */
   private CommandResult applyKeepReplica(ReplicaReport report) {
     return applyIf(
         hasState(DELETED)
             && copy.hasSuccessor()
             && copy.getResolvedReportsCount() == 0
-            && copy.getKeptReportsList().stream().noneMatch(kept -> kept.getNodeId().equals(report.getNodeId())),
+            && copy.getKeptReportsList().stream()
+                .noneMatch(kept -> kept.getNodeId().equals(report.getNodeId())),
         "KeepReplica needs a reclaimed old copy without a Resolve or an earlier report of the member",
         copy.toBuilder().addKeptReports(report));
   }

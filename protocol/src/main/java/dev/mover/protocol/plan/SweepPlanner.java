@@ -233,7 +233,8 @@ record SweepPlanner(
       case DELETED ->
           copy.getKeptReportsCount() == 0
               ? planRecordDeleted(address, copy, "old copy; it matched the sealed digest")
-              : planRecordDiverged(ReclaimRules.includeKeptReplicas(copy, copy.getKeptReportsList()));
+              : planRecordDiverged(
+                  ReclaimRules.includeKeptReplicas(copy, copy.getKeptReportsList()));
       case DIVERGED -> planRecordDiverged(copy);
     };
   }
@@ -283,12 +284,13 @@ record SweepPlanner(
     }
     CopyRecord current = records.getOrDefault(route, CopyRecord.getDefaultInstance());
     CopyAddress address = new CopyAddress(resource.getId(), route);
+    if ((dryRun || isCheckedByReclaim) && !records.containsKey(route)) {
+      return Optional.of(address.planRead());
+    }
     if (dryRun && !Copies.isCurrent(current)) {
       return Optional.of(
-          records.containsKey(route)
-              ? new Plan.Wait(
-                  CurrentCopyCheck.describeDefect(route.getNamespace(), current.getState().name()))
-              : address.planRead());
+          new Plan.Wait(
+              CurrentCopyCheck.describeDefect(route.getNamespace(), current.getState().name())));
     }
     InspectResponse inspection = inspections.get(route);
     if (inspection == null) {

@@ -42,6 +42,16 @@ final class SweepProcedureTest {
     assertThat(cluster.readMove(move).getState()).isEqualTo(MoveRecord.State.COMPLETED);
   }
 
+  /** A drain lists only the copy that it reclaims. */
+  @Test
+  void readsTheRecordOfACurrentCopyThatItDoesNotSweep() {
+    moveTo("ns-2");
+    expireRetention();
+    ResourceRecord resource = cluster.getResource().toBuilder().removeCopies(1).build();
+    assertThat(cluster.runSweep(createSweepAtLevel(resource, FeatureLevel.RELEASE_0_4)))
+        .startsWith("READ", "READ", "QUARANTINE", "RECLAIM");
+  }
+
   @Test
   void inspectsTheCurrentCopyForALeaderThatOmitsItsLinks() {
     moveTo("ns-2");
@@ -367,11 +377,15 @@ final class SweepProcedureTest {
   }
 
   private SweepProcedure createSweepAtLevel(int featureLevel) {
+    return createSweepAtLevel(cluster.getResource(), featureLevel);
+  }
+
+  private static SweepProcedure createSweepAtLevel(ResourceRecord resource, int featureLevel) {
     NamespaceStatus.Builder source = NamespaceStatus.newBuilder().setAvailable(true);
     source.getRecordBuilder().setName("ns-1");
     source.addReportsBuilder().getBackupBuilder().setFeatureLevel(featureLevel);
     return new SweepProcedure(
-        cluster.getResource(), Map.of(), POLICY, new ClusterHealth(List.of(source.build())), false);
+        resource, Map.of(), POLICY, new ClusterHealth(List.of(source.build())), false);
   }
 
   private SweepProcedure runSweep() {

@@ -84,7 +84,9 @@ public final class ParallelTasks {
         if (item.isEmpty()) {
           return;
         }
-        threads.add(CompletableFuture.runAsync(ProgressMonitor.inheritMonitor(() -> runWorker(item.get())), executor));
+        threads.add(
+            CompletableFuture.runAsync(
+                ProgressMonitor.inheritMonitor(() -> runWorker(item.get())), executor));
       }
     }
 

@@ -69,7 +69,10 @@ public record FileTree(Path directory, List<Entry> entries) {
   /** Returns whether the file has been neither replaced nor written. A new link changes nothing. */
   boolean isUnchanged(Entry entry) throws IOException {
     return findEntry(directory, entry.path())
-        .filter(current -> current.inode() == entry.inode() && current.modificationTime().equals(entry.modificationTime()))
+        .filter(
+            current ->
+                current.inode() == entry.inode()
+                    && current.modificationTime().equals(entry.modificationTime()))
         .isPresent();
   }
 

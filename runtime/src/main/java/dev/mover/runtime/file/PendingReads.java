@@ -1,7 +1,7 @@
 package dev.mover.runtime.file;
 
-import dev.mover.runtime.concurrent.ProgressMonitor;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.mover.runtime.concurrent.ProgressMonitor;
 import dev.mover.runtime.failure.Failpoints;
 import java.io.IOException;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.mover.runtime.memory;
 
-import dev.mover.runtime.concurrent.ProgressMonitor;
 import com.google.common.collect.ImmutableList;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.mover.runtime.concurrent.ProgressMonitor;
 import dev.mover.runtime.text.Sizes;
 import dev.mover.runtime.time.Deadline;
 import java.io.IOException;

@@ -106,8 +106,9 @@ public final class DiskTasks {
     T awaitResult() throws IOException {
       while (true) {
         try {
-          return Objects.requireNonNull(Uninterruptibles.getUninterruptibly(
-              result, baseTimeout.dividedBy(POLLS_PER_TIMEOUT)));
+          return Objects.requireNonNull(
+              Uninterruptibles.getUninterruptibly(
+                  result, baseTimeout.dividedBy(POLLS_PER_TIMEOUT)));
         } catch (ExecutionException e) {
           Throwable cause = Objects.requireNonNull(e.getCause());
           Throwables.throwIfUnchecked(cause);
@@ -120,7 +121,8 @@ public final class DiskTasks {
 
     private Task<T> start(Executor executor) {
       if (abandonedTasks.containsKey(key)) {
-        result.completeExceptionally(new StallException("an earlier access to its files still hangs"));
+        result.completeExceptionally(
+            new StallException("an earlier access to its files still hangs"));
       } else {
         executor.execute(() -> monitor.runTask(this::run));
       }
@@ -144,7 +146,8 @@ public final class DiskTasks {
         return;
       }
       IOException stall =
-          new StallException("the access to its files made no progress for " + timeout.toSeconds() + " s");
+          new StallException(
+              "the access to its files made no progress for " + timeout.toSeconds() + " s");
       if (!isStarted) {
         result.completeExceptionally(stall);
         throw stall;

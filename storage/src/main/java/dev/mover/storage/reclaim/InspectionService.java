@@ -1,6 +1,5 @@
 package dev.mover.storage.reclaim;
 
-import dev.mover.runtime.background.BackgroundScheduler;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
@@ -9,6 +8,7 @@ import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.replica.ReplicaFault;
+import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.file.FileTree;
@@ -196,7 +196,8 @@ public final class InspectionService {
       describeStore(replica, store, depth, report);
       Failpoints.reach("storage.verifyReplica");
       boolean checksContent = depth == InspectRequest.Depth.CONTENT;
-      boolean isUnchanged = replica.getVolumeStamp().isUnchangedSinceCheck(scan, report.getVersion());
+      boolean isUnchanged =
+          replica.getVolumeStamp().isUnchangedSinceCheck(scan, report.getVersion());
       if (checksContent || !isUnchanged) {
         Failpoints.reach("storage.rereadOldCopy");
       }

@@ -1,12 +1,11 @@
 package dev.mover.storage.reclaim;
 
-import java.util.Set;
-import dev.mover.protocol.FeatureLevel;
 import com.google.common.base.Throwables;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.NamespaceCommand;
@@ -23,6 +22,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -119,7 +119,9 @@ public final class ReclaimService {
         namespaces
             .getClient(namespace)
             .callBulkMethod(
-                upgradedNamespaces.contains(namespace) ? StorageMethods.INSPECT.toMultiplexed() : StorageMethods.INSPECT,
+                upgradedNamespaces.contains(namespace)
+                    ? StorageMethods.INSPECT.toMultiplexed()
+                    : StorageMethods.INSPECT,
                 request);
     if (response.getFeatureLevel() >= FeatureLevel.RELEASE_0_4) {
       upgradedNamespaces.add(namespace);

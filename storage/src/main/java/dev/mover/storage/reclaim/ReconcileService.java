@@ -32,7 +32,8 @@ public final class ReconcileService {
       ReplicaSet replicas,
       ReplicaLayout layout,
       ReplicaReclaimer reclaimer,
-      PayloadCollector payloadCollector, DiskTasks diskTasks) {
+      PayloadCollector payloadCollector,
+      DiskTasks diskTasks) {
     this.diskTasks = diskTasks;
     this.group = group;
     this.replicas = replicas;

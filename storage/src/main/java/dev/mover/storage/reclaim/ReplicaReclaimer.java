@@ -19,7 +19,6 @@ import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.ReplicaUnavailableException;
 import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -74,7 +73,9 @@ public final class ReplicaReclaimer {
       ReplicaSet replicas,
       ReplicaLayout layout,
       InspectionService inspector,
-      NamespaceState state, DiskTasks diskTasks, KeptReplicaLog keptReplicaLog) {
+      NamespaceState state,
+      DiskTasks diskTasks,
+      KeptReplicaLog keptReplicaLog) {
     this.diskTasks = diskTasks;
     this.keptReplicaLog = keptReplicaLog;
     this.replicas = replicas;
@@ -208,7 +209,8 @@ public final class ReplicaReclaimer {
 
   private boolean deleteIfUnmodified(Replica replica, CopyRecord record) throws IOException {
     KeptReplica kept = keptReplicas.get(record.getId());
-    if (kept != null && kept.record().getResolvedReportsList().equals(record.getResolvedReportsList())) {
+    if (kept != null
+        && kept.record().getResolvedReportsList().equals(record.getResolvedReportsList())) {
       keptReplicaLog.logIfAbsent(record, kept.detail());
       return false;
     }

@@ -1,7 +1,6 @@
 package dev.mover.storage.reclaim;
 
 import dev.mover.protocol.CopyId;
-import java.util.OptionalLong;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.NodeAddress;
@@ -39,7 +38,8 @@ public final class ReportCollector {
       new RequestBatcher<>(
           requests -> inspectCopies(requests, Walk.IF_NEEDED), BATCH_INTERVAL, MAX_BATCH_SIZE);
 
-  public ReportCollector(NamespaceGroup group, NamespaceState state, ReplicaSet replicas, DiskTasks diskTasks) {
+  public ReportCollector(
+      NamespaceGroup group, NamespaceState state, ReplicaSet replicas, DiskTasks diskTasks) {
     this.diskTasks = diskTasks;
     this.group = group;
     this.state = state;
@@ -66,7 +66,10 @@ public final class ReportCollector {
       return true;
     }
     try {
-      long sizeBytes = replica.hasKnownSize() ? replica.getSizeBytes() : diskTasks.queueSmallTask(id, replica::getSizeBytes).awaitResult();
+      long sizeBytes =
+          replica.hasKnownSize()
+              ? replica.getSizeBytes()
+              : diskTasks.queueSmallTask(id, replica::getSizeBytes).awaitResult();
       return sizeBytes <= MAX_BATCHED_BYTES;
     } catch (IOException e) {
       // This member's report will name the stall.

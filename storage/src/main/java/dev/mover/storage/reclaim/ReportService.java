@@ -3,7 +3,6 @@ package dev.mover.storage.reclaim;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.ReplicaReport;
-import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.storage.peer.InspectReplicaRequest;
 import dev.mover.storage.peer.InspectReplicasRequest;
 import dev.mover.storage.peer.NamespaceGroup;
@@ -12,7 +11,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /** Answers a leader's requests for this member's reports. */
 public final class ReportService {
@@ -22,7 +20,10 @@ public final class ReportService {
   private final DiskTasks diskTasks;
 
   public ReportService(
-      NamespaceGroup group, InspectionService inspector, ReplicaReclaimer reclaimer, DiskTasks diskTasks) {
+      NamespaceGroup group,
+      InspectionService inspector,
+      ReplicaReclaimer reclaimer,
+      DiskTasks diskTasks) {
     this.diskTasks = diskTasks;
     this.group = group;
     this.inspector = inspector;
@@ -30,8 +31,8 @@ public final class ReportService {
   }
 
   /**
-   * Inspects the replicas concurrently. A failure or a stall affects only that replica's report. A DELETED
-   * copy is MISSING only once its files are unlinked.
+   * Inspects the replicas concurrently. A failure or a stall affects only that replica's report. A
+   * DELETED copy is MISSING only once its files are unlinked.
    */
   public ReplicaReports inspectReplicas(InspectReplicasRequest batch) throws IOException {
     group.checkReady();
@@ -72,6 +73,8 @@ public final class ReportService {
   private ReplicaReport createReport(InspectReplicaRequest memberRequest) throws IOException {
     InspectRequest request = memberRequest.getRequest();
     Optional<ReplicaReport> pending = reclaimer.reportPendingDeletion(request.getCopy());
-    return pending.isPresent() ? pending.get() : inspector.inspectReplica(request, memberRequest.getWalk());
+    return pending.isPresent()
+        ? pending.get()
+        : inspector.inspectReplica(request, memberRequest.getWalk());
   }
 }

@@ -34,8 +34,8 @@ public record FileStamp(HashCode hash, boolean isSettled) {
   private static final Duration MAX_CLOCK_LAG = Duration.ofSeconds(3);
 
   /**
-   * Stamps {@code tree}, which was just read. If a file was just written,
-   * waits one clock tick. The stamp covers the reads that begin after this call.
+   * Stamps {@code tree}, which was just read. If a file was just written, waits one clock tick. The
+   * stamp covers the reads that begin after this call.
    */
   public static FileStamp take(FileTree tree) throws IOException {
     boolean isSettled =

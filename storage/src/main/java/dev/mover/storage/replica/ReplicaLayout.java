@@ -1,6 +1,5 @@
 package dev.mover.storage.replica;
 
-import dev.mover.runtime.file.FileTree;
 import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import dev.mover.protocol.CopyId;
@@ -9,6 +8,7 @@ import dev.mover.protocol.namespace.Copies;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.runtime.file.FileTree;
 import dev.mover.storage.spi.SavedReplicas;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
 package dev.mover.storage.replica;
 
-import dev.mover.runtime.background.BackgroundScheduler;
 import com.google.common.collect.Comparators;
 import dev.mover.protocol.ResourceKind;
+import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.file.FileTree;
 import dev.mover.runtime.file.OpenFiles;
 import dev.mover.runtime.file.OpenFiles.Writers;

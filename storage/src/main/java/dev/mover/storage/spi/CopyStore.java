@@ -1,8 +1,8 @@
 package dev.mover.storage.spi;
 
-import dev.mover.runtime.file.FileTree;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Change;
+import dev.mover.runtime.file.FileTree;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -153,8 +153,8 @@ public interface CopyStore extends Closeable {
   }
 
   /**
-   * Runs {@code verify(false)} and {@link #verifyOverwrittenData}, and returns {@link #hashRefs}, in
-   * one pass over the files.
+   * Runs {@code verify(false)} and {@link #verifyOverwrittenData}, and returns {@link #hashRefs},
+   * in one pass over the files.
    *
    * @param files the replica's directory, which the store then need not list
    * @param isVerified {@link #verify} has passed since the files were last written

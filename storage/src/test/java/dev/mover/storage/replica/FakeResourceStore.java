@@ -1,11 +1,11 @@
 package dev.mover.storage.replica;
 
-import dev.mover.runtime.file.FileTree;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.Digest;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
+import dev.mover.runtime.file.FileTree;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.DivergedReplica;

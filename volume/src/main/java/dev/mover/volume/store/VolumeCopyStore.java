@@ -1,6 +1,5 @@
 package dev.mover.volume.store;
 
-import dev.mover.runtime.file.FileTree;
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 
 import com.google.common.base.Preconditions;
@@ -11,6 +10,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import dev.mover.protocol.Change;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.runtime.file.FileTree;
 import dev.mover.runtime.file.PageCache;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CopyStore;

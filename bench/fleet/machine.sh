@@ -90,10 +90,11 @@ launch_nodes() {
   echo "${node_process_ids[*]}" >"$work_directory/process-ids"
 }
 
+# $1 names the barrier, which a run can pass only once.
 start_nodes() {
   launch_nodes
   [[ "$host" != "${clients[0]}" ]] || await_ready_cluster
-  await_hosts started
+  await_hosts "$1"
 }
 
 call_api() {
@@ -157,7 +158,7 @@ create_empty_resources() {
 
 import_workload() {
   print_step "Importing"
-  start_nodes
+  start_nodes started
   [[ -z "$empty_count" ]] || create_empty_resources
   [[ "$role" != client ]] || run_shard import --concurrency "$(compute_concurrency)" >"$run_directory/import-$host.json"
   await_hosts imported 2
@@ -229,7 +230,7 @@ run_benchmark() {
   if [[ -e "$site_directory/population" ]]; then restore_template; else import_workload; fi
   prepare_source
   print_step "Starting the nodes"
-  start_nodes
+  start_nodes restarted
   [[ "$role" != source ]] || "$is_live_member" || stop_nodes KILL
   ! "$is_live_member" || ! "$fills_source" || fill_disk
   if "$is_live_member"; then

@@ -274,9 +274,7 @@ public final class StorageNode implements Closeable {
     new DivergenceService(replicas).registerMethods(server);
     payloadReplicator.registerMethods(server);
     new ChangeFeed(group, state, replicas, throttle).registerMethods(server);
-    server.register(
-        PeerMethods.RESTORE_REPLICA,
-        new RestoreService(group, replicas, relays, diskSpace)::handleRestore);
+    new RestoreService(group, replicas, relays, diskSpace).registerMethods(server);
     server.register(PeerMethods.INSPECT_REPLICAS, inspections::inspectReplicas);
     server.register(PeerMethods.RECONCILE_MEMBER, reconciliation::reconcileMember);
 

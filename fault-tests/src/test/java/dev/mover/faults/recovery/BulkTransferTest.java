@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Stopwatch;
+import com.google.common.io.MoreFiles;
 import dev.mover.faults.injection.LinkCondition;
+import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -99,6 +103,34 @@ final class BulkTransferTest extends RecoveryTestBase {
     awaitCompleteReplicas(resource, destination);
     assertThat(countSentBytes() - startBytes).isLessThan(RESOURCE_BYTES + MAX_REPEATED_BYTES);
     sweepOldCopy(movePath, "COMPLETED");
+  }
+
+  /** The leader stops sending restores to a member with 64 unfinished ones. */
+  @Test
+  void stalledFollowerCompletesEveryReplicaWithoutASweepOrARequest() throws IOException {
+    List<TestResource> resources = new ArrayList<>();
+    for (int count = 0; count < 70; count++) {
+      resources.add(createResource(Kind.VOLUME, source, 4096));
+    }
+    String stalledId = destination.awaitFollower();
+    Path copies = getDataDirectory(stalledId).resolve("copies");
+    List<Path> earlierReplicas = MoreFiles.listFiles(copies);
+    cluster.getFailpoints(stalledId).setAction("storage.beforeRestore", Action.BLOCK);
+    for (TestResource resource : resources) {
+      awaitMove(startMove(resource, destination), "SWITCHED");
+    }
+
+    cluster.getFailpoints(stalledId).clearAction("storage.beforeRestore");
+
+    waitUntil(
+        "the follower has every replica",
+        () ->
+            MoreFiles.listFiles(copies).stream()
+                    .filter(replica -> !earlierReplicas.contains(replica))
+                    .filter(replica -> Files.exists(replica.resolve("state")))
+                    .count()
+                == resources.size());
+    awaitCompleteReplicas(resources.getLast(), destination);
   }
 
   @Test

@@ -19,7 +19,8 @@ final class LostNewestReplicaTest extends RecoveryTestBase {
 
   @Test
   void recoveryContinuesWithTheRemainingReplicas() throws IOException {
-    TestVolume volume = (TestVolume) createResource(TestResource.Kind.VOLUME, source, 4096);
+    // Every member would restore a smaller volume from the same inline answer.
+    TestVolume volume = (TestVolume) createResource(TestResource.Kind.VOLUME, source, MEBIBYTE);
     String leaderId = destination.awaitLeader();
     String newestId = destination.getPeerIds(leaderId).getFirst();
     List<String> olderIds = destination.getPeerIds(newestId);

@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 final class LostSourceTest extends RecoveryTestBase {
   @Test
   void everyMemberOfTheRecoveredCopyAppliesTheNextWrites() throws IOException {
-    TestVolume volume = (TestVolume) createResource(TestResource.Kind.VOLUME, source, 4096);
+    // Every member would restore a smaller volume from the same inline answer.
+    TestVolume volume = (TestVolume) createResource(TestResource.Kind.VOLUME, source, MEBIBYTE);
     String leaderId = destination.awaitLeader();
     destination.setFailpoint("storage.beforeRestore", Action.BLOCK);
     destination.setFailpoint("storage.afterRestore", Action.BLOCK);

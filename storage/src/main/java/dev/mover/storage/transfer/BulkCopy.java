@@ -124,12 +124,17 @@ final class BulkCopy {
 
   private RestoreProgress requestProgress(NodeAddress member, RestoreRequest.Builder request) {
     request.getPlanBuilder().setBandwidthLimit(move.getBandwidthLimit());
+    boolean isMultiplexed =
+        request.getPlan().getUsesBulkStreams()
+            && request.getSnapshot().getSerializedSize() <= BulkCopyService.MAX_TINY_COPY_BYTES;
     try {
       return group
           .getClient()
           .call(
               member.getAddress(),
-              PeerMethods.RESTORE_REPLICA,
+              isMultiplexed
+                  ? PeerMethods.RESTORE_REPLICA.toMultiplexed()
+                  : PeerMethods.RESTORE_REPLICA,
               request.build(),
               NamespaceGroup.CALL_TIMEOUT);
     } catch (RpcException e) {

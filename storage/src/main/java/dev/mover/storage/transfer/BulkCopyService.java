@@ -11,10 +11,13 @@ import dev.mover.protocol.transfer.BulkCopyProcedure;
 import dev.mover.protocol.transfer.MemberLags;
 import dev.mover.protocol.transfer.TransferFailure;
 import dev.mover.rpc.RpcException;
+import dev.mover.rpc.RpcMethod;
 import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.storage.peer.BandwidthLimit;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.OpenSnapshotRequest;
+import dev.mover.storage.peer.OpenSnapshotResponse;
+import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.spi.SnapshotSource;
 import java.io.IOException;
@@ -26,6 +29,9 @@ import java.util.List;
  * that an earlier one has verified.
  */
 final class BulkCopyService implements TransferRound.BulkCopier {
+  /** The calls for such copies share one connection, on which larger ones would delay cutovers. */
+  static final long MAX_TINY_COPY_BYTES = 128 << 10;
+
   private final NamespaceGroup group;
   private final NamespaceLocator namespaces;
   private final RelayService relays;
@@ -43,6 +49,11 @@ final class BulkCopyService implements TransferRound.BulkCopier {
     group.checkLeader();
     GetChangesResponse source = move.fetchSourceState();
     move.getConvergence().beginBulkCopy(source.getSizeBytes(), System.nanoTime());
+    if (move.getPrimary().isEmpty() && source.getSizeBytes() <= MAX_TINY_COPY_BYTES) {
+      // The leader has just opened its replica, which costs its disk more than sending the copy.
+      String namespace = replica.getRecord().getPredecessor().getNamespace();
+      move.setPrimary(namespaces.getClient(namespace).getLeaderAddress());
+    }
     BulkCopyProcedure procedure =
         new BulkCopyProcedure(rankSenders(replica.getRecord()), move.getPrimary());
     while (procedure.findOutcome().isEmpty()) {
@@ -90,16 +101,26 @@ final class BulkCopyService implements TransferRound.BulkCopier {
     long inlineBytes = Math.min(source.getSizeBytes(), SnapshotSource.PIECE_BYTES);
     try (SourceBandwidth.Charge charge =
         relays.getBandwidth().beginCharge(limit, replica.getId(), inlineBytes)) {
-      SnapshotSessions sessions = openSessions(senders, request);
+      SnapshotSessions sessions =
+          openSessions(
+              senders,
+              move.getRequest().getSourceIsUpgraded()
+                      && source.getSizeBytes() <= MAX_TINY_COPY_BYTES
+                  ? PeerMethods.OPEN_SNAPSHOT.toMultiplexed()
+                  : PeerMethods.OPEN_SNAPSHOT,
+              request);
       charge.recordBytes(sessions.getSnapshot().getSerializedSize());
       return sessions;
     }
   }
 
-  private SnapshotSessions openSessions(List<String> senders, OpenSnapshotRequest.Builder request)
+  private SnapshotSessions openSessions(
+      List<String> senders,
+      RpcMethod<OpenSnapshotRequest, OpenSnapshotResponse> method,
+      OpenSnapshotRequest.Builder request)
       throws IOException {
     try {
-      return SnapshotSessions.open(group.getClient(), senders, request);
+      return SnapshotSessions.open(group.getClient(), senders, method, request);
     } catch (RpcException e) {
       relays.getSelector().recordFailure(senders.getFirst(), System.nanoTime());
       throw e;

@@ -4,11 +4,14 @@ import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.RestoreProgress;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.rpc.server.HandlerPool;
+import dev.mover.rpc.server.RpcServer;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.time.Conditions;
 import dev.mover.storage.peer.BandwidthLimit;
 import dev.mover.storage.peer.NamespaceGroup;
+import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.peer.RestoreRequest;
 import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.replica.Replica;
@@ -33,6 +36,10 @@ public final class RestoreService {
 
   private static final long MIN_AWAITED_COPY_BYTES = 32 << 20;
 
+  /** A call holds its thread until the restore has been synced, or for a second. */
+  private static final HandlerPool.Limits HANDLER_LIMITS =
+      new HandlerPool.Limits(1_024, 16, 32_768);
+
   private final NamespaceGroup group;
   private final ReplicaSet replicas;
   private final RelayService relays;
@@ -47,7 +54,16 @@ public final class RestoreService {
     this.diskSpace = diskSpace;
   }
 
-  public RestoreProgress handleRestore(RestoreRequest request)
+  public void registerMethods(RpcServer server) {
+    HandlerPool pool = new HandlerPool(HANDLER_LIMITS);
+    server.registerPooled(
+        PeerMethods.RESTORE_REPLICA,
+        _ -> pool,
+        request -> request.getCopy().getResourceId(),
+        this::handleRestore);
+  }
+
+  private RestoreProgress handleRestore(RestoreRequest request)
       throws IOException, InterruptedException {
     if (request.getSizeBytes() >= MIN_AWAITED_COPY_BYTES) {
       Conditions.waitUntil(group::isReady, RECOVERY_TIMEOUT);

@@ -13,6 +13,7 @@ import dev.mover.protocol.replica.ReplicaFault;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.bulk.BulkBody;
 import dev.mover.rpc.bulk.BulkExchange;
+import dev.mover.rpc.server.HandlerPool;
 import dev.mover.rpc.server.RpcExchange;
 import dev.mover.rpc.server.RpcServer;
 import dev.mover.runtime.background.BackgroundScheduler;
@@ -63,6 +64,9 @@ public final class SnapshotService {
   /** A longer first answer is streamed to each receiver. */
   private static final int MAX_INLINE_ANSWER_BYTES = 2 << 20;
 
+  /** The multiplexed calls wait only for the disk and the uplink. */
+  private static final HandlerPool.Limits OPEN_LIMITS = new HandlerPool.Limits(128, 1, 32_768);
+
   private final NamespaceGroup group;
   private final ReplicaSet replicas;
   private final DelayProbes probes;
@@ -93,7 +97,9 @@ public final class SnapshotService {
   }
 
   public void registerMethods(RpcServer server) {
-    server.register(PeerMethods.OPEN_SNAPSHOT, this::handleOpen);
+    HandlerPool pool = new HandlerPool(OPEN_LIMITS);
+    server.registerPooled(
+        PeerMethods.OPEN_SNAPSHOT, _ -> pool, OpenSnapshotRequest::getSessionId, this::handleOpen);
     server.registerStreaming(PeerMethods.FETCH_SNAPSHOT, this::serveFetch);
     server.registerBulk(PeerMethods.FETCH_SNAPSHOT, this::servePiece);
     server.register(

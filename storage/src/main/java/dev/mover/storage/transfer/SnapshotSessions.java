@@ -2,6 +2,7 @@ package dev.mover.storage.transfer;
 
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.rpc.RpcException;
+import dev.mover.rpc.RpcMethod;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.runtime.RandomIds;
 import dev.mover.runtime.concurrent.PeriodicTask;
@@ -48,9 +49,23 @@ final class SnapshotSessions implements AutoCloseable {
   static SnapshotSessions open(
       RpcClient client, List<String> senders, OpenSnapshotRequest.Builder request)
       throws IOException {
+    return open(client, senders, PeerMethods.OPEN_SNAPSHOT, request);
+  }
+
+  static SnapshotSessions open(
+      RpcClient client,
+      List<String> senders,
+      RpcMethod<OpenSnapshotRequest, OpenSnapshotResponse> method,
+      OpenSnapshotRequest.Builder request)
+      throws IOException {
     String primary = senders.getFirst();
     String sessionId = RandomIds.generateId();
-    OpenSnapshotResponse snapshot = sendOpen(client, primary, request.setSessionId(sessionId));
+    OpenSnapshotResponse snapshot =
+        client.call(
+            primary,
+            method,
+            request.setSessionId(sessionId).build(),
+            NamespaceGroup.BULK_CALL_TIMEOUT);
     if (snapshot.getStatus() == OpenSnapshotResponse.Status.DAMAGED) {
       throw new CorruptCopyException("the replica on " + primary + " is damaged");
     }
@@ -99,16 +114,10 @@ final class SnapshotSessions implements AutoCloseable {
   }
 
   private void renewSession() throws RpcException {
-    var _ =
-        sendOpen(
-            client,
-            plan.getSenders(0),
-            OpenSnapshotRequest.newBuilder().setSessionId(plan.getSessionId()).setRenewal(true));
-  }
-
-  private static OpenSnapshotResponse sendOpen(
-      RpcClient client, String address, OpenSnapshotRequest.Builder request) throws RpcException {
-    return client.call(
-        address, PeerMethods.OPEN_SNAPSHOT, request.build(), NamespaceGroup.BULK_CALL_TIMEOUT);
+    client.call(
+        plan.getSenders(0),
+        PeerMethods.OPEN_SNAPSHOT,
+        OpenSnapshotRequest.newBuilder().setSessionId(plan.getSessionId()).setRenewal(true).build(),
+        NamespaceGroup.BULK_CALL_TIMEOUT);
   }
 }

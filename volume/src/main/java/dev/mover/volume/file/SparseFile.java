@@ -8,6 +8,7 @@ import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -41,6 +42,12 @@ public final class SparseFile implements Closeable {
     Mode(int flags) {
       this.flags = flags;
     }
+  }
+
+  @FunctionalInterface
+  private interface PartCopier {
+    /** Fills {@code target} with the bytes from {@code index} on. */
+    void copyPart(int index, ByteBuffer target);
   }
 
   private final Path path;
@@ -105,13 +112,25 @@ public final class SparseFile implements Closeable {
   }
 
   public void write(long offset, ByteString bytes) throws IOException {
-    BufferPool pool = selectPool(bytes.size());
+    write(
+        offset,
+        bytes.size(),
+        (index, target) -> bytes.substring(index, index + target.limit()).copyTo(target));
+  }
+
+  /** Writes {@code bytes} from index 0 to their limit. */
+  public void write(long offset, ByteBuffer bytes) throws IOException {
+    write(offset, bytes.limit(), (index, target) -> target.put(0, bytes, index, target.limit()));
+  }
+
+  private void write(long offset, int sizeBytes, PartCopier copier) throws IOException {
+    BufferPool pool = selectPool(sizeBytes);
     MemorySegment buffer = pool.acquireBuffer();
     try {
-      for (int index = 0; index < bytes.size(); ) {
-        int length = Math.min(pool.getBufferBytes(), bytes.size() - index);
+      for (int index = 0; index < sizeBytes; ) {
+        int length = Math.min(pool.getBufferBytes(), sizeBytes - index);
         MemorySegment slice = buffer.asSlice(0, length);
-        bytes.substring(index, index + length).copyTo(slice.asByteBuffer());
+        copier.copyPart(index, slice.asByteBuffer());
         long position = offset + index;
         index +=
             (int)

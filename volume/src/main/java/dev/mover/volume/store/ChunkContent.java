@@ -8,10 +8,8 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.volume.ByteStrings;
 import java.io.DataInputStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -52,18 +50,6 @@ final class ChunkContent {
             range,
             findAllocated(range, hashes),
             run -> ByteStrings.readExactly(input, (int) run.getLengthBytes())));
-  }
-
-  /** Parses the output of {@link #writeTo}. The result shares the memory of {@code input}. */
-  static ChunkContent readFrom(ByteBuffer input, ChunkRange range) throws IOException {
-    byte[] hashes = takeBytes(input, (int) range.getCount() * ChunkHashes.HASH_BYTES).toByteArray();
-    return new ChunkContent(
-        range,
-        hashes,
-        readSparseData(
-            range,
-            findAllocated(range, hashes),
-            run -> takeBytes(input, (int) run.getLengthBytes())));
   }
 
   /**
@@ -169,14 +155,6 @@ final class ChunkContent {
 
   private static List<ChunkRange> findAllocated(ChunkRange range, byte[] hashes) {
     return range.selectChunks(index -> ChunkHashes.isAllocated(hashes, index));
-  }
-
-  private static ByteString takeBytes(ByteBuffer input, int length) throws EOFException {
-    if (length > input.remaining()) {
-      throw new EOFException("expected " + length + " bytes, but " + input.remaining() + " remain");
-    }
-    input.position(input.position() + length);
-    return UnsafeByteOperations.unsafeWrap(input.slice(input.position() - length, length));
   }
 
   private static ByteString padWithZeros(ByteString data, long lengthBytes) {

@@ -11,6 +11,7 @@ import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Hashes the chunks of one volume. The hash of a chunk is the SHA-256 of the volume's key, the
@@ -36,14 +37,29 @@ final class ChunkHasher {
 
   /** Hashes {@code data}, whose length is a multiple of the chunk size. */
   byte[] computeHashes(long startChunk, ByteString data) {
-    int count = data.size() / CHUNK_BYTES;
+    return computeHashes(
+        startChunk,
+        data.size() / CHUNK_BYTES,
+        (input, offset) -> data.substring(offset, offset + CHUNK_BYTES).copyTo(input, DATA_OFFSET));
+  }
+
+  /** Hashes {@code data} from index 0 to its limit. */
+  byte[] computeHashes(long startChunk, ByteBuffer data) {
+    return computeHashes(
+        startChunk,
+        data.limit() / CHUNK_BYTES,
+        (input, offset) -> data.get(offset, input, DATA_OFFSET, CHUNK_BYTES));
+  }
+
+  /** {@code copier} places the chunk at an offset of the data in the hash's input. */
+  private byte[] computeHashes(long startChunk, int count, ObjIntConsumer<byte[]> copier) {
     byte[] hashes = new byte[count * HASH_BYTES];
     byte[] input = Arrays.copyOf(key, DATA_OFFSET + CHUNK_BYTES);
     ByteBuffer fields = ByteBuffer.wrap(input);
     try {
       MessageDigest sha256 = MessageDigest.getInstance("SHA-256");
       for (int index = 0; index < count; index++) {
-        data.substring(index * CHUNK_BYTES, (index + 1) * CHUNK_BYTES).copyTo(input, DATA_OFFSET);
+        copier.accept(input, index * CHUNK_BYTES);
         if (!Arrays.equals(input, DATA_OFFSET, input.length, ZEROS, 0, CHUNK_BYTES)) {
           fields.putLong(key.length, startChunk + index);
           sha256.update(input);

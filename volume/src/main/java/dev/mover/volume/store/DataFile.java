@@ -5,9 +5,15 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.volume.file.SparseFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 
 /** The raw image of a replica, opened with and without the page cache. */
 record DataFile(SparseFile buffered, SparseFile direct) {
+  @FunctionalInterface
+  private interface FileWrite {
+    void writeTo(SparseFile file) throws IOException;
+  }
+
   ByteString readRange(ChunkRange range, Caching caching) throws IOException {
     BackgroundScheduler.DiskOperation<byte[]> read =
         () ->
@@ -25,9 +31,17 @@ record DataFile(SparseFile buffered, SparseFile direct) {
       buffered.clearRange(range.getOffsetBytes(), range.getLengthBytes());
       return;
     }
+    runWrite(range, caching, file -> file.write(range.getOffsetBytes(), run.getData()));
+  }
+
+  void writeRange(ChunkRange range, ByteBuffer data, Caching caching) throws IOException {
+    runWrite(range, caching, file -> file.write(range.getOffsetBytes(), data));
+  }
+
+  private void runWrite(ChunkRange range, Caching caching, FileWrite action) throws IOException {
     BackgroundScheduler.DiskOperation<ChunkRange> write =
         () -> {
-          getFile(caching).write(range.getOffsetBytes(), run.getData());
+          action.writeTo(getFile(caching));
           return range;
         };
     var _ =

@@ -18,6 +18,7 @@ import dev.mover.volume.file.SparseFile;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -323,6 +324,12 @@ final class VolumeFiles implements Closeable {
   void writeRun(ChunkRun run, Caching caching) throws IOException {
     dataFile.writeRun(run, caching);
     writeHashes(run);
+  }
+
+  /** Like {@link #writeRun}, for non-zero chunks that are not on the heap. */
+  void writeChunks(ChunkRange range, ByteBuffer chunkHashes, ByteBuffer chunks) throws IOException {
+    dataFile.writeRange(range, chunks, Caching.forBulkTransfer(range));
+    hashes.write(range.start() * HASH_BYTES, chunkHashes);
   }
 
   /** Writes a group's sum, and frees its page of hashes if the group is empty. */

@@ -5,6 +5,7 @@ import static dev.mover.volume.VolumeGeometry.GROUP_CHUNKS;
 
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Digest;
+import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.PieceWindow;
 import dev.mover.storage.spi.SnapshotSource;
@@ -39,11 +40,6 @@ final class VolumeRestore {
   private static final int MIN_STRIPED_CHUNKS = 8 * PIECE_CHUNKS;
 
   private static final ByteString STRIPE_ID = ByteString.copyFromUtf8(VolumeFiles.DATA_FILE);
-
-  @FunctionalInterface
-  private interface ContentReader {
-    ChunkContent readContent(ChunkRange range) throws IOException;
-  }
 
   private final VolumeFiles files;
   private final SnapshotSource source;
@@ -127,8 +123,7 @@ final class VolumeRestore {
       }
       if (delta.getCoverage() == SnapshotDelta.Coverage.CAPTURED) {
         writeChunks(
-            ChunkRange.decodeAll(delta.getWritten()),
-            range -> ChunkContent.readFrom(response, range));
+            ChunkRange.decodeAll(delta.getWritten()), ByteBuffer.wrap(response.readAllBytes()));
       }
       requireEnd(response);
       return delta;
@@ -187,17 +182,7 @@ final class VolumeRestore {
             delta.getVersion(),
             delta.getAllocatedChunkCount() < MIN_STRIPED_CHUNKS ? ByteString.EMPTY : STRIPE_ID);
     SnapshotSource.VerifiedTransfer transfer =
-        sender ->
-            sender.receivePiece(
-                piece,
-                content -> {
-                  ByteBuffer unread = content.duplicate();
-                  writeChunks(ranges, range -> ChunkContent.readFrom(unread, range));
-                  if (unread.hasRemaining()) {
-                    throw new IOException(
-                        "the piece has " + unread.remaining() + " trailing bytes");
-                  }
-                });
+        sender -> sender.receivePiece(piece, content -> writeChunks(ranges, content.duplicate()));
     try {
       transfer.runTransfer(source);
     } catch (CorruptCopyException e) {
@@ -205,17 +190,44 @@ final class VolumeRestore {
     }
   }
 
-  /** The sweep reads the chunks back from the disk before it deletes the source. */
-  private void writeChunks(List<ChunkRange> ranges, ContentReader reader) throws IOException {
+  /**
+   * Verifies and writes {@code content}, which {@link ChunkContent#writeTo} has encoded, without a
+   * copy on the heap. The sweep reads the chunks back from the disk before it deletes the source.
+   */
+  private void writeChunks(List<ChunkRange> ranges, ByteBuffer content) throws IOException {
     undoLog.saveChunks(ranges);
     for (ChunkRange range : ranges) {
-      ChunkContent received = reader.readContent(range);
-      var _ = received.getVerifiedData(files.getHasher(), "the source replica");
-      for (ChunkRun run : received.toRuns()) {
-        files.writeRun(run, Caching.forBulkTransfer(ChunkRange.ofRun(run)));
+      if (Caching.forBulkTransfer(range) != Caching.BULK) {
+        BackgroundScheduler.PROCESS.awaitMetadataWrite();
+      }
+      byte[] hashes = new byte[(int) range.getCount() * ChunkHashes.HASH_BYTES];
+      takeBytes(content, hashes.length).get(hashes);
+      for (ChunkRange hole : range.selectChunks(index -> !ChunkHashes.isAllocated(hashes, index))) {
+        files.writeRun(hole.toZeroRun(), Caching.BUFFERED);
+      }
+      for (ChunkRange run : range.selectChunks(index -> ChunkHashes.isAllocated(hashes, index))) {
+        ByteBuffer data = takeBytes(content, (int) run.getLengthBytes());
+        ByteBuffer actual = ByteBuffer.wrap(files.getHasher().computeHashes(run.start(), data));
+        int hashOffset = (int) (run.start() - range.start()) * ChunkHashes.HASH_BYTES;
+        if (!actual.equals(ByteBuffer.wrap(hashes, hashOffset, actual.limit()))) {
+          throw new CorruptCopyException(
+              "the source replica: data does not match its hash at " + run);
+        }
+        files.writeChunks(run, actual, data);
       }
       files.recomputeSum(range.getFirstGroup());
     }
+    if (content.hasRemaining()) {
+      throw new IOException("the snapshot's response has trailing bytes");
+    }
+  }
+
+  private static ByteBuffer takeBytes(ByteBuffer input, int length) throws EOFException {
+    if (length > input.remaining()) {
+      throw new EOFException("expected " + length + " bytes, but " + input.remaining() + " remain");
+    }
+    input.position(input.position() + length);
+    return input.slice(input.position() - length, length);
   }
 
   private DataInputStream sendRequest(SnapshotRequest.Builder request) throws IOException {

@@ -65,7 +65,11 @@ final class VolumeSnapshot implements CopySnapshot {
       }
       case CHUNKS -> {
         for (ChunkRange range : ChunkRange.decodeAll(request.getRanges())) {
-          replica.readContent(files, range, Caching.forBulkTransfer(range)).writeTo(response);
+          Caching caching = Caching.forBulkTransfer(range);
+          if (caching != Caching.BULK) {
+            BackgroundScheduler.PROCESS.awaitMetadataRead();
+          }
+          replica.readContent(files, range, caching).writeTo(response);
         }
       }
       case TYPE_UNSPECIFIED, UNRECOGNIZED ->

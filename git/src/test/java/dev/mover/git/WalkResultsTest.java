@@ -1,6 +1,7 @@
 package dev.mover.git;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hashing;
@@ -8,9 +9,11 @@ import com.google.protobuf.ByteString;
 import dev.mover.git.proto.Manifest;
 import dev.mover.git.proto.RepositoryChange;
 import dev.mover.protocol.Change;
+import dev.mover.storage.spi.BufferingCopyStore;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -103,6 +106,27 @@ class WalkResultsTest extends RepositoryFixture {
     repository.store.flush();
     assertThat(repository.store.findUnwalkedContent()).isPresent();
     assertThat(reopenCopy(restoreCopy(_ -> {})).findUnwalkedContent()).isPresent();
+  }
+
+  /** The merged pack takes the index of its first input, which precedes the large pack. */
+  @Test
+  void reopenedStoreMatchesItsStateFileAfterARename() throws IOException {
+    pushChange();
+    repository.store.flush();
+    client.commitRandomFile("larger", 2 << 20);
+    pushChange();
+    repository.store.flush();
+    pushChange();
+    repository.store.flush();
+    repository.restartStore();
+
+    verifyAfterRename(repository.store, repository.directory);
+  }
+
+  private static void verifyAfterRename(CopyStore store, Path directory) throws IOException {
+    Path renamed = Files.move(directory, directory.resolveSibling("renamed"));
+    CopyStore reopened = ((BufferingCopyStore) store).reopenAfterRename(renamed);
+    assertThatNoException().isThrownBy(() -> reopened.verify(true));
   }
 
   private void pushLargePack() throws IOException {

@@ -296,7 +296,7 @@ final class GitCopyStore implements BufferingCopyStore, RebuildableCopyStore {
     Manifest manifest = flushed.toManifest();
     RepositoryFiles files = new RepositoryFiles(directory);
     files.recoverManifest();
-    files.verifyManifest(manifest);
+    files.verifyContentOfManifest(manifest);
     GitCopyStore store =
         new GitCopyStore(
             files,

@@ -297,10 +297,22 @@ final class RepositoryFiles {
   }
 
   /** Throws unless {@code other} is the manifest that was last recovered or committed. */
-  void verifyManifest(@Nullable Manifest other) throws CorruptCopyException {
+  private void verifyManifest(@Nullable Manifest other) throws CorruptCopyException {
     if (!Objects.equals(other, manifest)) {
       throw new CorruptCopyException("the state file is missing or differs from what was written");
     }
+  }
+
+  /** Like {@link #verifyManifest}, but ignores the evidence of walks, which reading may discard. */
+  void verifyContentOfManifest(Manifest other) throws CorruptCopyException {
+    verifyManifest(
+        manifest == null
+            ? other
+            : other.toBuilder()
+                .setConnectivityProof(manifest.getConnectivityProof())
+                .clearWalkResults()
+                .addAllWalkResults(manifest.getWalkResultsList())
+                .build());
   }
 
   private void syncNewPacks(List<StoredPack> allPacks, Manifest previous) throws IOException {

@@ -2,6 +2,7 @@ package dev.mover.git.store;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Ordering;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import dev.mover.git.proto.Manifest;
@@ -46,8 +47,12 @@ record WalkResults(@Nullable ImmutableSet<Long> fingerprints) {
     return isComplete ? new WalkResults(listed) : NONE;
   }
 
+  /**
+   * Equal results give equal messages, so a manifest that is read and written again is the same.
+   */
   List<WalkResult> toMessages() {
-    List<Long> cycle = fingerprints == null ? List.of() : fingerprints.asList();
+    List<Long> cycle =
+        fingerprints == null ? List.of() : Ordering.natural().sortedCopy(fingerprints);
     return IntStream.range(0, cycle.size())
         .mapToObj(
             index ->

@@ -2,23 +2,23 @@ package dev.mover.faults.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.io.Closer;
-import dev.mover.volume.nbd.NbdClient;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Stopwatch;
+import com.google.common.io.Closer;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.mover.faults.fixture.BackgroundClient;
-import java.io.UncheckedIOException;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import dev.mover.volume.nbd.NbdClient;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -62,7 +62,8 @@ class VolumeConvergenceTest extends ConvergenceTestBase {
   /** An equal share of the 8 MiB/s would be half of what the volume's client writes. */
   @Test
   void writerIsNotSlowedWhileIdleVolumesShareTheBandwidth() throws IOException {
-    List<String> names = IntStream.range(0, 16).mapToObj(index -> "convergence/shared-" + index).toList();
+    List<String> names =
+        IntStream.range(0, 16).mapToObj(index -> "convergence/shared-" + index).toList();
     List<URI> uris = new ArrayList<>();
     for (String name : names) {
       uris.add(URI.create(createVolume(name).nbdUri()));
@@ -83,7 +84,8 @@ class VolumeConvergenceTest extends ConvergenceTestBase {
                   }
                 })) {
       writer.awaitProgress();
-      gateway.postJson("/drains", Map.of("namespace", "ns-1", "names", names, "maxBytesPerSecond", 8 * MIB));
+      gateway.postJson(
+          "/drains", Map.of("namespace", "ns-1", "names", names, "maxBytesPerSecond", 8 * MIB));
       Stopwatch stopwatch = Stopwatch.createStarted();
       JsonNode drain;
       do {

@@ -58,6 +58,12 @@ final class AdmissionController {
     double meanCounted;
     double meanEstimated;
 
+    void updateScale(double seconds) {
+      double age = seconds / SCALE_AVERAGE_SECONDS;
+      meanCounted = updateAverage(meanCounted, intervalCounted / seconds, age);
+      meanEstimated = updateAverage(meanEstimated, intervalEstimated / seconds, age);
+    }
+
     /** Returns the total use for each unit of estimated work, which includes that of clients. */
     double getScale() {
       return meanEstimated == 0 ? 1 : Math.clamp(meanCounted / meanEstimated, 1, MAX_SCALE);
@@ -92,6 +98,11 @@ final class AdmissionController {
     counterNanos = nowNanos;
     updateNanos = nowNanos;
     intervalStartNanos = nowNanos;
+    if (accounts.size() > 1) {
+      // The first interval's counts outweigh these.
+      accounts.get(1).meanCounted = EXPECTED_METADATA_OPERATIONS;
+      accounts.get(1).meanEstimated = 1;
+    }
     applyLimits();
   }
 
@@ -229,7 +240,7 @@ final class AdmissionController {
       double usage = (double) Math.max(0, totals[index] - previousTotals[index]);
       account.intervalCounted += usage;
       account.counted.refillBalance(
-          (updateNanos - counterNanos) / 1e9, usage, profile.getBurstSeconds());
+          (updateNanos - counterNanos) / 1e9, usage, profile.getCountedBurstSeconds());
       account.counted.limitDebt(MAX_DEBT_SECONDS);
     }
     counterNanos = updateNanos;
@@ -269,14 +280,10 @@ final class AdmissionController {
                         Math.min(
                             1, account.intervalExpected / Math.max(1, account.intervalCounted))))
             .toList();
-    boolean hasQueue = estimator.recordInterval(seconds, usages, excessSeconds, isBacklogged);
-    for (Account account : accounts) {
-      double age = seconds / SCALE_AVERAGE_SECONDS;
-      account.meanCounted =
-          updateAverage(account.meanCounted, account.intervalCounted / seconds, age);
-      account.meanEstimated =
-          updateAverage(account.meanEstimated, account.intervalEstimated / seconds, age);
+    if (!estimator.isDraining()) {
+      accounts.forEach(account -> account.updateScale(seconds));
     }
+    boolean hasQueue = estimator.recordInterval(seconds, usages, excessSeconds, isBacklogged);
     applyLimits();
     if (hasQueue) {
       // The queue shrinks only by the part of the throughput that pauses.
@@ -294,8 +301,9 @@ final class AdmissionController {
     boolean hasCounter = Arrays.stream(totals).anyMatch(total -> total > 0);
     double usage = hasCounter ? account.intervalCounted : account.intervalEstimated;
     if (delay.queueSeconds() <= delay.targetSeconds()) {
-      // A cache may have served the work, whose estimate would then remain at the limit.
-      return Math.max(usage, account.intervalEstimated) / seconds;
+      // Where a cache has served the work, only its estimate shows that the limit is in use.
+      boolean isCached = usage < account.intervalEstimated / 4;
+      return (isCached ? account.intervalEstimated : usage) / seconds;
     }
     // A counter that keeps up with the limit may precede the queue, and then includes its growth.
     boolean precedesQueue = usage > 0.97 * account.counted.getRate() * seconds;

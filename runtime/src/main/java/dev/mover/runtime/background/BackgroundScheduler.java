@@ -49,8 +49,8 @@ public final class BackgroundScheduler {
 
   private static final ThreadLocal<@Nullable RunningWork> RUNNING_WORK = new ThreadLocal<>();
 
-  private final DiskDelay readDelay = new DiskDelay();
-  private final DiskDelay writeDelay = new DiskDelay();
+  private final DiskDelay readDelay = new DiskDelay(System.nanoTime());
+  private final DiskDelay writeDelay = new DiskDelay(System.nanoTime());
   private final LinkDelay linkDelay = new LinkDelay();
   private final RunQueueDelay runQueueDelay = new RunQueueDelay();
 

@@ -2,6 +2,7 @@ package dev.mover.runtime.background;
 
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 
 /**
  * Finds a resource's capacity in each of its dimensions, such as bytes and operations per second,
@@ -34,8 +35,9 @@ final class CapacityEstimator {
   private static final double MAX_GROWTH_PER_SECOND = 7;
 
   private static final double MIN_USED_FRACTION = 0.6;
+  private static final double MAX_SHORTFALL_FRACTION = 0.8;
   private static final double MAX_CONFIRMING_FACTOR = 1.25;
-  private static final int SUSTAINED_INTERVAL_COUNT = 6;
+  private static final int SUSTAINED_INTERVAL_COUNT = 4;
 
   /** The credit of a token bucket lets a slow probe exceed the capacity by less than this. */
   private static final double MAX_CREDIT_FACTOR = 1.5;
@@ -43,9 +45,16 @@ final class CapacityEstimator {
   /** Two delayed intervals mean saturation, unless this many without a delay separate them. */
   private static final int MAX_GAP_INTERVAL_COUNT = 3;
 
-  private static final int MAX_INEFFECTIVE_REDUCTION_COUNT = 3;
-  private static final double TOLERANCE_STEP_SECONDS = 0.005;
-  private static final double MAX_TOLERANCE_SECONDS = 0.1;
+  private static final double MIN_STALL_SECONDS = 0.012;
+  private static final int MAX_DELAYED_INTERVAL_COUNT = 12;
+  private static final int MAX_DRAIN_INTERVAL_COUNT = 3;
+
+  /** A delay that persists at this part of a recently sustained throughput has another cause. */
+  private static final double MAX_INEFFECTIVE_FRACTION = 0.75;
+
+  private static final double PEAK_DECAY_SECONDS = 20;
+  private static final double TOLERANCE_FACTOR = 2;
+  private static final double MAX_TOLERANCE_SECONDS = 0.06;
   private static final double TOLERANCE_DECAY_SECONDS = 30;
 
   /**
@@ -59,7 +68,6 @@ final class CapacityEstimator {
     final double minLimit;
     double limit;
     double limitBeforeProbe;
-    double limitBeforeReductions;
 
     /** 0 until a saturation is attributed to this dimension. */
     double capacity;
@@ -67,6 +75,7 @@ final class CapacityEstimator {
     double meanThroughput;
     double meanBackgroundShare;
     double sustainedThroughput;
+    double peakThroughput;
     double usageSinceDelay;
 
     /** For how long the current probe has raised the limit. */
@@ -81,6 +90,14 @@ final class CapacityEstimator {
       limitBeforeProbe = limit;
     }
 
+    /** Noise causes single shortfalls, but not the loss of half the throughput. */
+    void reducePeak() {
+      peakThroughput =
+          sustainedThroughput < peakThroughput / 2
+              ? sustainedThroughput / 2
+              : (peakThroughput + sustainedThroughput) / 2;
+    }
+
     boolean isAtLimit() {
       return meanThroughput > 0.85 * limit;
     }
@@ -90,16 +107,20 @@ final class CapacityEstimator {
   private final List<Dimension> dimensions;
   private boolean isHolding;
 
-  /** The interval after a reduction still shows the delay of the earlier limit. */
-  private boolean isDraining;
+  /** The intervals after a reduction still show the delay of the earlier limit. */
+  private int remainingDrainCount;
 
   private double periodSeconds = MIN_PERIOD_SECONDS;
+  private double minPeriodSeconds = MIN_PERIOD_SECONDS;
   private double remainingHoldSeconds;
+  private int delayedIntervalCount;
   private int remainingGapCount;
   private double secondsSinceDelay;
   private double firstExcessSeconds;
-  private int ineffectiveReductionCount;
   private double toleranceSeconds;
+
+  /** The longest delay above the target during the latest hold. */
+  private double holdNoiseSeconds;
 
   CapacityEstimator(ResourceProfile profile) {
     this.profile = profile;
@@ -114,6 +135,11 @@ final class CapacityEstimator {
   /** Returns the delay above its target that is attributed to other causes. */
   double getToleranceSeconds() {
     return toleranceSeconds;
+  }
+
+  /** Returns whether the next interval may consist of working off a queue. */
+  boolean isDraining() {
+    return remainingDrainCount > 0;
   }
 
   /** Takes an interval without background work, which says nothing about the capacity. */
@@ -140,13 +166,25 @@ final class CapacityEstimator {
       dimension.sustainedThroughput +=
           (usages.get(index).throughput() - dimension.sustainedThroughput)
               / SUSTAINED_INTERVAL_COUNT;
+      dimension.peakThroughput =
+          Math.max(
+              dimension.sustainedThroughput,
+              dimension.peakThroughput * Math.exp(-seconds / PEAK_DECAY_SECONDS));
       dimension.usageSinceDelay += usages.get(index).throughput() * seconds;
     }
-    if (isDraining) {
-      isDraining = false;
-      return false;
+    delayedIntervalCount = excessSeconds > computeThresholdSeconds() ? delayedIntervalCount + 1 : 0;
+    if (remainingDrainCount > 0) {
+      boolean hasQueue =
+          excessSeconds > computeThresholdSeconds()
+              && IntStream.range(0, dimensions.size())
+                  .anyMatch(index -> usages.get(index).throughput() > getLimit(index));
+      remainingDrainCount = hasQueue ? remainingDrainCount - 1 : 0;
+      return hasQueue;
     }
-    if (excessSeconds <= toleranceSeconds) {
+    if (isHolding) {
+      holdNoiseSeconds = Math.max(holdNoiseSeconds, excessSeconds);
+    }
+    if (excessSeconds <= computeThresholdSeconds()) {
       remainingGapCount = Math.max(0, remainingGapCount - 1);
       if (isHolding) {
         endHoldIfDue();
@@ -157,20 +195,39 @@ final class CapacityEstimator {
     }
     if (remainingGapCount == 0) {
       recordFirstDelay(excessSeconds);
-      return false;
+      if (!isExpectedStall(excessSeconds)) {
+        return false;
+      }
+      secondsSinceDelay = 1;
+      dimensions.forEach(dimension -> dimension.usageSinceDelay = dimension.sustainedThroughput);
     }
     remainingGapCount = 0;
     // Waiting work that gets less than its limit is direct evidence of saturation.
-    boolean hasShortfall = isBacklogged && dimensions.stream().noneMatch(Dimension::isAtLimit);
-    if (isHolding
-        && !hasShortfall
-        && profile.hasUnrelatedDelays()
-        && ineffectiveReductionCount++ == MAX_INEFFECTIVE_REDUCTION_COUNT) {
+    boolean hasShortfall =
+        isBacklogged
+            && dimensions.stream()
+                .allMatch(each -> each.meanThroughput < MAX_SHORTFALL_FRACTION * each.limit);
+    if (isHolding && profile.getMaxNoiseSeconds() > 0 && areReductionsIneffective(hasShortfall)) {
       tolerateDelay(Math.max(firstExcessSeconds, excessSeconds));
       return false;
     }
+    if (hasShortfall) {
+      dimensions.forEach(Dimension::reducePeak);
+    }
     beginHold(hasShortfall);
     return true;
+  }
+
+  /**
+   * Real saturation soon causes long delays, so short ones are ignored. They end a probe only if
+   * the hold before it, at a known capacity, had none.
+   */
+  private double computeThresholdSeconds() {
+    double noiseSeconds = profile.getMaxNoiseSeconds();
+    if (!isHolding && periodSeconds > MIN_PERIOD_SECONDS) {
+      noiseSeconds = Math.min(noiseSeconds, 2 * holdNoiseSeconds);
+    }
+    return Math.max(toleranceSeconds, noiseSeconds);
   }
 
   private void advanceTime(double seconds) {
@@ -198,6 +255,13 @@ final class CapacityEstimator {
         dimension.limit *= Math.exp(Math.min(growth, MAX_GROWTH_PER_SECOND) * stepSeconds);
       }
     }
+  }
+
+  /** A slow probe above the capacity need not cause a second stall to explain the first. */
+  private boolean isExpectedStall(double excessSeconds) {
+    return !isHolding
+        && periodSeconds > PERIOD_FACTOR * MIN_PERIOD_SECONDS
+        && excessSeconds > 2 * holdNoiseSeconds + MIN_STALL_SECONDS;
   }
 
   private void recordFirstDelay(double excessSeconds) {
@@ -238,23 +302,20 @@ final class CapacityEstimator {
         isConfirmed |= updateCapacity(dimension);
       }
     }
-    if (!isHolding
-        && dimensions.stream()
-            .anyMatch(each -> each.isSaturated && each.limit >= each.limitBeforeReductions)) {
-      ineffectiveReductionCount = 0;
+    if (!isHolding) {
+      minPeriodSeconds = MIN_PERIOD_SECONDS * (hasShortfall ? PERIOD_FACTOR : 1);
     }
-    if (ineffectiveReductionCount == 0) {
-      dimensions.forEach(dimension -> dimension.limitBeforeReductions = dimension.limit);
-    }
-    if (isConfirmed) {
-      periodSeconds *= isHolding ? 1 / PERIOD_FACTOR : PERIOD_FACTOR;
-    } else {
-      periodSeconds = MIN_PERIOD_SECONDS * (hasShortfall ? PERIOD_FACTOR : 1);
-    }
-    periodSeconds = Math.clamp(periodSeconds, MIN_PERIOD_SECONDS, MAX_PERIOD_SECONDS);
+    periodSeconds =
+        isConfirmed
+            ? Math.clamp(
+                periodSeconds * (isHolding ? 1 / PERIOD_FACTOR : PERIOD_FACTOR),
+                minPeriodSeconds,
+                MAX_PERIOD_SECONDS)
+            : minPeriodSeconds;
     remainingHoldSeconds = periodSeconds;
     isHolding = true;
-    isDraining = true;
+    remainingDrainCount = MAX_DRAIN_INTERVAL_COUNT;
+    holdNoiseSeconds = 0;
   }
 
   /** Returns whether the throughput since the first delay agrees with the previous capacity. */
@@ -276,14 +337,24 @@ final class CapacityEstimator {
     return isConfirmed;
   }
 
+  /** The pauses for a long delay cause a shortfall by themselves, but would end a queue. */
+  private boolean areReductionsIneffective(boolean hasShortfall) {
+    if (hasShortfall) {
+      return delayedIntervalCount >= MAX_DELAYED_INTERVAL_COUNT;
+    }
+    return dimensions.stream()
+        .anyMatch(
+            each ->
+                each.isSaturated && each.limit < MAX_INEFFECTIVE_FRACTION * each.peakThroughput);
+  }
+
   private void tolerateDelay(double excessSeconds) {
     toleranceSeconds =
         Math.min(
-            2 * Math.min(excessSeconds, toleranceSeconds + TOLERANCE_STEP_SECONDS),
+            TOLERANCE_FACTOR * Math.min(excessSeconds, 1.5 * computeThresholdSeconds()),
             MAX_TOLERANCE_SECONDS);
     dimensions.forEach(
-        dimension -> dimension.limit = Math.max(dimension.limit, dimension.limitBeforeReductions));
-    ineffectiveReductionCount = 0;
+        dimension -> dimension.limit = Math.max(dimension.limit, dimension.peakThroughput));
     periodSeconds = MIN_PERIOD_SECONDS;
     beginProbe();
   }
@@ -293,9 +364,6 @@ final class CapacityEstimator {
       periodSeconds = MIN_PERIOD_SECONDS;
       beginProbe();
     } else if (remainingHoldSeconds <= 0) {
-      if (periodSeconds > MIN_PERIOD_SECONDS) {
-        ineffectiveReductionCount = 0;
-      }
       beginProbe();
     }
   }

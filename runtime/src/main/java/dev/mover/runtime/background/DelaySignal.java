@@ -14,7 +14,7 @@ interface DelaySignal {
    */
   record Delay(double queueSeconds, double targetSeconds, double growthSeconds) {}
 
-  /** Returns the delay so far of a probe that has not returned. */
+  /** Returns the present delay, for a reaction before the interval ends. */
   default double getPendingSeconds(long nowNanos) {
     return 0;
   }

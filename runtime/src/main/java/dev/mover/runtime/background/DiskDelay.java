@@ -1,8 +1,8 @@
 package dev.mover.runtime.background;
 
+import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The mean time for which a request at a random moment would have waited for a device. A token
@@ -12,10 +12,22 @@ import org.jspecify.annotations.Nullable;
 final class DiskDelay implements DelaySignal {
   private static final double TARGET_SECONDS = 0.0015;
 
-  private @Nullable BaseDelay base;
+  private static final int MIN_STANDING_SAMPLE_COUNT = 3;
+
+  /** No idle device is slower. A saturated one may be, in every sample that the base remembers. */
+  private static final long MAX_BASE_NANOS = Duration.ofMillis(15).toNanos();
+
+  private final BaseDelay base;
   private OptionalLong probeStartNanos = OptionalLong.empty();
+  private long intervalStartNanos;
   private double squareSecondsSum;
-  private double maxSeconds;
+  private double minSeconds = Double.POSITIVE_INFINITY;
+  private int sampleCount;
+
+  DiskDelay(long nowNanos) {
+    base = new BaseDelay(MAX_BASE_NANOS, nowNanos);
+    intervalStartNanos = nowNanos;
+  }
 
   /** A stall counts from now on, although the probe returns only when it ends. */
   synchronized void beginProbe(long nowNanos) {
@@ -28,29 +40,35 @@ final class DiskDelay implements DelaySignal {
 
   /** Takes the latency of a small request. */
   synchronized void addSample(long latencyNanos, long nowNanos) {
-    if (base == null) {
-      base = new BaseDelay(latencyNanos, nowNanos);
-    }
-    addDelay(base.addSample(latencyNanos, nowNanos) / 1e9);
+    var _ = base.addSample(Math.min(latencyNanos, MAX_BASE_NANOS), nowNanos);
+    double seconds = Math.max(0, latencyNanos - base.getNanos()) / 1e9;
+    addDelay(seconds, nowNanos);
+    minSeconds = Math.min(minSeconds, seconds);
+    sampleCount++;
   }
 
   @Override
   public synchronized double getPendingSeconds(long nowNanos) {
-    long latencyNanos = nowNanos - probeStartNanos.orElse(nowNanos);
-    return Math.max(0, latencyNanos - (base == null ? 0 : base.getNanos())) / 1e9;
+    return Math.max(0, nowNanos - probeStartNanos.orElse(nowNanos) - base.getNanos()) / 1e9;
   }
 
   @Override
   public synchronized Optional<Delay> finishInterval(double seconds, long nowNanos) {
-    addDelay(getPendingSeconds(nowNanos));
-    double meanSeconds = squareSecondsSum / 2 / Math.max(seconds, maxSeconds);
+    addDelay(getPendingSeconds(nowNanos), nowNanos);
+    // A standing queue also delays the requests between two samples.
+    double meanSeconds =
+        Math.max(
+            squareSecondsSum / 2 / seconds,
+            sampleCount >= MIN_STANDING_SAMPLE_COUNT ? minSeconds : 0);
+    minSeconds = Double.POSITIVE_INFINITY;
+    sampleCount = 0;
     squareSecondsSum = 0;
-    maxSeconds = 0;
+    intervalStartNanos = nowNanos;
     return Optional.of(new Delay(meanSeconds, TARGET_SECONDS, 0));
   }
 
-  private void addDelay(double seconds) {
-    squareSecondsSum += seconds * seconds;
-    maxSeconds = Math.max(maxSeconds, seconds);
+  /** Counts only the part of a stall that lies in the current interval. */
+  private void addDelay(double seconds, long nowNanos) {
+    squareSecondsSum += Math.pow(Math.min(seconds, (nowNanos - intervalStartNanos) / 1e9), 2);
   }
 }

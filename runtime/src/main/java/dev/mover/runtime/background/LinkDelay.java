@@ -50,6 +50,11 @@ public final class LinkDelay implements DelaySignal {
   }
 
   @Override
+  public double getPendingSeconds(long nowNanos) {
+    return getQueueNanos() / 1e9;
+  }
+
+  @Override
   public synchronized Optional<Delay> finishInterval(double seconds, long nowNanos) {
     boolean isUnknown = !hasSample && hasOverdueProbes;
     if (!hasSample && !hasOverdueProbes) {

@@ -12,7 +12,7 @@ enum ResourceProfile {
    */
   DISK(
       Duration.ofMillis(100),
-      Duration.ofMillis(20),
+      Duration.ofMillis(10),
       0.9,
       new Rates(128 << 20, 8 << 20),
       new Rates(2000, 100)),
@@ -72,8 +72,23 @@ enum ResourceProfile {
     return this == DISK ? BackgroundScheduler.MAX_OPERATION_BYTES : 0;
   }
 
-  /** Returns whether a delay may have another cause than the resource's queue. */
-  boolean hasUnrelatedDelays() {
-    return this != PROCESSORS;
+  /**
+   * Returns the delay above the target that other causes than the resource's queue commonly
+   * produce. It is 0 if the kernel measures that queue exactly.
+   */
+  double getMaxNoiseSeconds() {
+    return switch (this) {
+      case DISK -> 0.006;
+      case UPLINK -> 0.006;
+      case PROCESSORS -> 0;
+    };
+  }
+
+  /**
+   * Returns for how long a limit that the kernel has not counted as used accumulates. A shared sync
+   * delivers the writes of its period at once.
+   */
+  double getCountedBurstSeconds() {
+    return this == DISK ? 0.09 : getBurstSeconds();
   }
 }

@@ -19,22 +19,28 @@ class DiskAdmissionTest {
   private static final double MIB = 1 << 20;
   private static final long PROBE_INTERVAL_NANOS = 15_000_000;
 
+  private static final long SYNC_PERIOD_NANOS = 125_000_000;
+
   private enum Workload {
     TRANSFERS,
     /** Each admission makes seven consecutive requests. */
     COLD_LOOKUPS,
     /** Each admission causes three requests, which the device gets 20 ms later. */
-    UNLINKS
+    UNLINKS,
+    /** The same, but the device gets all requests at the next multiple of 125 ms. */
+    SYNCED_UNLINKS
   }
 
   private static final class Node {
     final SimulatedResource disk;
-    final DiskDelay delay = new DiskDelay();
+    final DiskDelay delay = new DiskDelay(0);
     final AdmissionController controller;
     final Queue<Long> deferredNanos = new ArrayDeque<>();
     Workload workload = Workload.TRANSFERS;
     double meanNoiseNanos;
+    long extraDelayNanos;
     long admissionCount;
+    long probeEndNanos = Long.MAX_VALUE;
     long nextProbeNanos;
 
     Node(SimulatedResource disk) {
@@ -49,6 +55,10 @@ class DiskAdmissionTest {
     }
 
     void runStep() {
+      if (disk.nowNanos >= probeEndNanos) {
+        probeEndNanos = Long.MAX_VALUE;
+        delay.endProbe();
+      }
       controller.advanceTime(disk.nowNanos, /* hadWaiters= */ true);
       while (tryStartWork()) {
         admissionCount++;
@@ -64,9 +74,9 @@ class DiskAdmissionTest {
             4096,
             latencyNanos -> {
               long noiseNanos = (long) (disk.random.nextExponential() * meanNoiseNanos);
-              delay.endProbe();
-              delay.addSample(latencyNanos + noiseNanos, disk.nowNanos);
-              nextProbeNanos = disk.nowNanos + noiseNanos + PROBE_INTERVAL_NANOS;
+              probeEndNanos = disk.nowNanos + extraDelayNanos;
+              delay.addSample(latencyNanos + noiseNanos + extraDelayNanos, disk.nowNanos);
+              nextProbeNanos = probeEndNanos + noiseNanos + PROBE_INTERVAL_NANOS;
             });
       }
     }
@@ -82,6 +92,11 @@ class DiskAdmissionTest {
       switch (workload) {
         case TRANSFERS -> submitRequests(work, 1, 1 << 20);
         case COLD_LOOKUPS -> submitRequests(work, 7, 4096);
+        case SYNCED_UNLINKS ->
+            Stream.generate(
+                    () -> Math.ceilDiv(disk.nowNanos, SYNC_PERIOD_NANOS) * SYNC_PERIOD_NANOS)
+                .limit(3)
+                .forEach(deferredNanos::add);
         case UNLINKS ->
             Stream.generate(() -> disk.nowNanos + 80 * STEP_NANOS)
                 .limit(3)
@@ -102,7 +117,7 @@ class DiskAdmissionTest {
   @ParameterizedTest
   @EnumSource
   void eachKindOfWorkUsesMostOfTheDeviceWithoutStallingClients(Model model) {
-    for (Workload workload : Workload.values()) {
+    for (Workload workload : List.of(Workload.TRANSFERS, Workload.COLD_LOOKUPS, Workload.UNLINKS)) {
       SimulatedResource disk = createSlowDisk(model);
       new Node(disk).workload = workload;
       disk.runFor(5);
@@ -196,6 +211,45 @@ class DiskAdmissionTest {
   }
 
   @ParameterizedTest
+  @EnumSource(names = {"PERIODIC_BUCKET", "STALLING_BUCKET"})
+  void workThatReachesTheDeviceInBurstsUsesMostOfABucket(Model model) {
+    SimulatedResource disk = createSlowDisk(model);
+    new Node(disk).workload = Workload.SYNCED_UNLINKS;
+    disk.runFor(5);
+
+    assertThat(disk.runFor(60).utilization()).isGreaterThan(0.7);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void longConstantDelayStopsTheWorkOnlyBriefly(Model model) {
+    SimulatedResource disk = new SimulatedResource(model, 1000 * MIB, 16_000);
+    Node node = new Node(disk);
+    disk.runFor(3);
+    node.extraDelayNanos = 80_000_000;
+    disk.runFor(8);
+
+    assertThat(disk.runFor(21).utilization()).isGreaterThan(0.6);
+  }
+
+  /** The syncs of a log on a shared host vary in this way. */
+  @ParameterizedTest
+  @EnumSource
+  void slowlyVaryingNoiseDoesNotHoldTheWorkDownFromTheStart(Model model) {
+    SimulatedResource disk = createSlowDisk(model);
+    Node node = new Node(disk);
+    node.workload = Workload.UNLINKS;
+    disk.addStepListener(
+        () -> {
+          if (disk.nowNanos % 500_000_000 == STEP_NANOS) {
+            node.meanNoiseNanos = disk.random.nextExponential() * 7e6;
+          }
+        });
+
+    assertThat(disk.runFor(30).utilization()).isGreaterThan(0.8);
+  }
+
+  @ParameterizedTest
   @EnumSource
   void nodesShareOneDevice(Model model) {
     SimulatedResource disk = new SimulatedResource(model, 1000 * MIB, 16_000);
@@ -224,7 +278,7 @@ class DiskAdmissionTest {
   @Test
   void windowBoundsTheWorkInFlightUntilItsTimeout() {
     AdmissionController controller =
-        new AdmissionController(ResourceProfile.DISK, new DiskDelay(), 0);
+        new AdmissionController(ResourceProfile.DISK, new DiskDelay(0), 0);
     int admissionCount = 0;
     for (long nowNanos = 0; nowNanos < 450_000_000; nowNanos += STEP_NANOS) {
       controller.advanceTime(nowNanos, /* hadWaiters= */ true);

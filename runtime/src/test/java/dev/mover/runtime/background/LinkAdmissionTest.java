@@ -113,6 +113,18 @@ class LinkAdmissionTest {
 
   @ParameterizedTest
   @EnumSource
+  void longConstantDelayStopsTheWorkOnlyBriefly(Position position) {
+    SimulatedResource link = createLink(1.25e9);
+    Node node = new Node(link, position);
+    link.runFor(3);
+    node.extraDelayNanos = 40_000_000;
+    link.runFor(5);
+
+    assertThat(link.runFor(21).utilization()).isGreaterThan(0.6);
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void workYieldsAtOnceToClientsAndTakesTheCapacityBack(Position position) {
     SimulatedResource link = createLink(100e6);
     new Node(link, position);

@@ -34,7 +34,7 @@ class ProcessorAdmissionTest {
     runHost(0, 1, 10);
     assertThat(runHost(0, 1, 10)).isBetween(0.8 * MIN_SHARE, 1.5 * MIN_SHARE);
 
-    runHost(0, 0, 2);
+    runHost(0, 0, 4);
     assertThat(runHost(0, 0, 5)).isGreaterThan(0.7);
   }
 

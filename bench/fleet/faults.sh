@@ -6,12 +6,12 @@ is_isolated=false
 slow_process_id=""
 
 await_drain_start() {
-  local state
-  until state="$(call_api /namespaces/ns-1)" && [[ "$(jq .open <<<"$state")" == false ]]; do
+  local drain
+  until drain="$(call_api /drains/ns-1)"; do
     [[ ! "$(list_markers "$run_name-drained" 2>/dev/null)" =~ failed@ ]] || fail "stopping, because a machine has failed"
     sleep 0.4
   done
-  drain_start_millis="$(call_api /drains/ns-1 | jq .startedAtMillis)"
+  drain_start_millis="$(jq .startedAtMillis <<<"$drain")"
 }
 
 # Sleeps until $1 milliseconds after the drain request.

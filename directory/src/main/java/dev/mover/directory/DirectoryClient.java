@@ -234,7 +234,7 @@ public final class DirectoryClient {
    */
   public long awaitWorkChange(long previousToken) throws RpcException {
     return group
-        .call(DirectoryMethods.WATCH_WORK, Int64Value.of(previousToken), getCallTimeout())
+        .callLongPoll(DirectoryMethods.WATCH_WORK, Int64Value.of(previousToken), getCallTimeout())
         .getValue();
   }
 
@@ -317,7 +317,7 @@ public final class DirectoryClient {
   }
 
   RouteChanges watchRoutes(ChangePosition position) throws RpcException {
-    return group.call(DirectoryMethods.WATCH_ROUTES, position, getCallTimeout());
+    return group.callLongPoll(DirectoryMethods.WATCH_ROUTES, position, getCallTimeout());
   }
 
   RouteChanges listRoutes(String cursor) throws RpcException {

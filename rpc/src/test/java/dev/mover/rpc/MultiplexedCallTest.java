@@ -220,6 +220,19 @@ class MultiplexedCallTest extends RpcFixture {
   }
 
   @Test
+  void readOnlyCallIsSentOnAnIdleConnectionWithoutAPing() throws Exception {
+    try (FaultProxy proxy = new FaultProxy(server.getPort())) {
+      client.sendPing(proxy.getAddress(), TIMEOUT).join();
+      proxy.freeze();
+      Thread.sleep(ConnectionPool.VALIDATION_AGE.multipliedBy(2));
+      assertFailure(
+          Status.TIMEOUT,
+          client.callMultiplexed(
+              proxy.getAddress(), CUSTOM.toReadOnly(), REQUEST, ByteString.EMPTY, ONE_HOUR));
+    }
+  }
+
+  @Test
   void closedConnectionFailsItsCallsAndIsReplaced() throws Exception {
     try (FaultProxy proxy = new FaultProxy(server.getPort())) {
       String address = proxy.getAddress();

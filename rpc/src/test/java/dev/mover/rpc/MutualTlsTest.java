@@ -33,7 +33,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class MutualTlsTest extends RpcFixture {
@@ -62,9 +61,6 @@ class MutualTlsTest extends RpcFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      withExceptions = AssertionError.class,
-      value = "tls-handshakes-starve-server: every handshake is abandoned before it ends")
   void slowServerServesEveryClient() throws Exception {
     // One at a time, the handshakes would take three of the eight attempts.
     int clientCount = 24;

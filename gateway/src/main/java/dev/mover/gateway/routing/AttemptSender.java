@@ -10,6 +10,7 @@ import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcMethod;
 import dev.mover.rpc.client.GroupClient;
 import dev.mover.rpc.client.RpcCall;
+import dev.mover.rpc.connection.Cancellation;
 import dev.mover.rpc.service.StorageMethods;
 import dev.mover.storage.spi.ResourceAccess;
 import java.io.IOException;
@@ -22,13 +23,18 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 interface AttemptSender {
   record Attempt(
-      GroupClient group, String address, CopyId copy, long knownVersion, long storageTimeMillis) {
+      GroupClient group,
+      String address,
+      Cancellation cancellation,
+      CopyId copy,
+      long knownVersion,
+      long storageTimeMillis) {
     /** Sends a multiplexed call without blocking. */
     <Q extends MessageLite> CompletableFuture<Answer> sendMultiplexed(
         RpcMethod<Q, AccessResponse> method, Q request, ByteString body, Duration timeout) {
       return group
           .getRpcClient()
-          .callMultiplexed(address, method, request, body, timeout)
+          .callMultiplexed(address, method, request, body, timeout, cancellation)
           .thenApply(response -> new Answer(response.message(), response.body(), null));
     }
 
@@ -39,7 +45,8 @@ interface AttemptSender {
         ResourceAccess.RequestBody body,
         Duration timeout)
         throws IOException {
-      RpcCall<AccessResponse> call = group.getRpcClient().open(address, method, request, timeout);
+      RpcCall<AccessResponse> call =
+          group.getRpcClient().open(address, method, request, timeout, cancellation);
       try {
         body.writeTo(call.getRequestBody());
         return CompletableFuture.completedFuture(new Answer(call.awaitResponse(), null, call));
@@ -60,7 +67,9 @@ interface AttemptSender {
       request.setTimeoutMillis(timeout.toMillis()).setAcceptsProgress(true);
       long workMillis = 0;
       try (RpcCall<AccessResponse> call =
-          group.getRpcClient().open(address, StorageMethods.WRITE, request.build(), timeout)) {
+          group
+              .getRpcClient()
+              .open(address, StorageMethods.WRITE, request.build(), timeout, cancellation)) {
         try {
           body.writeTo(call.getRequestBody());
         } catch (RpcException e) {

@@ -13,6 +13,7 @@ import dev.mover.protocol.routing.ReplayProcedure;
 import dev.mover.protocol.routing.ReplayProcedure.Action;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.GroupClient;
+import dev.mover.rpc.client.LeaderWatch;
 import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.failure.Failpoints;
@@ -230,19 +231,29 @@ final class RoutedRequest {
     attemptCount++;
     hasIncompleteBody = false;
     long startNanos = System.nanoTime();
+    LeaderWatch.Attempt watched = group.startAttempt(address);
     CompletableFuture<Answer> answer;
     try {
       answer =
           sender.sendAttempt(
               new Attempt(
-                  group, address, getCopyId(), procedure.getKnownVersion(), storageTimeMillis));
+                  group,
+                  address,
+                  watched.getCancellation(),
+                  getCopyId(),
+                  procedure.getKnownVersion(),
+                  storageTimeMillis));
     } catch (IOException e) {
       answer = CompletableFuture.failedFuture(e);
+    } catch (RuntimeException e) {
+      watched.finish(/* hasSucceeded= */ false);
+      throw e;
     }
     timer.recordAttempt(System.nanoTime() - startNanos);
     return answer
         .whenComplete(
             (_, failure) -> {
+              watched.finish(failure == null);
               if (unwrapFailure(failure) instanceof RpcException error) {
                 group.reportFailure(address, error);
               }

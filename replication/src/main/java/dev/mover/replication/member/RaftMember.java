@@ -19,6 +19,7 @@ import dev.mover.replication.microraft.RaftExecutor;
 import dev.mover.replication.microraft.RaftModels;
 import dev.mover.replication.microraft.StoreAdapter;
 import dev.mover.replication.proto.AppendRequest;
+import dev.mover.replication.proto.ElectionRequest;
 import dev.mover.replication.proto.Envelope;
 import dev.mover.replication.proto.Member;
 import dev.mover.replication.proto.Membership;
@@ -68,12 +69,16 @@ public final class RaftMember implements PeerTransport.Receiver, Closeable {
   private final Replicator replicator;
   private final AppendReceiver appendReceiver;
   private final LeaderFlusher flusher;
+  private final LeaderMonitor monitor;
   private final AtomicBoolean wakeUpPending = new AtomicBoolean();
   private final AtomicInteger transferCount = new AtomicInteger();
 
   // Confined to the Raft executor.
   private boolean applyDeferred;
   private long signaledCommitIndex;
+
+  /** The last term in which this member answered a shorter log's pre-vote with its own. */
+  private int takeoverTerm = -1;
 
   /** The parts that exist before the recovery barrier has been passed. */
   public record Parts(
@@ -109,6 +114,8 @@ public final class RaftMember implements PeerTransport.Receiver, Closeable {
     appendReceiver =
         new AppendReceiver(context.getNodeId(), store, core, executor, parts.applier());
     flusher = new LeaderFlusher(context, core, executor);
+    monitor =
+        new LeaderMonitor(context, parts.transport(), parts.status()::getView, this::handleSilence);
   }
 
   /**
@@ -126,6 +133,7 @@ public final class RaftMember implements PeerTransport.Receiver, Closeable {
     executor.submit(() -> runTick(tickListener));
     parts.transport().setReceiver(this);
     published.countDown();
+    monitor.start();
   }
 
   /** Makes the Raft executor process the queued proposals. */
@@ -181,27 +189,60 @@ public final class RaftMember implements PeerTransport.Receiver, Closeable {
         });
   }
 
-  /** A pre-vote succeeds only if the other follower has lost the leader too. */
   @Override
   public void handleDisconnect(Member sender) {
     executor.submit(
         () -> {
-          if (!new Endpoint(sender).equals(core.getLeader())) {
-            return;
-          }
-          core.expireLeader();
-          int rank =
-              store.getLatestMembership().getVotersList().stream()
-                  .map(Member::getDiskId)
-                  .filter(diskId -> !diskId.equals(sender.getDiskId()))
-                  .toList()
-                  .indexOf(context.getDiskId());
-          int term = core.getTerm();
-          for (int slot = rank; slot >= 0 && slot < ELECTION_SLOT_COUNT; slot += 2) {
-            executor.schedule(
-                () -> startPreVote(term), ELECTION_DELAY.plus(ELECTION_STAGGER.multipliedBy(slot)));
+          if (new Endpoint(sender).equals(core.getLeader())) {
+            expireLeader(sender, /* firstSlot= */ 0);
           }
         });
+  }
+
+  /** The followers notice silence at different times, so the later one's pre-vote succeeds. */
+  private void handleSilence(Member leader) {
+    executor.submit(
+        () -> {
+          SilenceDetector detector = monitor.getDetector();
+          if (new Endpoint(leader).equals(core.getLeader()) && detector.isLeaderSilent()) {
+            LOG.info(
+                "{}: the leader {} has been silent for {} ms",
+                context.getNodeId(),
+                leader.getNodeId(),
+                detector.getSilence().toMillis());
+            expireLeader(leader, /* firstSlot= */ 2);
+            core.startPreVote();
+          }
+        });
+  }
+
+  /** A pre-vote succeeds only if the other follower has lost the leader too. */
+  private void expireLeader(Member leader, int firstSlot) {
+    core.expireLeader();
+    int rank =
+        store.getLatestMembership().getVotersList().stream()
+            .map(Member::getDiskId)
+            .filter(diskId -> !diskId.equals(leader.getDiskId()))
+            .toList()
+            .indexOf(context.getDiskId());
+    int term = core.getTerm();
+    for (int slot = firstSlot + rank; rank >= 0 && slot < ELECTION_SLOT_COUNT; slot += 2) {
+      executor.schedule(
+          () -> startPreVote(term), ELECTION_DELAY.plus(ELECTION_STAGGER.multipliedBy(slot)));
+    }
+  }
+
+  /** A pre-vote that only its shorter log has lost shows that this member's own would succeed. */
+  private void handleElectionRequest(Endpoint sender, int term, ElectionRequest request)
+      throws IOException {
+    core.handleMessage(MessageCodec.decodeElectionRequest(sender, term, request));
+    if (request.getKind() == ElectionRequest.Kind.PRE_VOTE
+        && core.getLeader() == null
+        && takeoverTerm != core.getTerm()
+        && RecoveryBarrier.LOG_ORDER.compare(store.getLastPosition(), request.getLast()) > 0) {
+      takeoverTerm = core.getTerm();
+      core.startPreVote();
+    }
   }
 
   @Override
@@ -244,9 +285,7 @@ public final class RaftMember implements PeerTransport.Receiver, Closeable {
         appendReceiver.handleRequest(sender, term, request);
       }
       case APPEND_RESPONSE -> replicator.handleResponse(sender, term, envelope.getAppendResponse());
-      case ELECTION_REQUEST ->
-          core.handleMessage(
-              MessageCodec.decodeElectionRequest(sender, term, envelope.getElectionRequest()));
+      case ELECTION_REQUEST -> handleElectionRequest(sender, term, envelope.getElectionRequest());
       case ELECTION_RESPONSE ->
           core.handleMessage(
               MessageCodec.decodeElectionResponse(sender, term, envelope.getElectionResponse()));

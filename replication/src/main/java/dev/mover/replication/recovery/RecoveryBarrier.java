@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RecoveryBarrier {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryBarrier.class);
-  static final Comparator<LogPosition> LOG_ORDER =
+  public static final Comparator<LogPosition> LOG_ORDER =
       Comparator.comparingInt(LogPosition::getTerm).thenComparingLong(LogPosition::getIndex);
 
   private final MemberContext context;

@@ -112,6 +112,10 @@ final class PeerLink implements Closeable {
     acknowledgedLinkOffset = envelope.getReceivedLinkOffset();
   }
 
+  long getReceivedOffset() {
+    return receivedLinkOffset;
+  }
+
   void requestReconnect() {
     reconnectRequested.set(true);
   }

@@ -82,6 +82,14 @@ public final class PeerTransport implements Closeable {
     }
   }
 
+  /**
+   * Returns a number that changes with each message from {@code sender}, before it is processed.
+   */
+  public long getReceivedOffset(Member sender) {
+    PeerLink link = linksByDiskId.get(sender.getDiskId());
+    return link == null ? 0 : link.getReceivedOffset();
+  }
+
   public boolean isConnected(Member member) {
     return inboundStreams.containsKey(new StreamKey(member.getDiskId(), context.getDiskId()));
   }

@@ -3,7 +3,9 @@ package dev.mover.rpc.client;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
+import dev.mover.protocol.GroupStatus;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcException.Status;
 import dev.mover.rpc.RpcMethod;
@@ -20,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  * Sends calls to the leader of a replicated group, and remembers which member that is. Thread-safe.
  */
 public final class GroupClient {
+  /** Returns the local view of any member. */
+  public static final RpcMethod<Empty, GroupStatus> GET_STATUS =
+      new RpcMethod<>("group.getStatus", Empty.parser(), GroupStatus.parser());
+
   /** Longer than an election, so that a failover is not reported as a failure. */
   public static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(5);
 
@@ -34,7 +40,14 @@ public final class GroupClient {
   /** A member that timed out. Until {@code endNanos} it is selected only by a hint. */
   private record Exclusion(String address, long endNanos) {}
 
+  private enum CallKind {
+    QUERY,
+    MUTATION,
+    LONG_POLL
+  }
+
   private final RpcClient client;
+  private final LeaderWatch watch;
   private final Supplier<List<String>> addresses;
   private final AtomicReference<@Nullable String> leaderAddress = new AtomicReference<>();
 
@@ -48,6 +61,7 @@ public final class GroupClient {
   public GroupClient(RpcClient client, Supplier<List<String>> addresses) {
     this.client = client;
     this.addresses = addresses;
+    watch = new LeaderWatch(client, addresses, this::replaceLeader);
   }
 
   public RpcClient getRpcClient() {
@@ -61,7 +75,13 @@ public final class GroupClient {
   @CanIgnoreReturnValue
   public <Q extends MessageLite, R extends MessageLite> R call(
       RpcMethod<Q, R> method, Q request, Duration timeout) throws RpcException {
-    return callWithRetries(method, request, timeout, /* isMutation= */ false);
+    return callWithRetries(method, request, timeout, CallKind.QUERY);
+  }
+
+  /** Like {@link #call}, for a method whose handler waits for an event. */
+  public <Q extends MessageLite, R extends MessageLite> R callLongPoll(
+      RpcMethod<Q, R> method, Q request, Duration timeout) throws RpcException {
+    return callWithRetries(method, request, timeout, CallKind.LONG_POLL);
   }
 
   /**
@@ -70,22 +90,27 @@ public final class GroupClient {
    */
   public <Q extends MessageLite, R extends MessageLite> R callMutation(
       RpcMethod<Q, R> method, Q request, Duration timeout) throws RpcException {
-    return callWithRetries(method, request, timeout, /* isMutation= */ true);
+    return callWithRetries(method, request, timeout, CallKind.MUTATION);
   }
 
   private <Q extends MessageLite, R extends MessageLite> R callWithRetries(
-      RpcMethod<Q, R> method, Q request, Duration timeout, boolean isMutation) throws RpcException {
+      RpcMethod<Q, R> method, Q request, Duration timeout, CallKind kind) throws RpcException {
     long deadlineNanos = System.nanoTime() + Connection.toBoundedNanos(timeout);
     RpcException failure = null;
     Backoff backoff = new Backoff();
     while (true) {
       try {
-        return callOnce(method, request, Duration.ofNanos(deadlineNanos - System.nanoTime()));
+        return callOnce(
+            getLeaderAddress(),
+            method,
+            request,
+            Duration.ofNanos(deadlineNanos - System.nanoTime()),
+            kind == CallKind.LONG_POLL);
       } catch (RpcException e) {
         if (e.getStatus() == Status.INVALID
             || e.getStatus() == Status.CORRUPT
             || e.getStatus() == Status.LOST) {
-          if (isMutation && failure != null && failure.isOutcomeUnknown()) {
+          if (kind == CallKind.MUTATION && failure != null && failure.isOutcomeUnknown()) {
             throw RpcException.createClientError(
                 failure.getStatus(),
                 "an unanswered attempt may have taken effect, and its retry failed: "
@@ -112,9 +137,8 @@ public final class GroupClient {
     while (true) {
       String address = getLeaderAddress();
       try {
-        return client.call(address, method, request, BULK_TIMEOUT);
+        return callOnce(address, method, request, BULK_TIMEOUT, /* isLongCall= */ true);
       } catch (RpcException e) {
-        reportFailure(address, e);
         if (!isOutage(e) || sinceFirstFailure.elapsed().compareTo(FAILOVER_TIMEOUT) > 0) {
           throw e;
         }
@@ -192,19 +216,34 @@ public final class GroupClient {
     unresponsiveAddress = exception.getStatus() == Status.NOT_LEADER ? null : address;
   }
 
+  /** Starts an attempt that the caller sends itself, so that it ends if another member leads. */
+  public LeaderWatch.Attempt startAttempt(String address) {
+    return watch.startAttempt(address, /* isLongCall= */ false);
+  }
+
+  private void replaceLeader(String stalledAddress, String newAddress) {
+    exclusion = new Exclusion(stalledAddress, System.nanoTime() + EXCLUSION_DURATION.toNanos());
+    leaderAddress.updateAndGet(current -> stalledAddress.equals(current) ? newAddress : current);
+  }
+
   private @Nullable String findNextMember(String address) {
     List<String> members = addresses.get();
     return members.isEmpty() ? null : members.get((members.indexOf(address) + 1) % members.size());
   }
 
   private <Q extends MessageLite, R extends MessageLite> R callOnce(
-      RpcMethod<Q, R> method, Q request, Duration timeout) throws RpcException {
-    String address = getLeaderAddress();
+      String address, RpcMethod<Q, R> method, Q request, Duration timeout, boolean isLongCall)
+      throws RpcException {
+    LeaderWatch.Attempt attempt = watch.startAttempt(address, isLongCall);
+    R response = null;
     try {
-      return client.call(address, method, request, timeout);
+      response = client.call(address, method, request, timeout, attempt.getCancellation());
+      return response;
     } catch (RpcException e) {
       reportFailure(address, e);
       throw e;
+    } finally {
+      attempt.finish(response != null);
     }
   }
 

@@ -27,26 +27,30 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The client side of one multiplexed connection. Its reader thread connects, completes calls and
- * enforces their deadlines. Once closed, a channel is replaced. Thread-safe.
+ * The client side of one multiplexed connection. Its reader thread connects and completes calls,
+ * and the {@link CallTimer} enforces their deadlines. Once closed, a channel is replaced.
+ * Thread-safe.
  *
  * <p>A call that was sent to a failed peer has an unknown outcome. So after {@link
  * ConnectionPool#VALIDATION_AGE} without input, calls are held until the peer answers a ping, and
- * fail as UNREACHABLE if it does not.
+ * fail as UNREACHABLE if it does not. Calls without an effect are sent at once.
  */
 final class MultiplexedChannel {
   static final int MAX_CALL_COUNT = 16_384;
 
-  private static final Duration TICK = Duration.ofMillis(50);
   private static final Duration MAX_IDLE_AGE = Duration.ofSeconds(30);
 
   private final ConnectionPool pool;
+  private final CallTimer timer;
   private final String address;
+  private final IOException deadlineError = new SocketTimeoutException("deadline exceeded");
 
   // The monitor guards these fields. No future is completed while it is held.
   private final Map<Long, MultiplexedCall<?>> sentCalls = new HashMap<>();
   private final Queue<MultiplexedCall<?>> heldCalls = new ArrayDeque<>();
   private @Nullable FrameQueue frames;
+  private @Nullable Connection connection;
+  private int silentTickCount;
   private long nextCallId;
   private long receivedBytes;
   private long lastInputNanos;
@@ -54,7 +58,8 @@ final class MultiplexedChannel {
   private boolean started;
   private boolean closed;
 
-  MultiplexedChannel(ConnectionPool pool, String address) {
+  MultiplexedChannel(ConnectionPool pool, CallTimer timer, String address) {
+    this.timer = timer;
     this.pool = pool;
     this.address = address;
   }
@@ -89,6 +94,7 @@ final class MultiplexedChannel {
                   null));
     }
     if (isFirst) {
+      timer.addTask(this::enforceTimeouts);
       WorkerThreads.startTask(this::runConnection);
     } else if (queue != null) {
       queue.flush();
@@ -96,19 +102,27 @@ final class MultiplexedChannel {
     return true;
   }
 
+  /** Ends {@code call} as if it had timed out. */
+  @SuppressWarnings("ReferenceEquality")
+  void cancelCall(MultiplexedCall<?> call) {
+    failCalls(other -> other == call, new SocketTimeoutException("the call was cancelled"));
+  }
+
   private synchronized void enqueueHeldCalls(FrameQueue queue) {
-    if (System.nanoTime() - lastInputNanos > ConnectionPool.VALIDATION_AGE.toNanos()) {
-      pingOutstanding =
-          pingOutstanding
-              || queue.offerFrame(
-                  MultiplexedFrames.encodeCall(
-                      createPrefix(),
-                      MultiplexedFrames.PING_METHOD,
-                      ByteString.EMPTY,
-                      ByteString.EMPTY));
-      return;
-    }
+    boolean isValidated =
+        System.nanoTime() - lastInputNanos <= ConnectionPool.VALIDATION_AGE.toNanos();
     for (MultiplexedCall<?> call = heldCalls.peek(); call != null; call = heldCalls.peek()) {
+      if (!isValidated && !call.method().isReadOnly()) {
+        pingOutstanding =
+            pingOutstanding
+                || queue.offerFrame(
+                    MultiplexedFrames.encodeCall(
+                        createPrefix(),
+                        MultiplexedFrames.PING_METHOD,
+                        ByteString.EMPTY,
+                        ByteString.EMPTY));
+        return;
+      }
       MultiplexedFrames.Prefix prefix = createPrefix();
       if (!queue.offerFrame(
           MultiplexedFrames.encodeCall(
@@ -125,17 +139,24 @@ final class MultiplexedChannel {
 
   private void runConnection() {
     IOException failure = new IOException("the connection's reader ended");
-    try (Connection connection =
+    try (Connection opened =
         pool.connect(address, System.nanoTime() + Handshake.TIMEOUT.toNanos())) {
-      connection.setDeadlineNanos(
-          System.nanoTime() + Connection.toBoundedNanos(ChronoUnit.FOREVER.getDuration()));
-      connection.setReadTimeout(TICK);
-      FrameQueue queue = new FrameQueue(connection);
+      long foreverNanos = Connection.toBoundedNanos(ChronoUnit.FOREVER.getDuration());
+      opened.setDeadlineNanos(System.nanoTime() + foreverNanos);
+      opened.setReadTimeout(Duration.ofNanos(foreverNanos));
+      synchronized (this) {
+        connection = opened;
+      }
+      FrameQueue queue = new FrameQueue(opened);
       recordInput(queue, 0);
       try {
-        receiveFrames(connection.reader, queue);
+        while (true) {
+          receiveFrame(opened.reader, queue);
+        }
       } catch (IOException e) {
-        throw connection.explainFailure(e);
+        throw isSilent()
+            ? new SocketTimeoutException("the peer is silent")
+            : opened.explainFailure(e);
       }
     } catch (IOException e) {
       failure = e;
@@ -149,29 +170,27 @@ final class MultiplexedChannel {
   }
 
   /** Silence is counted in ticks, so that a pause of this process is not attributed to the peer. */
-  private void receiveFrames(FrameReader reader, FrameQueue queue) throws IOException {
-    IOException deadlineError = new SocketTimeoutException("deadline exceeded");
-    long lastExpiryNanos = System.nanoTime();
-    long silentTickCount = 0;
-    while (true) {
-      try {
-        receiveFrame(reader, queue);
-        silentTickCount = 0;
-      } catch (SocketTimeoutException e) {
-        if (closeIfIdle()) {
-          return;
-        }
-        silentTickCount = isAwaitingInput() ? silentTickCount + 1 : 0;
-        if (silentTickCount >= ConnectionPool.SILENCE_TIMEOUT.dividedBy(TICK)) {
-          throw e;
+  private boolean enforceTimeouts(long nowNanos) {
+    synchronized (this) {
+      boolean isAwaitingInput = pingOutstanding || !sentCalls.isEmpty() || !heldCalls.isEmpty();
+      if (connection != null) {
+        silentTickCount = isAwaitingInput ? silentTickCount + 1 : 0;
+        if (isSilent()
+            || (!isAwaitingInput && nowNanos - lastInputNanos > MAX_IDLE_AGE.toNanos())) {
+          closed = true;
+          connection.close();
         }
       }
-      long nowNanos = System.nanoTime();
-      if (nowNanos - lastExpiryNanos >= TICK.toNanos()) {
-        lastExpiryNanos = nowNanos;
-        failCalls(call -> nowNanos - call.deadlineNanos() >= 0, deadlineError);
+      if (closed || !isAwaitingInput) {
+        return !closed;
       }
     }
+    failCalls(call -> nowNanos - call.deadlineNanos() >= 0, deadlineError);
+    return true;
+  }
+
+  private synchronized boolean isSilent() {
+    return silentTickCount > ConnectionPool.SILENCE_TIMEOUT.dividedBy(CallTimer.TICK);
   }
 
   private void receiveFrame(FrameReader reader, FrameQueue queue) throws IOException {
@@ -202,21 +221,13 @@ final class MultiplexedChannel {
       receivedBytes += frameBytes;
       lastInputNanos = System.nanoTime();
       pingOutstanding = false;
+      silentTickCount = 0;
       if (heldCalls.isEmpty()) {
         return;
       }
       enqueueHeldCalls(queue);
     }
     queue.flush();
-  }
-
-  private synchronized boolean isAwaitingInput() {
-    return pingOutstanding || !sentCalls.isEmpty() || !heldCalls.isEmpty();
-  }
-
-  private synchronized boolean closeIfIdle() {
-    closed = !isAwaitingInput() && System.nanoTime() - lastInputNanos > MAX_IDLE_AGE.toNanos();
-    return closed;
   }
 
   private void failCalls(Predicate<MultiplexedCall<?>> condition, IOException cause) {

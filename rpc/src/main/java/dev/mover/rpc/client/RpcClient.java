@@ -4,6 +4,7 @@ import com.google.common.base.Preconditions;
 import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.mover.rpc.ClusterSecret;
 import dev.mover.rpc.MultiplexedResponse;
@@ -12,9 +13,11 @@ import dev.mover.rpc.RpcException.Status;
 import dev.mover.rpc.RpcMethod;
 import dev.mover.rpc.bulk.BulkCall;
 import dev.mover.rpc.bulk.BulkClient;
+import dev.mover.rpc.connection.Cancellation;
 import dev.mover.rpc.connection.Connection;
 import dev.mover.rpc.connection.ConnectionPool;
 import dev.mover.rpc.connection.FrameType;
+import dev.mover.rpc.connection.MultiplexedFrames;
 import dev.mover.runtime.config.NodeConfig;
 import java.io.Closeable;
 import java.io.IOException;
@@ -33,8 +36,12 @@ public final class RpcClient implements Closeable {
   /** The limit for each body of a multiplexed call. */
   public static final int MAX_MULTIPLEXED_BODY_BYTES = 128 << 10;
 
+  private static final RpcMethod<Empty, Empty> PING =
+      new RpcMethod<>(MultiplexedFrames.PING_METHOD, Empty.parser(), Empty.parser()).toReadOnly();
+
   private final ConnectionPool pool;
   private final BulkClient bulkClient;
+  private final CallTimer timer = new CallTimer();
   private final Map<String, String> addressOverrides;
   private final Map<String, MultiplexedChannel> channelsByAddress = new ConcurrentHashMap<>();
 
@@ -73,9 +80,19 @@ public final class RpcClient implements Closeable {
   @CanIgnoreReturnValue
   public <Q extends MessageLite, R extends MessageLite> R call(
       String address, RpcMethod<Q, R> method, Q request, Duration timeout) throws RpcException {
+    return call(address, method, request, timeout, new Cancellation());
+  }
+
+  <Q extends MessageLite, R extends MessageLite> R call(
+      String address,
+      RpcMethod<Q, R> method,
+      Q request,
+      Duration timeout,
+      Cancellation cancellation)
+      throws RpcException {
     if (method.isMultiplexed()) {
       try {
-        return callMultiplexed(address, method, request, ByteString.EMPTY, timeout)
+        return callMultiplexed(address, method, request, ByteString.EMPTY, timeout, cancellation)
             .join()
             .message();
       } catch (CompletionException e) {
@@ -84,7 +101,7 @@ public final class RpcClient implements Closeable {
       }
     }
     long deadlineNanos = System.nanoTime() + Connection.toBoundedNanos(timeout);
-    try (RpcCall<R> call = startCall(address, method, request, () -> deadlineNanos)) {
+    try (RpcCall<R> call = startCall(address, method, request, () -> deadlineNanos, cancellation)) {
       return call.awaitResponse();
     }
   }
@@ -98,18 +115,40 @@ public final class RpcClient implements Closeable {
   public <Q extends MessageLite, R extends MessageLite> RpcCall<R> open(
       String address, RpcMethod<Q, R> method, Q request, Duration inactivityTimeout)
       throws RpcException {
+    return open(address, method, request, inactivityTimeout, new Cancellation());
+  }
+
+  public <Q extends MessageLite, R extends MessageLite> RpcCall<R> open(
+      String address,
+      RpcMethod<Q, R> method,
+      Q request,
+      Duration inactivityTimeout,
+      Cancellation cancellation)
+      throws RpcException {
     long timeoutNanos = Connection.toBoundedNanos(inactivityTimeout);
-    return startCall(address, method, request, () -> System.nanoTime() + timeoutNanos);
+    return startCall(
+        address, method, request, () -> System.nanoTime() + timeoutNanos, cancellation);
   }
 
   /**
    * Starts a call on the connection that all multiplexed calls to {@code address} share. Never
    * blocks. The future fails with an {@link RpcException}. It completes on the connection's reader
-   * thread, so its dependent actions must not block.
+   * thread or the timer's, so its dependent actions must not block.
    */
   public <Q extends MessageLite, R extends MessageLite>
       CompletableFuture<MultiplexedResponse<R>> callMultiplexed(
           String address, RpcMethod<Q, R> method, Q request, ByteString body, Duration timeout) {
+    return callMultiplexed(address, method, request, body, timeout, new Cancellation());
+  }
+
+  public <Q extends MessageLite, R extends MessageLite>
+      CompletableFuture<MultiplexedResponse<R>> callMultiplexed(
+          String address,
+          RpcMethod<Q, R> method,
+          Q request,
+          ByteString body,
+          Duration timeout,
+          Cancellation cancellation) {
     Preconditions.checkArgument(
         body.size() <= MAX_MULTIPLEXED_BODY_BYTES,
         "body has %s bytes; the limit is %s",
@@ -124,8 +163,10 @@ public final class RpcClient implements Closeable {
             new CompletableFuture<>());
     while (true) {
       MultiplexedChannel channel =
-          channelsByAddress.computeIfAbsent(address, _ -> new MultiplexedChannel(pool, address));
+          channelsByAddress.computeIfAbsent(
+              address, _ -> new MultiplexedChannel(pool, timer, address));
       if (channel.tryStartCall(call)) {
+        cancellation.setAction(() -> channel.cancelCall(call));
         return call.result();
       }
       channelsByAddress.remove(address, channel);
@@ -141,10 +182,19 @@ public final class RpcClient implements Closeable {
     return bulkClient.startCall(address, method, request);
   }
 
+  /** Like a multiplexed call, but the server's reader thread answers it without any handler. */
+  public CompletableFuture<?> sendPing(String address, Duration timeout) {
+    return callMultiplexed(address, PING, Empty.getDefaultInstance(), ByteString.EMPTY, timeout);
+  }
+
   /** Closes all connections; calls in progress fail. */
   @Override
   public void close() {
     pool.close();
+  }
+
+  CallTimer getTimer() {
+    return timer;
   }
 
   boolean isClosed() {
@@ -152,11 +202,15 @@ public final class RpcClient implements Closeable {
   }
 
   private <Q extends MessageLite, R extends MessageLite> RpcCall<R> startCall(
-      String address, RpcMethod<Q, R> method, Q request, LongSupplier deadlineNanos)
+      String address,
+      RpcMethod<Q, R> method,
+      Q request,
+      LongSupplier deadlineNanos,
+      Cancellation cancellation)
       throws RpcException {
     Connection connection;
     try {
-      connection = pool.acquire(address, deadlineNanos.getAsLong());
+      connection = pool.acquire(address, deadlineNanos.getAsLong(), cancellation);
     } catch (IOException e) {
       throw RpcException.createUnreachable(address, e);
     }
@@ -167,6 +221,8 @@ public final class RpcClient implements Closeable {
       throw RpcException.createClientError(
           Status.INVALID, method.name() + ": " + e.getMessage(), e, null);
     }
-    return new RpcCall<>(pool, address, connection, method, deadlineNanos);
+    RpcCall<R> call = new RpcCall<>(pool, address, connection, method, deadlineNanos);
+    cancellation.setAction(call::close);
+    return call;
   }
 }

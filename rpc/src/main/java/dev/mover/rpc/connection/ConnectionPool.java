@@ -51,6 +51,7 @@ public final class ConnectionPool implements Closeable {
   private final Map<String, Deque<IdleConnection>> idleByAddress = new ConcurrentHashMap<>();
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private final Map<String, Semaphore> handshakePermitsByAddress = new ConcurrentHashMap<>();
+  private final TlsHandshakes tlsHandshakes = new TlsHandshakes(this::connectSocket, this::release);
   private final ConnectionTimer timer;
   private volatile boolean closed;
 
@@ -62,10 +63,11 @@ public final class ConnectionPool implements Closeable {
     timer = new ConnectionTimer("rpc-client-timer", this::checkConnections);
   }
 
-  public Connection acquire(String address, long deadlineNanos) throws IOException {
+  public Connection acquire(String address, long deadlineNanos, Cancellation cancellation)
+      throws IOException {
     IdleConnection idle = getIdleConnections(address).pollFirst();
     if (idle != null) {
-      return reuseOrConnect(idle, address, deadlineNanos);
+      return reuseOrConnect(idle, address, deadlineNanos, cancellation);
     }
     Semaphore permits =
         handshakePermitsByAddress.computeIfAbsent(
@@ -76,29 +78,32 @@ public final class ConnectionPool implements Closeable {
           MAX_HANDSHAKES_PER_ADDRESS + " handshakes are already in progress");
     }
     try {
-      return reuseOrConnect(getIdleConnections(address).pollFirst(), address, deadlineNanos);
+      return reuseOrConnect(
+          getIdleConnections(address).pollFirst(), address, deadlineNanos, cancellation);
     } finally {
       permits.release();
     }
   }
 
   private Connection reuseOrConnect(
-      @Nullable IdleConnection idle, String address, long deadlineNanos) throws IOException {
+      @Nullable IdleConnection idle, String address, long deadlineNanos, Cancellation cancellation)
+      throws IOException {
     if (idle == null || idle.connection().isClosed()) {
-      return connect(address, deadlineNanos);
+      return connect(address, deadlineNanos, cancellation);
     }
     try {
       if (idle.isOlderThan(VALIDATION_AGE)) {
+        cancellation.setAction(idle.connection()::close);
         ping(idle.connection(), deadlineNanos);
       }
       return idle.connection();
     } catch (IOException e) {
       idle.connection().close();
       closeIdleConnections(address);
-      if (e instanceof SocketTimeoutException) {
+      if (e instanceof SocketTimeoutException || cancellation.isCancelled()) {
         throw e;
       }
-      return connect(address, deadlineNanos);
+      return connect(address, deadlineNanos, cancellation);
     }
   }
 
@@ -134,13 +139,27 @@ public final class ConnectionPool implements Closeable {
   }
 
   public Connection connect(String address, long deadlineNanos) throws IOException {
-    InetSocketAddress target = resolveAddress(addressOverrides.getOrDefault(address, address));
-    int timeoutMillis =
-        Connection.toSocketTimeoutMillis(
-            Math.min(deadlineNanos - System.nanoTime(), SILENCE_TIMEOUT.toNanos()));
-    TimedReads.ClientSocket socket = new TimedReads.ClientSocket(deadlineNanos);
+    return connect(address, deadlineNanos, new Cancellation());
+  }
+
+  private Connection connect(String address, long deadlineNanos, Cancellation cancellation)
+      throws IOException {
+    if (tlsContext != null) {
+      return tlsHandshakes.awaitConnection(address, deadlineNanos, cancellation);
+    }
+    TimedReads.ClientSocket socket = new TimedReads.ClientSocket(deadlineNanos, SILENCE_TIMEOUT);
+    cancellation.setAction(() -> Connection.closeSocket(socket));
+    return connectSocket(socket, address);
+  }
+
+  private Connection connectSocket(TimedReads.ClientSocket socket, String address)
+      throws IOException {
     try {
-      socket.connect(target, timeoutMillis);
+      InetSocketAddress target = resolveAddress(addressOverrides.getOrDefault(address, address));
+      socket.connect(
+          target,
+          Connection.toSocketTimeoutMillis(
+              Math.min(socket.getDeadlineNanos() - System.nanoTime(), SILENCE_TIMEOUT.toNanos())));
       Socket dataSocket = MutualTls.wrapClientSocket(tlsContext, socket, address);
       Connection connection = new Connection(socket, dataSocket, SILENCE_TIMEOUT);
       connections.add(connection);

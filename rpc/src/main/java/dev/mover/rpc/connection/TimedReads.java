@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Socket reads whose timeout is counted in intervals, not in elapsed time. A pause of this process
@@ -47,10 +49,22 @@ final class TimedReads {
   /** Times the reads of the handshakes below the TLS layer, which fails after any timeout there. */
   static final class ClientSocket extends Socket {
     private final long deadlineNanos;
+    private final long timeoutNanos;
+    private final AtomicInteger readCount = new AtomicInteger();
     private volatile boolean isHandshaking = true;
 
-    ClientSocket(long deadlineNanos) {
+    ClientSocket(long deadlineNanos, Duration silenceTimeout) {
       this.deadlineNanos = deadlineNanos;
+      timeoutNanos = silenceTimeout.toNanos();
+    }
+
+    long getDeadlineNanos() {
+      return deadlineNanos;
+    }
+
+    /** Returns a number that grows whenever the handshake makes progress. */
+    int getReadCount() {
+      return readCount.get();
     }
 
     void finishHandshake() {
@@ -62,11 +76,13 @@ final class TimedReads {
       return new FilterInputStream(super.getInputStream()) {
         @Override
         public int read(byte[] target, int offset, int length) throws IOException {
-          long timeoutNanos = ConnectionPool.SILENCE_TIMEOUT.toNanos();
-          return isHandshaking
-              ? readBytes(
-                  ClientSocket.this, in, target, offset, length, timeoutNanos, deadlineNanos)
-              : in.read(target, offset, length);
+          if (!isHandshaking) {
+            return in.read(target, offset, length);
+          }
+          int count =
+              readBytes(ClientSocket.this, in, target, offset, length, timeoutNanos, deadlineNanos);
+          readCount.incrementAndGet();
+          return count;
         }
       };
     }

@@ -7,6 +7,7 @@ import dev.mover.protocol.MissingData;
 import dev.mover.protocol.RemoveMemberRequest;
 import dev.mover.protocol.ReplaceMemberRequest;
 import dev.mover.rpc.RpcMethod;
+import dev.mover.rpc.client.GroupClient;
 
 /** The administrative calls that every storage and directory node serves. All are idempotent. */
 public final class GroupMethods {
@@ -14,8 +15,7 @@ public final class GroupMethods {
   public static final int MAX_MISSING_ITEM_COUNT = 1000;
 
   /** Returns the local view of any member. */
-  public static final RpcMethod<Empty, GroupStatus> GET_STATUS =
-      new RpcMethod<>("group.getStatus", Empty.parser(), GroupStatus.parser());
+  public static final RpcMethod<Empty, GroupStatus> GET_STATUS = GroupClient.GET_STATUS;
 
   /**
    * Sent to the leader. Returns once the new node is a learner. When it has caught up and holds all

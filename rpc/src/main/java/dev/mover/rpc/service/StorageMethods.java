@@ -93,7 +93,7 @@ public final class StorageMethods {
 
   /** Has a request body, and a response body if the status is OK. */
   public static final RpcMethod<ReadRequest, AccessResponse> READ =
-      new RpcMethod<>("storage.read", ReadRequest.parser(), AccessResponse.parser());
+      new RpcMethod<>("storage.read", ReadRequest.parser(), AccessResponse.parser()).toReadOnly();
 
   /**
    * Served by any member, for its own replica. The body is length-delimited DivergedEntry messages.

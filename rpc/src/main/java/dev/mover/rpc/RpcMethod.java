@@ -10,17 +10,23 @@ import com.google.protobuf.Parser;
  * @param isReadOnly a call has no effect, so its caller need not know whether it was sent
  */
 public record RpcMethod<Q extends MessageLite, R extends MessageLite>(
-    String name, Parser<Q> requestParser, Parser<R> responseParser, boolean isMultiplexed, boolean isReadOnly) {
+    String name,
+    Parser<Q> requestParser,
+    Parser<R> responseParser,
+    boolean isMultiplexed,
+    boolean isReadOnly) {
   public RpcMethod(String name, Parser<Q> requestParser, Parser<R> responseParser) {
     this(name, requestParser, responseParser, /* isMultiplexed= */ false, /* isReadOnly= */ false);
   }
 
   /** Returns this method for the clients of a server that uses {@code registerPooled} for it. */
   public RpcMethod<Q, R> toMultiplexed() {
-    return new RpcMethod<>(name, requestParser, responseParser, /* isMultiplexed= */ true, isReadOnly);
+    return new RpcMethod<>(
+        name, requestParser, responseParser, /* isMultiplexed= */ true, isReadOnly);
   }
 
   public RpcMethod<Q, R> toReadOnly() {
-    return new RpcMethod<>(name, requestParser, responseParser, isMultiplexed, /* isReadOnly= */ true);
+    return new RpcMethod<>(
+        name, requestParser, responseParser, isMultiplexed, /* isReadOnly= */ true);
   }
 }

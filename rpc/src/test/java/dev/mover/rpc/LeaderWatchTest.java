@@ -1,6 +1,5 @@
 package dev.mover.rpc;
 
-import dev.mover.rpc.server.RpcServer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -10,6 +9,7 @@ import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.rpc.client.GroupClient;
 import dev.mover.rpc.client.LeaderWatch;
+import dev.mover.rpc.server.RpcServer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

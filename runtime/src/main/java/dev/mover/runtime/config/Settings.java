@@ -136,7 +136,7 @@ public final class Settings {
           "log.leaderTimeout",
           "2s",
           SettingParsers::parsePositiveDuration,
-          "Time without a heartbeat after which a leader is replaced; a heartbeat is sent every eighth of it.");
+          "Time after which a leader with a stalled disk is replaced. One that does not answer pings is replaced after as little as an eighth of it.");
 
   // Directory
 

@@ -6,6 +6,7 @@ import dev.mover.protocol.directory.KeyValueStore;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.file.FileSystemUsage;
 import dev.mover.runtime.file.FullDisk;
+import dev.mover.runtime.file.SystemError;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -177,11 +178,12 @@ final class RocksDatabase implements Closeable {
 
   static void checkUsage(FileSystemUsage usage, long requiredBytes) throws IOException {
     if (usage.usableBytes() < requiredBytes) {
-      throw new IOException("No space left on device for a flush of " + requiredBytes + " bytes");
+      throw SystemError.ENOSPC.createException(
+          "No space left on device for a flush of " + requiredBytes + " bytes");
     }
     // A file system that allocates inodes on demand reports a total of 0.
     if (usage.totalInodeCount() > 0 && usage.usableInodeCount() < MIN_FREE_INODE_COUNT) {
-      throw new IOException(
+      throw SystemError.ENOSPC.createException(
           "No space left on device for a flush: %d inodes are free, and it needs %d"
               .formatted(usage.usableInodeCount(), MIN_FREE_INODE_COUNT));
     }

@@ -1,6 +1,7 @@
 package dev.mover.cli.cluster;
 
 import com.google.common.base.Splitter;
+import dev.mover.runtime.file.SystemError;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -22,7 +23,7 @@ record ProcessIdentity(long pid, String bootId, long startTicks) {
     try {
       status = Files.readString(statusFile, StandardCharsets.ISO_8859_1);
     } catch (IOException e) {
-      if (Files.exists(statusFile) && !String.valueOf(e.getMessage()).contains("No such process")) {
+      if (Files.exists(statusFile) && !SystemError.ESRCH.isReportedBy(e)) {
         throw e;
       }
       return Optional.empty();

@@ -8,6 +8,7 @@ import dev.mover.runtime.config.Settings;
 import dev.mover.runtime.failure.Fatal;
 import dev.mover.runtime.failure.ThreadFailures;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.runtime.file.SystemError;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
@@ -45,6 +46,7 @@ public final class NodeProcess {
               throw Fatal.halt(message, cause);
             }));
     DurableFiles.enableHaltOnSyncFailure();
+    SystemError.preloadClasses();
     JGitEnvironment.isolateConfiguration();
     RunningNode node = RunningNode.start(config);
     HeapPrefaulter.start();

@@ -17,9 +17,6 @@ public final class FileDescriptors {
   /** A burst of requests ends within this time. Only a restart ends a longer shortage. */
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
-  /** Java reports only the C library's message. The launcher fixes the locale. */
-  private static final String MESSAGE = "Too many open files";
-
   /** An idempotent operation that opens files. */
   @FunctionalInterface
   public interface Operation<T> {
@@ -29,7 +26,7 @@ public final class FileDescriptors {
   private FileDescriptors() {}
 
   public static boolean isShortageError(Throwable failure) {
-    return String.valueOf(failure.getMessage()).contains(MESSAGE);
+    return SystemError.EMFILE.isReportedBy(failure) || SystemError.ENFILE.isReportedBy(failure);
   }
 
   /** Repeats {@code operation} on {@code path} while it fails for lack of a descriptor. */

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,10 +13,6 @@ import org.slf4j.LoggerFactory;
 public final class FullDisk {
   private static final Logger LOG = LoggerFactory.getLogger(FullDisk.class);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
-
-  /** Java reports only the C library's message. The launcher fixes the locale. */
-  private static final Pattern MESSAGE =
-      Pattern.compile("No space left on device|Disk quota exceeded");
 
   /** An idempotent write. */
   @FunctionalInterface
@@ -28,7 +23,7 @@ public final class FullDisk {
   private FullDisk() {}
 
   public static boolean isNoSpaceError(Throwable failure) {
-    return MESSAGE.matcher(String.valueOf(failure.getMessage())).find();
+    return SystemError.ENOSPC.isReportedBy(failure) || SystemError.EDQUOT.isReportedBy(failure);
   }
 
   /**

@@ -1,22 +1,24 @@
 package dev.mover.storage.replica;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.ImmutableList;
 import dev.mover.rpc.RpcException;
+import dev.mover.runtime.file.SystemError;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/**
- * Recognizes error numbers, which Java reports only as the C library's message. The launcher fixes
- * the locale.
- */
+/** Tells the system errors that concern one file from those that concern the node. */
 public final class DeviceErrors {
-  private static final String EIO_MESSAGE = "Input/output error";
-  private static final Pattern NODE_ERROR =
-      Pattern.compile(
-          "No space left|quota exceeded|Too many open files|Read-only file|allocate memory");
+  private static final ImmutableList<SystemError> NODE_ERRORS =
+      ImmutableList.of(
+          SystemError.ENOSPC,
+          SystemError.EDQUOT,
+          SystemError.EMFILE,
+          SystemError.ENFILE,
+          SystemError.EROFS,
+          SystemError.ENOMEM);
 
   private DeviceErrors() {}
 
@@ -26,7 +28,7 @@ public final class DeviceErrors {
         .anyMatch(
             cause ->
                 (cause.getClass() == IOException.class || cause instanceof FileSystemException)
-                    && String.valueOf(cause.getMessage()).endsWith(EIO_MESSAGE));
+                    && SystemError.EIO.isReportedBy(cause));
   }
 
   /**
@@ -45,14 +47,17 @@ public final class DeviceErrors {
                 (cause.getClass() == IOException.class
                         || cause instanceof FileSystemException
                         || cause instanceof FileNotFoundException)
-                    && NODE_ERROR.matcher(String.valueOf(cause.getMessage())).find());
+                    && reportsNodeError(cause));
   }
 
   private static boolean isPathError(Throwable cause) {
-    String message = String.valueOf(cause.getMessage());
     return (cause instanceof FileSystemException || cause instanceof FileNotFoundException)
-        ? !NODE_ERROR.matcher(message).find()
-        : message.endsWith("Is a directory");
+        ? !reportsNodeError(cause)
+        : SystemError.EISDIR.isReportedBy(cause);
+  }
+
+  private static boolean reportsNodeError(Throwable cause) {
+    return NODE_ERRORS.stream().anyMatch(error -> error.isReportedBy(cause));
   }
 
   private static Stream<Throwable> streamLocalCauses(Throwable failure) {

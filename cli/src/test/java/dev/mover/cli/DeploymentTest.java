@@ -87,6 +87,7 @@ class DeploymentTest {
       "formatVersion": 1 | "formatVersion": 2 | formatVersion
       "formatVersion": 1 | "formatVersion": 1, "tls": false | security.allowPlaintext
       "role" | "kind" | needs
+      "ns-2", | "ns 2", | node ns-2-a: 'namespace' must be
       """)
   void invalidTopologyWritesNothing(String target, String replacement, String expectedMessage)
       throws IOException {

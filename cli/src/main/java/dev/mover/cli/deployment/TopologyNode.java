@@ -38,6 +38,9 @@ record TopologyNode(
         (parsedRole == NodeRole.STORAGE) == (namespace != null),
         "node %s: 'namespace' is required for role storage and invalid for other roles",
         id);
+    if (namespace != null) {
+      NodeConfig.validateIdentifier("node %s: 'namespace'".formatted(id), namespace);
+    }
     checkArgument(
         (parsedRole == NodeRole.GATEWAY) == (nbdPort != null),
         "node %s: 'nbdPort' is required for role gateway and invalid for other roles",

@@ -212,6 +212,7 @@ public final class Admission {
             : detached.toBuilder()
                 .setClosed(true)
                 .setClosedAtMillis(nowMillis)
+                .setVersionBeforeClose(copy.getVersion())
                 .clearCloseUnconfirmed()
                 .clearClosedBeforeRecovery()
                 .build();

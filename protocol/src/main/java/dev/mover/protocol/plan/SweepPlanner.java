@@ -179,13 +179,14 @@ record SweepPlanner(
   /**
    * RENAME is the only write besides CLOSE that raises the version of a closed copy and leaves it
    * closed. So the version of a renamed copy does not prove that its deletion followed the
-   * restoration at {@code closed_version}, which a recovery may have lost.
+   * restoration at {@code closed_version}, which a recovery may have lost. Only {@code
+   * version_before_close} does.
    */
   private boolean isRestorationPossiblyLost(CopyRecord copy) {
     return copy.getAttributes().getClosed()
         && copy.getAttributes().getNameVersion() > 0
         && !resource.getClosed()
-        && resource.getClosedVersion() > 0;
+        && resource.getClosedVersion() > copy.getAttributes().getVersionBeforeClose();
   }
 
   private boolean isCloseUnconfirmed(CopyRecord copy) {

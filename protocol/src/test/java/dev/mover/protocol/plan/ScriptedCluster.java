@@ -30,6 +30,7 @@ import dev.mover.protocol.directory.DirectoryStateMachine;
 import dev.mover.protocol.directory.InMemoryKeyValueStore;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.namespace.NamespaceStateMachine;
+import dev.mover.protocol.namespace.ReceiptLog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -175,6 +176,10 @@ final class ScriptedCluster {
 
   CopyRecord getCopy(String namespace, long epoch) {
     return namespaces.get(namespace).getRecord(Copies.createId(RESOURCE_ID, epoch));
+  }
+
+  ReceiptLog getReceipts(String namespace, CopyId id) {
+    return namespaces.get(namespace).getReceipts(id);
   }
 
   ResourceRecord getResource() {

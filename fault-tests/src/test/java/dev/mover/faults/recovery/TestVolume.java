@@ -35,6 +35,10 @@ final class TestVolume implements TestResource {
     uri = URI.create(gateway.attachVolume(name).nbdUri());
   }
 
+  synchronized URI getUri() {
+    return uri;
+  }
+
   synchronized NbdClient openConnection() throws IOException {
     return NbdClient.connect(uri);
   }

@@ -14,3 +14,8 @@ A hook that only printed "and find origin/main" was refused.
 **Test.** `FenceHooksTest.refusesAnotherSearchThatSkipsLinks`. `refusesAHookThatComputesTheNameOfFind` is expected to fail.
 
 **Cost.** The operator must make such a walk follow links, even if it searches elsewhere.
+
+**Final fix.** The importer no longer moves a hook, so the analysis and the directories of links are deleted. It refuses an existing `pre-receive` or `reference-transaction` hook until the operator
+has added one line, which runs a script in the repository's `mover-import/` if that exists. The line is safe before the final step, and in a hook that other directories link to. A probe proves that the fence runs.
+Refusing only shared hooks was rejected: a repository's own hook runs again after a failed or undone final step, and would then skip its checks too. The expected failure now passes.
+Servers with a hook in each repository, such as Gitea, need one `sed` command first.

@@ -5,10 +5,10 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Repeats, follows and finalizes the import of a source that keeps receiving pushes. */
 final class LiveImportTest extends ImportTestBase {
@@ -182,6 +182,7 @@ final class LiveImportTest extends ImportTestBase {
         chmod +x shared/dispatch; ln -s dispatch shared/pre-receive
         for name in source other; do git clone --bare -c core.hooksPath=../shared work $name.git; done
         """);
+    addFenceLine("shared/dispatch");
 
     runner.runJson("repo import " + directory + "/source.git --name live/shared --finalize");
 
@@ -204,10 +205,13 @@ final class LiveImportTest extends ImportTestBase {
         for name in source other; do git clone --bare -c core.hooksPath=../shared work $name.git; done
         git clone --bare -c core.hooksPath=../linked work linking.git
         """);
+    addFenceLine("shared/pre-receive");
 
     runner.runJson("repo import " + directory + "/source.git --name live/linked --finalize");
 
-    runScript(directory, "echo 'echo \"ran $(basename $0)\"' >shared/added-later");
+    runScript(
+        directory,
+        "echo 'echo \"ran $(basename $0)\"' | tee shared/added-later linked/added-later");
     assertThat(runGit(directory, "-C work push ../other.git HEAD:refs/heads/new"))
         .contains("ran pre-receive", "ran update");
     assertThat(runGit(directory, "-C work push ../linking.git HEAD:refs/heads/new"))
@@ -229,20 +233,17 @@ final class LiveImportTest extends ImportTestBase {
         chmod -R +x shared; mv shared/pre-receive dispatch; ln -s ../dispatch shared/pre-receive
         """);
     String command = "repo import %s/%s.git --name live/chained-%2$s --finalize";
-    runner.assertFailure(command.formatted(directory, "source"), 1, "'find -L'");
-    runScript(directory, "sed -i 's/find/find -L/' shared/reference-transaction");
-    runner.assertFailure(command.formatted(directory, "source"), 1, "line 2 of");
-    assertThat(directory.resolve("shared/mover-original")).doesNotExist();
-    runScript(directory, "sed -i 's/find/find -H/' dispatch");
+    runner.assertFailure(command.formatted(directory, "source"), 1, "reference-transaction does");
+    addFenceLine("shared/reference-transaction");
+    runner.assertFailure(command.formatted(directory, "source"), 1, "pre-receive does not run");
+    addFenceLine("dispatch");
+    String listHooks = "ls -ilR --full-time shared/[pr]*";
+    String existingHooks = runScript(directory, listHooks);
 
     runner.runJson(command.formatted(directory, "source"));
-    String listHooks = "ls -ilR --full-time shared/[pr]* shared.mover-original";
-    String installedHooks = runScript(directory, listHooks);
     runner.runJson(command.formatted(directory, "second"));
 
-    assertThat(runScript(directory, listHooks)).isEqualTo(installedHooks);
-    assertThat(directory.resolve("shared.mover-original/pre-receive"))
-        .hasSameTextualContentAs(directory.resolve("dispatch"));
+    assertThat(runScript(directory, listHooks)).isEqualTo(existingHooks);
     assertThat(runPush("HEAD:refs/heads/allowed")).contains("has moved to", "status=1");
     String push = "git -C work push ../other.git HEAD:refs/heads/";
     assertThat(runScript(directory, push + "allowed"))
@@ -316,14 +317,16 @@ final class LiveImportTest extends ImportTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class, value = "root ignores permissions")
-  void finalizedSourceRefusesAWriteByRootThatRunsNoHooks() throws Exception {
+  void writeByRootThatRunsNoHooksIsImportedAndReported() throws Exception {
     assumeTrue(runScript(directory, "id -u").strip().equals("0"), "the test needs root");
     Path source = createServedRepository("unused");
     runner.runJson("repo import " + source + " --name live/root --finalize");
 
-    runScript(source, "git -c core.hooksPath=/dev/null tag late trunk || true");
+    runScript(source, "git -c core.hooksPath=/dev/null tag late trunk");
 
+    CommandRunner.Result result = runner.runCommand("repo import " + source + " --name live/root");
+    assertThat(result.exitStatus()).isEqualTo(1);
+    assertThat(result.standardError()).contains("a writer bypasses its hooks");
     assertReplicaMatches("live/root", source);
   }
 
@@ -440,7 +443,21 @@ final class LiveImportTest extends ImportTestBase {
         timeout 120 sh -c 'until [ -e ../resume ]; do sleep 0.02; done'
         """);
     runScript(source, "chmod +x hooks/" + hookName);
+    addFenceLine("source.git/hooks/" + hookName);
     return source;
+  }
+
+  /** Edits {@code hookPath} as the documentation tells the operator. */
+  private void addFenceLine(String hookPath) throws Exception {
+    String line =
+        Files.readAllLines(Path.of("../docs/migration.md")).stream()
+            .filter(text -> text.contains("mover-import/fence;"))
+            .findFirst()
+            .orElseThrow();
+    Path hook = directory.resolve(hookPath);
+    List<String> lines = new ArrayList<>(Files.readAllLines(hook));
+    lines.add(1, line);
+    Files.write(hook, lines);
   }
 
   private CompletableFuture<String> startSuspendedPush() throws Exception {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.io.MoreFiles;
 import com.google.common.io.Resources;
 import dev.mover.runtime.RandomIds;
 import dev.mover.runtime.file.DurableFiles;
@@ -14,7 +13,6 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,13 +23,24 @@ import java.util.Map;
  * Installs the hooks that enforce a {@link SourceFence}. The reference-transaction hook is the
  * fence. The pre-receive hook refuses earlier, and only its message reaches a client over HTTP.
  *
- * <p>They are written to the directory that git already uses, because a running receive-pack would
- * not see a new core.hooksPath. Other repositories that share that directory are unaffected.
+ * <p>Each hook runs {@link #FENCE_LINE}, which has no effect on the other repositories that share
+ * it. They are written to the directory that git already uses, because a running receive-pack would
+ * not see a new core.hooksPath. An existing hook is never moved or edited, since either can disable
+ * its checks: the operator adds the line.
  */
 final class FenceHooks {
+  /** Earlier versions moved existing hooks to directories of links with these names. */
   static final String ORIGINALS_DIRECTORY = "mover-original";
+
   static final String PARENT_MIRROR_DIRECTORY = ".mover-parent";
   static final String PROBE_PREFIX = "mover-fence-probe-";
+
+  private static final String SCRIPT_PATH = SourceFence.DIRECTORY + "/fence";
+
+  /** Documented in docs/migration.md. */
+  static final String FENCE_LINE =
+      "f=$(git rev-parse --git-common-dir)/%s; [ ! -e \"$f\" ] || sh \"$f\" \"${0##*/}\" \"$@\" || exit"
+          .formatted(SCRIPT_PATH);
 
   private static final int GROUP_WRITE_BIT = 020;
   private static final String LOCK_FILE = ".mover-lock";
@@ -42,7 +51,7 @@ final class FenceHooks {
 
   private FenceHooks() {}
 
-  /** Installs the hooks if they are absent, and throws unless git obeys them. */
+  /** Installs the hooks that are absent, and throws unless git obeys the fence. */
   static void installHooks(Path gitDirectory) throws IOException {
     GitProcess.Result location =
         GitProcess.runGit(gitDirectory, "rev-parse", "--git-path", "hooks");
@@ -57,20 +66,31 @@ final class FenceHooks {
     }
     createDirectoryLike(hookDirectory, gitDirectory);
     try (var _ = FileLocks.acquireLock(hookDirectory, LOCK_FILE)) {
-      Path realDirectory = hookDirectory.toRealPath();
-      List<String> missingNames = new ArrayList<>();
+      List<Path> absentHooks = new ArrayList<>();
       for (String name : HOOK_NAMES) {
-        Path hook = realDirectory.resolve(name);
-        if (!DurableFiles.exists(hook) || !hasHeader(hook)) {
-          HookRelocationCheck.requireRelocatable(realDirectory, hook);
-          missingNames.add(name);
+        Path hook = hookDirectory.resolve(name);
+        if (DurableFiles.exists(hook, LinkOption.NOFOLLOW_LINKS)) {
+          requireFenceLine(hook);
+        } else {
+          absentHooks.add(hook);
         }
       }
-      for (String name : missingNames) {
-        installHook(realDirectory, name);
+      installScript(gitDirectory);
+      for (Path hook : absentHooks) {
+        writeFile(hook, HEADER + FENCE_LINE + "\n", "rwxr-xr-x");
       }
     }
     verifyHookRuns(gitDirectory, hookDirectory);
+  }
+
+  /** Installs the script that {@link #FENCE_LINE} runs. The caller holds the fence's lock. */
+  static void installScript(Path gitDirectory) throws IOException {
+    Path file = gitDirectory.resolve(SCRIPT_PATH);
+    String script =
+        Resources.toString(Resources.getResource(FenceHooks.class, "fence.sh"), ISO_8859_1);
+    if (!DurableFiles.exists(file) || !Files.readString(file, ISO_8859_1).equals(script)) {
+      writeFile(file, script, "rw-r--r--");
+    }
   }
 
   /** Returns whether {@code file} was created by {@link #installHooks}. */
@@ -123,110 +143,32 @@ final class FenceHooks {
     }
   }
 
-  /** Creates or completes a directory for the users of {@code hookDirectory}, with its ACL. */
-  private static void createHookDirectoryCopy(Path directory, Path hookDirectory)
-      throws IOException {
-    if (!Files.isDirectory(directory)) {
-      Files.copy(hookDirectory, directory, StandardCopyOption.COPY_ATTRIBUTES);
-    }
-    copyAccess(hookDirectory, directory);
-    DurableFiles.syncDirectory(DurableFiles.getParent(directory));
-  }
-
   private static boolean hasHeader(Path file) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
       return Arrays.equals(input.readNBytes(HEADER.length()), HEADER.getBytes(UTF_8));
     }
   }
 
-  /** The original hook runs at every moment: it is linked first, and then replaced atomically. */
-  private static void installHook(Path hookDirectory, String name) throws IOException {
-    Path hook = hookDirectory.resolve(name);
-    String fenceScript =
-        Resources.toString(Resources.getResource(FenceHooks.class, "fence-hook.sh"), ISO_8859_1);
-    Path temporaryFile = hookDirectory.resolve(".mover-hook.tmp");
+  private static void requireFenceLine(Path hook) throws IOException {
+    if (!Files.isRegularFile(hook) || !Files.isExecutable(hook)) {
+      throw new IOException(
+          "cannot block writes: %s is not an executable file, so git ignores it; rename it and repeat the command"
+              .formatted(hook));
+    }
+    // A hook of an earlier version has the header, and contains the whole fence.
+    if (!hasHeader(hook) && !Files.readString(hook, ISO_8859_1).contains(SCRIPT_PATH)) {
+      throw new IOException(
+          "cannot block writes: the existing hook %s does not run mover's fence. Add this as its first command, or the equivalent in its language, and repeat the command: %s"
+              .formatted(hook, FENCE_LINE));
+    }
+  }
+
+  private static void writeFile(Path file, String content, String permissions) throws IOException {
+    Path temporaryFile = file.resolveSibling(".mover-hook.tmp");
     Files.deleteIfExists(temporaryFile);
-    if (DurableFiles.exists(hook, LinkOption.NOFOLLOW_LINKS)) {
-      preserveOriginal(hookDirectory, name);
-    }
-    Files.writeString(temporaryFile, fenceScript, ISO_8859_1);
-    Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString("rwxr-xr-x"));
-    DurableFiles.syncAndRename(temporaryFile, hook);
-  }
-
-  /**
-   * Hooks derive their name, their siblings and their parent directory from $0. So the original
-   * keeps its name, in a directory beside {@code hookDirectory} that has links to the siblings.
-   */
-  private static void preserveOriginal(Path hookDirectory, String name) throws IOException {
-    Path originalsLink = hookDirectory.resolve(ORIGINALS_DIRECTORY);
-    if (!DurableFiles.exists(originalsLink)) {
-      Path directory =
-          Files.isWritable(DurableFiles.getParent(hookDirectory))
-              ? Path.of(hookDirectory + "." + ORIGINALS_DIRECTORY)
-              : mirrorParent(hookDirectory);
-      createHookDirectoryCopy(directory, hookDirectory);
-      replaceLink(originalsLink, hookDirectory.relativize(directory));
-    }
-    // Version 0.2.0 created a directory in place of the link.
-    Path originals = originalsLink.toRealPath();
-    Path linkPrefix = originals.relativize(hookDirectory);
-    Path hook = hookDirectory.resolve(name);
-    Path original = originals.resolve(name);
-    Files.deleteIfExists(original);
-    if (Files.isSymbolicLink(hook)) {
-      Files.createSymbolicLink(original, linkPrefix.resolve(Files.readSymbolicLink(hook)));
-    } else {
-      Files.createLink(original, hook);
-    }
-    for (Path sibling : MoreFiles.listFiles(hookDirectory)) {
-      String siblingName = String.valueOf(sibling.getFileName());
-      Path link = originals.resolve(siblingName);
-      if (sibling.equals(hook)
-          || sibling.equals(originalsLink)
-          || sibling.endsWith(PARENT_MIRROR_DIRECTORY)) {
-        continue;
-      }
-      boolean isPreserved = DurableFiles.exists(link, LinkOption.NOFOLLOW_LINKS);
-      if (isLinkTo(isPreserved ? link : sibling, hook)) {
-        // It may lead through hook, which is about to be replaced.
-        replaceLink(link, Path.of(name));
-      } else if (!isPreserved && !HOOK_NAMES.contains(siblingName)) {
-        Files.createSymbolicLink(link, linkPrefix.resolve(siblingName));
-      }
-    }
-    DurableFiles.syncDirectory(originals);
-    DurableFiles.syncDirectory(hookDirectory);
-  }
-
-  /**
-   * Creates a directory of links to the entries of the parent of {@code hookDirectory}, and returns
-   * the path in it that corresponds to {@code hookDirectory}.
-   */
-  static Path mirrorParent(Path hookDirectory) throws IOException {
-    Path mirror = hookDirectory.resolve(PARENT_MIRROR_DIRECTORY);
-    createHookDirectoryCopy(mirror, hookDirectory);
-    for (Path entry : MoreFiles.listFiles(DurableFiles.getParent(hookDirectory))) {
-      Path link = mirror.resolve(String.valueOf(entry.getFileName()));
-      if (!entry.equals(hookDirectory) && !DurableFiles.exists(link, LinkOption.NOFOLLOW_LINKS)) {
-        Files.createSymbolicLink(link, mirror.relativize(entry));
-      }
-    }
-    DurableFiles.syncDirectory(mirror);
-    return mirror.resolve(String.valueOf(hookDirectory.getFileName()));
-  }
-
-  private static boolean isLinkTo(Path link, Path file) throws IOException {
-    return Files.isSymbolicLink(link)
-        && Files.exists(link)
-        && Files.exists(file)
-        && Files.isSameFile(link, file);
-  }
-
-  private static void replaceLink(Path link, Path target) throws IOException {
-    Path temporaryLink = link.resolveSibling(".mover-link.tmp");
-    Files.deleteIfExists(temporaryLink);
-    DurableFiles.rename(Files.createSymbolicLink(temporaryLink, target), link);
+    Files.writeString(temporaryFile, content, ISO_8859_1);
+    Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString(permissions));
+    DurableFiles.syncAndRename(temporaryFile, file);
   }
 
   /** Runs a ref transaction. The hook reports the probe and aborts it. */
@@ -241,7 +183,7 @@ final class FenceHooks {
             "--stdin");
     if (result.exitStatus() == 0 || !result.output().contains("fenced " + probeId)) {
       throw new IOException(
-          "cannot block writes: git does not run the reference-transaction hook in %s, which needs git 2.28 or later and a file system that permits execution: %s"
+          "cannot block writes: the reference-transaction hook in %s does not refuse a ref transaction. That needs git 2.28 or later, a file system that permits execution, and the fence as the hook's first command: %s"
               .formatted(hookDirectory, result.output()));
     }
   }

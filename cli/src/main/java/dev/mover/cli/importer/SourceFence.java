@@ -113,6 +113,7 @@ final class SourceFence implements Closeable {
 
   /** Follows a {@link #commitBlock}, whose process may have been killed before its fsync. */
   void completeRefusal() throws IOException {
+    FenceHooks.installScript(gitDirectory);
     DurableFiles.syncDirectory(directory);
     RefProtection.protectRefs(gitDirectory);
   }

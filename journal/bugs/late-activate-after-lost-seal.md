@@ -15,3 +15,5 @@ A coordinator or a held request that meets the discarded copy returns to the sou
 **Cost.** A field of `Seal` at feature level 3. A recovery of a namespace aborts its open outbound moves, which start again from their bulk copy, and any that starts before it serves again. Two tests therefore wait for a client's request before their move; `moveThatImmediatelyFollowsALostAbortEnds` does not.
 Below that level the hold is not in the log, so it cannot exclude a `Seal`; the runbook gives the order of steps that reaches the level first.
 `LostEntriesTest.activateThatFollowsALostSealBelowFeatureLevel3IsRejected` is expected to fail.
+
+**Closed in 0.4.0.** A running group is never below feature level 3; see [supported-versions.md](../supported-versions.md). The expected failure in `LostEntriesTest` passes unchanged.

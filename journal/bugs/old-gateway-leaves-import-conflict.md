@@ -14,3 +14,5 @@ further push and its reversal, which must be a conflict, so no later import can 
 **Test.** `ClientChangedRefsTest.importWithoutResolvedRefsRemovesOnlyTheRefsThatItReplaces`. `ImportRaceTest.mirrorsARefThatWasEqualOnlyThroughAnOldGateway` is expected to fail.
 
 **Cost.** None.
+
+**Closed in 0.4.0,** which does not support running programs of 0.2.0; see [supported-versions.md](../supported-versions.md). Its test is deleted.

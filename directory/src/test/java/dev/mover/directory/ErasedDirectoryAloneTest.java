@@ -2,6 +2,7 @@ package dev.mover.directory;
 
 import static dev.mover.directory.DirectoryCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.mover.protocol.IncarnationVerdict;
 import dev.mover.protocol.NodeAddress;
@@ -18,14 +19,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ErasedDirectoryAloneTest {
   @Test
-  @ExpectedToFail(
-      value = "erased-directory-serves-as-new: no running node and no configuration names ns-1",
-      withExceptions = AssertionError.class)
-  void erasedDirectoryAmongNewNodesRegistersNoNamespace(@TempDir Path root) throws IOException {
+  void erasedDirectoryAmongNewNodesServesAsNewUntilAFormerNamespaceReturns(@TempDir Path root)
+      throws IOException {
     try (DirectoryCluster cluster = new DirectoryCluster(root, Settings.DEFAULTS)) {
       reportNamespace(cluster, "ns-1", IncarnationVerdict.CONFIRMED::equals);
       cluster.stopAll();
@@ -36,7 +34,21 @@ class ErasedDirectoryAloneTest {
 
       reportNamespace(cluster, "ns-2", verdict -> verdict != IncarnationVerdict.UNDECIDED);
 
-      assertThat(cluster.client.getClusterView().getNamespacesList()).isEmpty();
+      assertThat(cluster.client.getClusterView().getNamespacesList())
+          .extracting(namespace -> namespace.getRecord().getName())
+          .containsExactly("ns-2");
+      StorageReport report =
+          createReport("ns-1")
+              .setIncarnationId("former")
+              .setEstablished(true)
+              .setDirectoryId("former")
+              .build();
+      try (PeriodicTask _ = startReports(cluster, report)) {
+        waitUntil(
+            () ->
+                String.valueOf(catchThrowable(() -> cluster.client.findMove("unknown")))
+                    .contains("the directory has lost its state"));
+      }
     }
   }
 

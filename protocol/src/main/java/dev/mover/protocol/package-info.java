@@ -23,8 +23,10 @@
  * <dl>
  *   <dt>At most one copy accepts writes, and none during a pause
  *   <dd>Write needs an ACTIVE copy. Activate is built only from a sealed source. Seal needs the
- *       pin, which one move holds at a time, and nothing undoes it. So a destination becomes ACTIVE
- *       only after its source has stopped for ever.
+ *       pin, which one move holds at a time, and no command undoes it. So a destination becomes
+ *       ACTIVE only after its source has stopped for ever. The exception is an operator's recovery
+ *       that loses committed entries, which may include a Seal. The recovered group then seals the
+ *       copy again from the facts in the other logs.
  *   <dt>An acknowledged write survives a move
  *   <dd>Each write raises the version, in the same log as Seal. Seal needs the destination's
  *       verified version and digest to equal the source's. Discard follows only Abort, and the

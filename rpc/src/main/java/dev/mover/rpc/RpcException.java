@@ -13,7 +13,7 @@ public final class RpcException extends IOException {
   private static final long serialVersionUID = 1;
   private static final int MAX_MESSAGE_CHARACTERS = 4096;
 
-  /** Part of the wire format: version 0.1.0 has no status for an unregistered method. */
+  /** Part of the wire format: an unregistered method has no status of its own. */
   public static final String UNREGISTERED_SUFFIX = " is not registered";
 
   /** The constant names are part of the wire format. */

@@ -108,7 +108,7 @@ final class FetchClient {
 
   /**
    * Returns whether the repository stores all of {@code ids}, reachable or not. They are wants of a
-   * negotiation that sends no pack, because 0.1.0 acknowledges a have only if it is a commit.
+   * negotiation that sends no pack.
    */
   boolean hasObjects(Set<ObjectId> ids) throws IOException {
     if (ids.isEmpty()) {

@@ -178,7 +178,7 @@ public final class RepositoryExporter {
     return results;
   }
 
-  /** The lookup by name is for a gateway of 0.2.0, which knows a deletion only until the purge. */
+  /** The lookup by name finds a deletion that only the repository's namespace has recorded. */
   private boolean isDeleted(RepositoryIdentity export) throws IOException {
     if (RepositoryDeletions.isRecorded(client, export.id())) {
       return true;

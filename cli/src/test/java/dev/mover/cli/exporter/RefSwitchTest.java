@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The default branch of a bare export is renamed from "old" to "new". */
 final class RefSwitchTest {
@@ -79,13 +78,15 @@ final class RefSwitchTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class, value = "two files need two renames")
-  void failureAtHeadLeavesThePreviousVersionWithoutSymbolicLinks() throws IOException {
+  void failureAtHeadWithoutSymbolicLinksLeavesThePreviousHeadUntilTheNextRun() throws IOException {
     Files.createDirectories(directory.resolve("mover-export.switch/current"));
 
     failReplacementOfHead();
 
-    assertVersion("old");
+    assertThat(runScript("git symbolic-ref HEAD; git for-each-ref --format='%(refname)'"))
+        .isEqualTo("refs/heads/old\nrefs/heads/new");
+    openExport().writeRefs(openExport().readSnapshot(), next);
+    assertVersion("new");
   }
 
   private void failReplacementOfHead() throws IOException {

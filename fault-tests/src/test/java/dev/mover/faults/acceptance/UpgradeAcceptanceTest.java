@@ -13,6 +13,7 @@ import dev.mover.faults.fixture.GitClient;
 import dev.mover.faults.fixture.Polling;
 import dev.mover.faults.fixture.TestCluster;
 import dev.mover.faults.injection.NodeDisk;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.runtime.config.NodeRole;
 import dev.mover.volume.nbd.NbdClient;
 import java.io.IOException;
@@ -105,9 +106,14 @@ final class UpgradeAcceptanceTest {
         for (LocalNode node : nodes.getNodes(role)) {
           upgradeNode(node, clients);
           assertThat(current.getMoveState(moveId)).as("after " + node.getId()).isEqualTo("HELD");
-          assertFeedReportsOrRefuses("feed/" + node.getId());
+          assertFeedReportsChange("feed/" + node.getId());
         }
       }
+      Polling.waitUntil(
+          "every group has the current feature level",
+          () ->
+              gateway.getJson("/directory").findValues("featureLevel").stream()
+                  .allMatch(level -> level.asInt() == FeatureLevel.CURRENT));
       assertThat(new FeedConsumer(gateway, 100).readItems()).doesNotContain("UPDATED " + IDLE_NAME);
       current.runMover("move", "release", moveId, "--wait");
       Polling.waitUntil(
@@ -121,14 +127,8 @@ final class UpgradeAcceptanceTest {
     }
   }
 
-  /** A gateway or a directory of the previous release refuses; such a namespace is unavailable. */
-  private void assertFeedReportsOrRefuses(String name) {
+  private void assertFeedReportsChange(String name) {
     String path = "/repositories/changes";
-    int status = gateway.tryPostJson(path, Map.of()).statusCode();
-    if (status != 200) {
-      assertThat(status).isIn(404, 409);
-      return;
-    }
     String cursor = gateway.postJson(path, Map.of()).get("cursor").asText();
     gateway.postJson("/repositories", Map.of("name", name, "namespace", "ns-1"));
     String page = gateway.postJson(path, Map.of("cursor", cursor)).toString();
@@ -142,10 +142,10 @@ final class UpgradeAcceptanceTest {
     nodes.start();
   }
 
-  /** The names and the revocation are from the previous release, so only the backfill has them. */
+  /** The previous release has stored the names and the revocation. */
   private void assertRebuildRestoresNames() throws IOException {
     Polling.waitUntil(
-        "the backfill has finished",
+        "the namespaces hold every name and revocation",
         () -> current.runMover("directory", "show").get("rebuildable").asBoolean());
     List<String> names = current.runMover("repo", "list").findValuesAsText("name");
     for (LocalNode node : nodes.getNodes(NodeRole.DIRECTORY)) {

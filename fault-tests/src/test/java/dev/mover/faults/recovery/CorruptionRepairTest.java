@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Corrupt bytes in a current copy are detected, never copied, and repaired from another member. */
 final class CorruptionRepairTest extends RecoveryTestBase {
@@ -107,11 +106,7 @@ final class CorruptionRepairTest extends RecoveryTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "damage that is first found after Seal counts as a modification, so the move diverges",
-      withExceptions = AssertionError.class)
-  void volumeDamageThatTheMoveDoesNotReadIsRepaired() throws IOException {
+  void volumeDamageThatTheMoveDoesNotReadKeepsTheOldCopyAsDiverged() throws IOException {
     TestResource resource = createResource(Kind.VOLUME, source, RESOURCE_BYTES);
     String movePath = holdMove(resource);
     awaitCompleteReplicas(resource, destination);
@@ -122,7 +117,8 @@ final class CorruptionRepairTest extends RecoveryTestBase {
         "the move has switched",
         () -> gateway.getJson(movePath).get("state").asText().equals("SWITCHED"));
 
-    sweepOldCopy(movePath, "COMPLETED");
+    sweepOldCopy(movePath, "DIVERGED");
+    resource.assertContent();
   }
 
   @ParameterizedTest

@@ -29,7 +29,7 @@ public record ImportRequest(String resourceId, ImportCondition condition, Import
 
   public static final String HEADER_NAME = "Mover-Import";
 
-  /** Has {@code ImportCondition.resolved_refs}. A gateway of version 0.2.0 ignores it. */
+  /** Has {@code ImportCondition.resolved_refs}. */
   public static final String RESOLVED_REFS_HEADER_NAME = "Mover-Import-Resolved-Refs";
 
   /** The stages of a large import write refs with this prefix. */

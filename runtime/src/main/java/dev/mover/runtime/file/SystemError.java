@@ -34,7 +34,9 @@ public enum SystemError {
     text = SystemCalls.describeError(number);
   }
 
-  /** Loads the texts and classes, which needs file descriptors, before the process can lack them. */
+  /**
+   * Loads the texts and classes, which needs file descriptors, before the process can lack them.
+   */
   public static void preloadClasses() {
     var _ = EMFILE.isReportedBy(EMFILE.createException(""));
   }

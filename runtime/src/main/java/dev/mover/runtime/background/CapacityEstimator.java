@@ -193,6 +193,14 @@ final class CapacityEstimator {
       }
       return false;
     }
+    if (profile.getMaxNoiseSeconds() > 0
+        && !isBacklogged
+        && dimensions.stream()
+            .allMatch(each -> each.meanThroughput < MIN_USED_FRACTION * each.limit)) {
+      // The throughput of work that waits for nothing here is its demand, and no capacity.
+      remainingGapCount = 0;
+      return false;
+    }
     if (remainingGapCount == 0) {
       recordFirstDelay(excessSeconds);
       if (!isExpectedStall(excessSeconds)) {

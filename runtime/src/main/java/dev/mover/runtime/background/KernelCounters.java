@@ -12,6 +12,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The {@link UsageCounter}s of Linux. */
 final class KernelCounters {
@@ -27,6 +28,11 @@ final class KernelCounters {
   private static final int DISCARDS_INDEX = 11;
 
   private static final int SENT_BYTES_INDEX = 8;
+
+  // The first line of proc_stat(5). The times of guests, which follow, are part of earlier fields.
+  private static final int IDLE_TIME_INDEX = 4;
+  private static final int IO_WAIT_TIME_INDEX = 5;
+  private static final int STOLEN_TIME_INDEX = 8;
 
   private KernelCounters() {}
 
@@ -84,6 +90,24 @@ final class KernelCounters {
   static UsageCounter createCpuTimeCounter() {
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     return totals -> totals[0] = system.getProcessCpuTime();
+  }
+
+  /** Counts the idle time and the total time of the host's processors. */
+  static UsageCounter createHostTimeCounter() {
+    return createHostTimeCounter(Path.of("/proc/stat"));
+  }
+
+  static UsageCounter createHostTimeCounter(Path statistics) {
+    return totals -> {
+      List<String> fields = FIELDS.splitToList(readFile(statistics).lines().findFirst().orElse(""));
+      if (fields.size() > STOLEN_TIME_INDEX) {
+        totals[0] = parseField(fields, IDLE_TIME_INDEX) + parseField(fields, IO_WAIT_TIME_INDEX);
+        totals[1] =
+            IntStream.rangeClosed(1, STOLEN_TIME_INDEX)
+                .mapToLong(index -> parseField(fields, index))
+                .sum();
+      }
+    };
   }
 
   private static long parseField(List<String> fields, int index) {

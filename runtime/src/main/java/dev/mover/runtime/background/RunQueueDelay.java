@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunQueueDelay implements DelaySignal {
   private static final double TARGET_SECONDS = 0.0005;
+
+  /** Beside idle processors, short waits come from a hypervisor and not from other threads. */
+  private static final double IDLE_HOST_TARGET_SECONDS = 0.004;
+
+  private static final double MIN_IDLE_FRACTION = 0.2;
   private static final int MIN_DISPATCH_COUNT = 8;
   private static final long MIN_SAMPLE_NANOS = Duration.ofMillis(50).toNanos();
   private static final long MAX_SAMPLE_NANOS = Duration.ofSeconds(1).toNanos();
@@ -19,8 +24,17 @@ final class RunQueueDelay implements DelaySignal {
   @SuppressWarnings("ThreadLocalUsage") // A process has one instance.
   private final ThreadLocal<@Nullable Reading> readings = new ThreadLocal<>();
 
+  private final UsageCounter hostCounter;
+
+  /** The host's idle time and total time at the start of the interval. */
+  private final long[] hostTimes = new long[2];
+
   private long runQueueNanos;
   private long dispatchCount;
+
+  RunQueueDelay(UsageCounter hostCounter) {
+    this.hostCounter = hostCounter;
+  }
 
   synchronized void addSample(ThreadTimes times) {
     runQueueNanos += times.runQueueNanos();
@@ -47,6 +61,11 @@ final class RunQueueDelay implements DelaySignal {
     double meanSeconds = runQueueNanos / 1e9 / (double) Math.max(dispatchCount, MIN_DISPATCH_COUNT);
     runQueueNanos = 0;
     dispatchCount = 0;
-    return Optional.of(new Delay(meanSeconds, TARGET_SECONDS, 0));
+    long[] previous = hostTimes.clone();
+    hostCounter.readTotals(hostTimes);
+    boolean isHostIdle =
+        hostTimes[0] - previous[0] > MIN_IDLE_FRACTION * (hostTimes[1] - previous[1]);
+    return Optional.of(
+        new Delay(meanSeconds, isHostIdle ? IDLE_HOST_TARGET_SECONDS : TARGET_SECONDS, 0));
   }
 }

@@ -64,6 +64,16 @@ class KernelCountersTest {
         .startsWith(98765432101L);
   }
 
+  @Test
+  void hostCounterTakesWaitingForTheDiskAsIdleAndStolenTimeAsBusy() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("stat"),
+            "cpu  1 2 4 8 16 32 64 128 256 512\ncpu0 1 1 1 1 1 1 1 1 1 1\n");
+
+    assertThat(readTotals(KernelCounters.createHostTimeCounter(file))).containsExactly(24, 255);
+  }
+
   private static long[] readTotals(UsageCounter counter) {
     long[] totals = {-1, -1};
     counter.readTotals(totals);

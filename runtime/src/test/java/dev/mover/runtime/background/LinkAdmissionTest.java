@@ -166,6 +166,19 @@ class LinkAdmissionTest {
   }
 
   @Test
+  void delayDuringLightUseDoesNotReduceTheLimit() {
+    LinkDelay delay = new LinkDelay();
+    AdmissionController controller = new AdmissionController(ResourceProfile.UPLINK, delay, 0);
+    double initialLimit = controller.getLimit(0);
+    for (long nowNanos = 0; nowNanos < 5_000_000_000L; nowNanos += 1_000_000) {
+      delay.addSample(15_000_000);
+      controller.advanceTime(nowNanos, /* hadWaiters= */ false);
+      assertThat(controller.tryAdmit(Work.createCharge(1000))).isZero();
+      assertThat(controller.getLimit(0)).isEqualTo(initialLimit);
+    }
+  }
+
+  @Test
   void baseDelayForgetsLatencyThatNoLongerOccurs() {
     BaseDelay base = new BaseDelay(1000, 0);
     assertThat(base.addSample(5000, 1)).isEqualTo(4000);

@@ -12,11 +12,14 @@ class ProcessorAdmissionTest {
   private static final double MIN_SHARE =
       ResourceProfile.PROCESSORS.getRates().getFirst().minRate() / 1000 / HOST_NANOS_PER_STEP;
 
-  private final RunQueueDelay delay = new RunQueueDelay();
+  private final long[] hostTimes = new long[2];
+  private final RunQueueDelay delay =
+      new RunQueueDelay(totals -> System.arraycopy(hostTimes, 0, totals, 0, 2));
   private final AdmissionController controller =
       new AdmissionController(ResourceProfile.PROCESSORS, delay, 0);
   private long nowNanos;
   private long processCpuNanos;
+  private long baseWaitNanos = 50_000;
 
   ProcessorAdmissionTest() {
     controller.setCounter(totals -> totals[0] = processCpuNanos);
@@ -38,6 +41,14 @@ class ProcessorAdmissionTest {
     assertThat(runHost(0, 0, 5)).isGreaterThan(0.7);
   }
 
+  @Test
+  void stolenTimeOnAMostlyIdleHostDoesNotSlowTheWork() {
+    baseWaitNanos = 1_500_000;
+    runHost(0.1, 0, 10);
+
+    assertThat(runHost(0.1, 0, 20)).isGreaterThan(0.55);
+  }
+
   /** Returns the share of background work. The run queue forms above a utilization of 90%. */
   private double runHost(double clientShare, double otherProcessShare, int seconds) {
     long sliceNanos = (long) (HOST_NANOS_PER_STEP / 10);
@@ -53,7 +64,9 @@ class ProcessorAdmissionTest {
       shareSum += share;
       processCpuNanos += (long) ((share + clientShare) * HOST_NANOS_PER_STEP);
       utilization += (share + clientShare + otherProcessShare - utilization) / 30;
-      delay.addSample(new ThreadTimes(0, utilization > 0.9 ? 3_000_000 : 50_000, 1, ""));
+      delay.addSample(new ThreadTimes(0, utilization > 0.9 ? 3_000_000 : baseWaitNanos, 1, ""));
+      hostTimes[0] += (long) (1000 * Math.max(0, 1 - utilization));
+      hostTimes[1] += 1000;
     }
     return shareSum / (seconds * 1000);
   }

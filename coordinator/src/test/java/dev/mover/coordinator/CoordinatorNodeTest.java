@@ -191,6 +191,22 @@ final class CoordinatorNodeTest {
   }
 
   @Test
+  void planOfAStartIsExtrapolatedFromTheFirstPagesOfASlowListing() throws Exception {
+    createResources(100);
+    source.pageDelay = Duration.ofSeconds(1);
+    source.laterPagesBlocked = true;
+
+    PlanDrainResponse plan =
+        callCoordinator(
+            CoordinatorMethods.PLAN_DRAIN,
+            PlanDrainRequest.newBuilder().setNamespace("ns-1").setAllowsEstimate(true).build());
+
+    assertThat(plan.getFits()).isTrue();
+    assertThat(plan.getResourceCount()).isEqualTo(100);
+    assertThat(plan.getTotalBytes()).isEqualTo(100 * FakeNamespace.COPY_SIZE_BYTES);
+  }
+
+  @Test
   void drainRetriesAnOldCopyWhoseCheckFailed() throws Exception {
     destinations.forEach(namespace -> namespace.isDamaged = true);
     String id = createResources(1).getFirst();

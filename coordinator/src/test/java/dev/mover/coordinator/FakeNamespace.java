@@ -51,6 +51,7 @@ final class FakeNamespace implements Closeable {
 
   volatile boolean transfersBlocked;
   volatile boolean laterPagesBlocked;
+  volatile Duration pageDelay = Duration.ZERO;
   volatile boolean isDamaged;
   volatile long requestedBytesPerSecond;
   private final String name;
@@ -163,6 +164,7 @@ final class FakeNamespace implements Closeable {
   }
 
   private ListCopiesResponse listPage(ListCopiesRequest request) throws InterruptedException {
+    Thread.sleep(pageDelay);
     while (laterPagesBlocked && request.hasAfter()) {
       Thread.sleep(20);
     }

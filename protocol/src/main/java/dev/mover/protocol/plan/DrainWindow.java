@@ -20,8 +20,11 @@ import java.util.stream.Stream;
  * Not thread-safe.
  */
 final class DrainWindow {
-  /** The initial size, and the lowest. */
-  static final int MIN_SIZE = 24;
+  /**
+   * The initial size, and the lowest. Concurrent moves share the commits of a slow source, so a
+   * smaller window would only keep its busy resources there for longer.
+   */
+  static final int MIN_SIZE = 96;
 
   private static final double MAX_FACTOR = 2;
 
@@ -59,6 +62,7 @@ final class DrainWindow {
   private final Signal smallDuration = new Signal(DURATION_MARGIN);
   private final Signal sourceCommit = new Signal(COMMIT_MARGIN);
   private final Signal destinationCommit = new Signal(COMMIT_MARGIN);
+  private boolean wasRoundSlow;
   private int roundMoveCount;
   private int maxConcurrentCount;
   private int size = MIN_SIZE;
@@ -94,7 +98,10 @@ final class DrainWindow {
                 signal -> signal.finishRound(/* resetsBase= */ maxConcurrentCount <= MIN_SIZE))
             .min()
             .orElseThrow();
-    factor = Math.clamp(factor, 1 / MAX_FACTOR, MAX_FACTOR);
+    // One slow round usually has another cause, such as a checkpoint.
+    boolean isFirstSlowRound = factor < 1 && !wasRoundSlow;
+    wasRoundSlow = factor < 1;
+    factor = isFirstSlowRound ? 1 : Math.clamp(factor, 1 / MAX_FACTOR, MAX_FACTOR);
     size = Math.max(MIN_SIZE, (int) (Math.min(size, maxConcurrentCount) * factor));
     roundMoveCount = 0;
     maxConcurrentCount = 0;

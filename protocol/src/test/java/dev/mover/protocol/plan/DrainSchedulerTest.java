@@ -153,7 +153,7 @@ final class DrainSchedulerTest {
   @Test
   void windowGrowsToUseEveryDestinationUpToItsLimit() {
     setConcurrency(Moves.DEFAULT_DRAIN_CONCURRENCY);
-    setCandidates(LongStream.range(1, 20_000).toArray());
+    setCandidates(LongStream.range(1, 40_000).toArray());
     assertThat(runRounds(createDestinations(2))).hasSize(2 * DrainDestinations.MAX_MOVE_COUNT);
 
     assertThat(runRounds(createDestinations(59)))

@@ -14,9 +14,23 @@ final class DrainWindowTest {
 
   @Test
   void sizeSettlesJustAboveWhatSaturatesTheNodes() {
-    runRounds(Duration.ofMillis(500), /* saturatingCount= */ 60, /* concurrency= */ 256);
+    runRounds(Duration.ofMillis(200), /* saturatingCount= */ 120, /* concurrency= */ 1_024);
 
-    assertThat(getSize()).isBetween(60, 120);
+    // The target is 1.5 * 200 ms + 250 ms.
+    assertThat(getSize()).isBetween(325, 330);
+  }
+
+  @Test
+  void oneSlowRoundKeepsTheSizeAndASecondReducesIt() {
+    runRound(Duration.ofMillis(200));
+    runRound(Duration.ofMillis(200));
+    int size = getSize();
+
+    runRound(Duration.ofSeconds(2));
+    assertThat(getSize()).isEqualTo(size);
+
+    runRound(Duration.ofSeconds(2));
+    assertThat(getSize()).isEqualTo(size / 2);
   }
 
   @Test
@@ -53,9 +67,9 @@ final class DrainWindowTest {
 
   @Test
   void sizeGrowsOnlyAsFarAsItIsUsed() {
-    runRounds(Duration.ofMillis(200), /* saturatingCount= */ 1_000, /* concurrency= */ 40);
+    runRounds(Duration.ofMillis(200), /* saturatingCount= */ 1_000, /* concurrency= */ 100);
 
-    assertThat(getSize()).isBetween(40, 80);
+    assertThat(getSize()).isEqualTo(200);
   }
 
   @Test
@@ -63,8 +77,8 @@ final class DrainWindowTest {
     runRounds(Duration.ofMillis(200), /* saturatingCount= */ 1_000, /* concurrency= */ 256);
     assertThat(getSize()).isGreaterThanOrEqualTo(256);
 
-    runRounds(Duration.ofMillis(200), /* saturatingCount= */ 30, /* concurrency= */ 256);
-    assertThat(getSize()).isBetween(30, 85);
+    runRounds(Duration.ofMillis(200), /* saturatingCount= */ 60, /* concurrency= */ 256);
+    assertThat(getSize()).isBetween(160, 165);
   }
 
   @Test
@@ -73,6 +87,13 @@ final class DrainWindowTest {
     runRounds(Duration.ofSeconds(1), /* saturatingCount= */ 1_000, /* concurrency= */ 256);
 
     assertThat(getSize()).isGreaterThanOrEqualTo(256);
+  }
+
+  private void runRound(Duration duration) {
+    int size = getSize();
+    for (int count = 0; count < size; count++) {
+      window.recordMove(/* sizeBytes= */ 1, duration, size);
+    }
   }
 
   /** Beyond {@code saturatingCount} concurrent moves, the throughput is constant. */

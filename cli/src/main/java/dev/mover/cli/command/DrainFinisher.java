@@ -38,6 +38,10 @@ final class DrainFinisher {
   private final Stopwatch sinceSweep = Stopwatch.createUnstarted();
   private final Stopwatch sinceProgress = Stopwatch.createStarted();
   private long oldCopyCount;
+
+  /** As of the previous status. */
+  private boolean neededOperator;
+
   private @Nullable Thread sweepThread;
   private @Nullable List<String> reportedKinds;
 
@@ -62,14 +66,18 @@ final class DrainFinisher {
   }
 
   private boolean isFinal(JsonNode drain) {
-    List<String> kinds = listKinds(drain);
-    boolean hasAutomaticWork =
-        drain.path("state").asText().equals("RUNNING") || kinds.contains("SWEEP_PENDING");
     return !drain.has("verdict")
         || drain.path("safeToSwitchOff").asBoolean()
         || drain.path("staysInUse").asBoolean()
-        || (!hasAutomaticWork && kinds.stream().anyMatch(FINAL_KINDS::contains))
+        || (needsOperator(drain) && (neededOperator || drain.path("oldCopyCount").asLong() == 0))
         || isTimedOut();
+  }
+
+  private static boolean needsOperator(JsonNode drain) {
+    List<String> kinds = listKinds(drain);
+    boolean hasAutomaticWork =
+        drain.path("state").asText().equals("RUNNING") || kinds.contains("SWEEP_PENDING");
+    return !hasAutomaticWork && kinds.stream().anyMatch(FINAL_KINDS::contains);
   }
 
   private boolean isTimedOut() {
@@ -77,6 +85,11 @@ final class DrainFinisher {
   }
 
   private void advanceDrain(String path, JsonNode drain) {
+    neededOperator = needsOperator(drain);
+    if (neededOperator) {
+      // A status counts the old copies before it lists them, so the next one may count fewer.
+      return;
+    }
     List<String> kinds = listKinds(drain);
     if (!kinds.equals(reportedKinds)) {
       output.printNotice(drain.path("verdict").asText() + ": " + drain.path("summary").asText());

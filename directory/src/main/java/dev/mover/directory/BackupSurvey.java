@@ -1,5 +1,8 @@
 package dev.mover.directory;
 
+import dev.mover.rpc.service.NamespaceClient;
+import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.DirectoryBackup;
 import dev.mover.protocol.DirectoryBackup.Configuration;
 import dev.mover.protocol.DirectoryConfiguration;
 import dev.mover.protocol.FeatureLevel;
@@ -106,7 +109,13 @@ final class BackupSurvey {
   private void readBackup(NamespaceRecord namespace) {
     try {
       Failpoints.reach("directory.readBackup");
-      ReadBackupResponse.Builder response = directory.connect(namespace).readBackup().toBuilder();
+      NamespaceClient client = directory.connect(namespace);
+      if (isRecovery) {
+        // One that answers but cannot commit the epoch floor would fail every pass.
+        client.executeCommand(
+            NamespaceCommand.newBuilder().setStoreBackup(DirectoryBackup.getDefaultInstance()).build());
+      }
+      ReadBackupResponse.Builder response = client.readBackup().toBuilder();
       revokedTokenIds.addAll(response.getBackup().getRevokedTokenIdsList());
       response.getBackupBuilder().clearRevokedTokenIds();
       responses.put(namespace.getName(), response.build());

@@ -1,5 +1,6 @@
 package dev.mover.faults.recovery;
 
+import dev.mover.faults.injection.NodeFailpoints.Action;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -82,6 +83,24 @@ final class UnreadNamespaceTest extends RecoveryTestBase {
 
   @Test
   @Order(4)
+  void directoryServesWhileANamespaceAnswersButCommitsNothing() throws IOException {
+    String survivorId = stopCurrentFollower(directory);
+    String failpoint = "storage.beforePropose.STORE_BACKUP";
+    destination.setFailpoint(failpoint, Action.THROW);
+
+    rebuildGroup(directory, survivorId);
+
+    createResource(Kind.REPOSITORY, source, 4096).assertContent();
+    destination.clearFailpoint(failpoint);
+    TestResource resource = createResource(Kind.REPOSITORY, destination, 4096);
+    Map<String, String> move = Map.of("name", resource.getName(), "to", source.name());
+    waitUntil(
+        "the directory has read the namespace",
+        () -> gateway.tryPostJson("/moves", move).statusCode() / 100 == 2);
+  }
+
+  @Test
+  @Order(5)
   void declaringTheUnreadNamespaceLostEndsTheWait() throws IOException {
     TestResource other = createResource(Kind.REPOSITORY, source, 4096);
     var _ = loseMoveWhileDestinationIsDown();

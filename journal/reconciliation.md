@@ -52,6 +52,14 @@ The first version passed every process-level test, and failed 20 of 2,000 seeds.
 - A coordinator kept facts that a group had lost: a commit, a `Seal`, or a pin without a destination. A delayed `Pin` could outlive its lost `Abort`.
 - A copy whose `Purge` was lost served cut-off gateways, although no directory listed it.
 
+Reading the code found one more: a namespace that answered but could not commit the epoch floor failed every pass, so the directory never served. It now counts as unread.
+
+## Size
+
+The aim was less code than 0.3.0 had, and it was missed. The classes of recovery, rebuild and `declare-lost` had 2,845 lines and have about 3,120 (measured with `wc -l`).
+A namespace's part fell from 596 to 550. The directory's part grew, because it had no reconciliation to replace. `RelistCopy` and both flags stay for the replay of old entries.
+`LostResourceSettler` is unchanged: it reports the outcomes of moves, and chooses no current copy among conflicting ones.
+
 ## What remains
 
 - [request-outlives-recovery](bugs/request-outlives-recovery.md). The simulator excludes it.

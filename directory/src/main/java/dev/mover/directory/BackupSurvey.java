@@ -1,18 +1,18 @@
 package dev.mover.directory;
 
-import dev.mover.rpc.service.NamespaceClient;
-import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.DirectoryBackup;
 import dev.mover.protocol.DirectoryBackup.Configuration;
 import dev.mover.protocol.DirectoryConfiguration;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.IncarnationVerdict;
+import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.protocol.ReadBackupResponse;
 import dev.mover.protocol.StorageReport;
 import dev.mover.protocol.directory.Namespaces;
 import dev.mover.protocol.namespace.BackupState;
+import dev.mover.rpc.service.NamespaceClient;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.config.NodeRole;
 import dev.mover.runtime.failure.Failpoints;
@@ -113,7 +113,9 @@ final class BackupSurvey {
       if (isRecovery) {
         // One that answers but cannot commit the epoch floor would fail every pass.
         client.executeCommand(
-            NamespaceCommand.newBuilder().setStoreBackup(DirectoryBackup.getDefaultInstance()).build());
+            NamespaceCommand.newBuilder()
+                .setStoreBackup(DirectoryBackup.getDefaultInstance())
+                .build());
       }
       ReadBackupResponse.Builder response = client.readBackup().toBuilder();
       revokedTokenIds.addAll(response.getBackup().getRevokedTokenIdsList());

@@ -1,10 +1,10 @@
 package dev.mover.faults.recovery;
 
-import dev.mover.faults.injection.NodeFailpoints.Action;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.faults.injection.FaultCluster;
+import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
 import dev.mover.runtime.config.Settings;
 import java.io.IOException;

@@ -23,6 +23,7 @@ namespace that is drained. A later option overrides an earlier one. See docs/ben
   --round-trip MILLIS       add this delay between the source's members and all other machines
   --external-limits         the environment imposes those three limits, so only report them
   --prepare-command TEXT    a shell command that the first client runs just before the traffic, such as one that imposes them
+  --shared-host             keep the data on journaled loop devices, and drop no other cache (default on one host)
   --slow-member             let a follower of the first destination run a tenth of the time
   --fill-source             leave the source's disks less free space than storage.reservedSpace
   --set KEY=VALUE           a setting of the cluster; repeatable

@@ -3,7 +3,8 @@
 
 UPLINK_STREAM_COUNT=6
 UPLINK_SECONDS=3
-DISK_FILE_COUNT=8
+DISK_FILE_COUNT=4
+DISK_FILE_MIB=128
 DELAY_INTERFACE=mover-delay
 is_shaped=false
 delay_process_id=""
@@ -78,15 +79,16 @@ measure_uplink() {
   rm "$work_directory/zeros"
 }
 
-# Reads the largest files without holes with direct I/O, unless the disk has a known limit, and sets disk_rate.
+# Sets disk_rate to the disk's limit, or else to its rate of direct reads. The replicas' own files may all be tiny.
 measure_disk() {
   [[ -z "$disk_rate_limit" ]] || { disk_rate=$((disk_rate_limit << 20)) && return 0; }
-  local files total_bytes start_micros
-  files="$(find "$data_directory"/*/copies -type f -printf '%S %s %p\n' | awk '$1 >= 1' | cut -d ' ' -f 2- | sort -rn | sed -n "1,${DISK_FILE_COUNT}p")"
-  total_bytes="$(awk '{sum += $1} END {printf "%.0f", sum}' <<<"$files")"
+  local files start_micros
+  files="$(seq -f "$disk_directory/random-%g" "$DISK_FILE_COUNT")"
+  xargs --max-procs=0 -I '{}' dd if=/dev/urandom 'of={}' bs=1M count="$DISK_FILE_MIB" iflag=fullblock conv=fsync status=none <<<"$files"
   start_micros="${EPOCHREALTIME//[!0-9]/}"
-  cut -d ' ' -f 2- <<<"$files" | xargs --max-procs=4 -I '{}' dd 'if={}' of=/dev/null bs=4M iflag=direct status=none
-  disk_rate=$((total_bytes * 1000000 / (${EPOCHREALTIME//[!0-9]/} - start_micros)))
+  xargs --max-procs=0 -I '{}' dd 'if={}' of=/dev/null bs=4M iflag=direct status=none <<<"$files"
+  disk_rate=$(((DISK_FILE_COUNT * DISK_FILE_MIB << 20) * 1000000 / (${EPOCHREALTIME//[!0-9]/} - start_micros)))
+  rm "$disk_directory"/random-*
 }
 
 measure_copies() {

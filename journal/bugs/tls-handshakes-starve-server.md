@@ -14,10 +14,22 @@ The host's load average was between 45 and 90 on 32 cores, so the server's share
 
 **Cause.** The server divides its time among all handshakes, each client abandons its own after 2 s of silence, and the next call starts another.
 
-**Why it is open.** Neither change helped, and a longer backoff would delay the recovery from every pause of a peer. Give a directory member four cores in a large cluster.
+**Fix.** A handshake runs apart from the call that needs it (`TlsHandshakes`). The call still fails after 2 s of silence, but the handshake continues for 10 s, and the next call takes it over.
+While one has taken over 500 ms, no other one with that server starts. A longer backoff would instead delay the recovery from every pause of a peer.
+
+Measured with 213 clients at three calls a second, and a cold server that ran for 30% of one core; one run each, side by side:
+
+| Clients | Calls that succeeded in each 5 s, % |
+|---|---|
+| 0.3.0 | 0, 0, 0, 0, 0, 0, 0, 0 |
+| Handshakes outlive their calls | 22, 14, 16, 15, 15, 15, 17, 56 |
+| And none starts beside a slow one | 41, 36, 39, 44, 54, 68, 82, 95 |
+
+The recovery still takes 40 s, probably because each concurrent call needs a connection, and one that times out closes its own. A prototype with one multiplexed connection per client served all calls after 30 s.
+That was not built for the directory: a client learns from its first response whether the directory supports it, which is too late in a cold start.
 
 **Failed attempt on the server.** With two handshakes admitted at a time, the test below passed. But two connections that sent nothing held both permits,
 and a call to an idle server then timed out, so anyone without credentials could stop a node. Releasing the permit around every read of the TLS layer was not built.
 
-**Test.** `MutualTlsTest.slowServerServesEveryClient` is expected to fail. Its server simulates one core on which a handshake takes 250 ms. It serves one client alone,
-and in one run served 1 of 24 clients with eight attempts each. The test that it replaces only required a backoff, which the table shows to be no remedy.
+**Test.** `MutualTlsTest.slowServerServesEveryClient`. Its server simulates one core on which a handshake takes 250 ms. Before the fix it served one client alone,
+and in one run 1 of 24 clients with eight attempts each. The test that it replaces only required a backoff, which the table shows to be no remedy.

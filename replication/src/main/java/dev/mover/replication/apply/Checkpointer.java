@@ -17,6 +17,7 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 final class Checkpointer {
   private static final double MAX_OFFSET_FRACTION = 0.75;
+  private static final double MIN_INTERVAL_FRACTION = 0.75;
 
   /** A state machine may keep what it has applied on the heap until a checkpoint. */
   private static final long MAX_TRIGGER_BYTES =
@@ -31,7 +32,7 @@ final class Checkpointer {
   private volatile boolean requested;
   private volatile long durableIndex;
   private long appliedBytes;
-  private long intervalStartNanos = System.nanoTime();
+  private long dueNanos;
 
   Checkpointer(
       MemberContext context, ReplicatedStateMachine<?> stateMachine, Runnable completionListener) {
@@ -42,6 +43,7 @@ final class Checkpointer {
     intervalNanos = context.getSetting(Settings.LOG_CHECKPOINT_INTERVAL).toNanos();
     durableIndex = stateMachine.getDurableIndex();
     appliedBytes = drawOffsetBytes();
+    dueNanos = drawDueNanos();
   }
 
   void requestCheckpoint() {
@@ -66,13 +68,13 @@ final class Checkpointer {
     boolean due =
         appliedBytes > triggerBytes
             || MemoryBudget.PROCESS.isOverLimit(MemoryPool.UNFLUSHED_CHANGES)
-            || System.nanoTime() - intervalStartNanos >= intervalNanos;
+            || System.nanoTime() - dueNanos >= 0;
     if (!(requested || (due && appliedIndex > durableIndex)) || !idle.tryAcquire()) {
       return;
     }
     requested = false;
     appliedBytes = appliedBytes > triggerBytes ? 0 : drawOffsetBytes();
-    intervalStartNanos = System.nanoTime();
+    dueNanos = drawDueNanos();
     ReplicatedStateMachine.Checkpoint checkpoint = stateMachine.beginCheckpoint(appliedIndex);
     lifecycle.startThread(
         "raft-checkpoint",
@@ -90,6 +92,12 @@ final class Checkpointer {
   void awaitCompletion() {
     idle.acquireUninterruptibly();
     idle.release();
+  }
+
+  /** Members that start together would otherwise checkpoint together, and stall their majority. */
+  private long drawDueNanos() {
+    return System.nanoTime()
+        + (long) (intervalNanos * ThreadLocalRandom.current().nextDouble(MIN_INTERVAL_FRACTION, 1));
   }
 
   /** Members apply the same bytes, so without an offset they would all checkpoint at once. */

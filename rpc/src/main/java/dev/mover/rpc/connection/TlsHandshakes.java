@@ -5,8 +5,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.runtime.concurrent.WorkerThreads;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
+import java.time.Duration;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,14 +23,18 @@ import java.util.function.BiConsumer;
  * continues for up to {@link Handshake#TIMEOUT}, and the next call takes it over. Thread-safe.
  */
 final class TlsHandshakes {
+  /** While a handshake has taken this long, no other one with its server starts. */
+  private static final Duration SLOW_HANDSHAKE_TIME = Duration.ofMillis(500);
+
   interface Connector {
     Connection connectSocket(TimedReads.ClientSocket socket, String address) throws IOException;
   }
 
   private record PendingHandshake(
-      TimedReads.ClientSocket socket, CompletableFuture<Connection> result) {}
+      TimedReads.ClientSocket socket, CompletableFuture<Connection> result, long startNanos) {}
 
   private final Connector connector;
+  private final Map<String, Queue<PendingHandshake>> runningByAddress = new ConcurrentHashMap<>();
   private final BiConsumer<String, Connection> unclaimedConsumer;
   private final Map<String, Queue<PendingHandshake>> unclaimedByAddress = new ConcurrentHashMap<>();
 
@@ -44,8 +48,11 @@ final class TlsHandshakes {
       throws IOException {
     Queue<PendingHandshake> unclaimed =
         unclaimedByAddress.computeIfAbsent(address, _ -> new ConcurrentLinkedQueue<>());
-    PendingHandshake handshake =
-        Objects.requireNonNullElseGet(unclaimed.poll(), () -> startHandshake(address));
+    PendingHandshake claimed = unclaimed.poll();
+    if (claimed == null) {
+      awaitSlowHandshake(address, deadlineNanos, cancellation);
+    }
+    PendingHandshake handshake = claimed == null ? startHandshake(address) : claimed;
     CompletableFuture<Connection> result = handshake.result();
     if (!awaitEnd(handshake, deadlineNanos, cancellation)) {
       unclaimed.add(handshake);
@@ -65,6 +72,20 @@ final class TlsHandshakes {
     return result.resultNow();
   }
 
+  private void awaitSlowHandshake(String address, long deadlineNanos, Cancellation cancellation)
+      throws SocketTimeoutException {
+    PendingHandshake oldest = getRunningHandshakes(address).peek();
+    if (oldest != null
+        && System.nanoTime() - oldest.startNanos() > SLOW_HANDSHAKE_TIME.toNanos()
+        && !awaitEnd(oldest, deadlineNanos, cancellation)) {
+      throw new SocketTimeoutException("an earlier TLS handshake has not ended");
+    }
+  }
+
+  private Queue<PendingHandshake> getRunningHandshakes(String address) {
+    return runningByAddress.computeIfAbsent(address, _ -> new ConcurrentLinkedQueue<>());
+  }
+
   private PendingHandshake startHandshake(String address) {
     TimedReads.ClientSocket socket =
         new TimedReads.ClientSocket(
@@ -82,7 +103,10 @@ final class TlsHandshakes {
     } catch (RejectedExecutionException e) {
       result.completeExceptionally(e);
     }
-    return new PendingHandshake(socket, result);
+    PendingHandshake handshake = new PendingHandshake(socket, result, System.nanoTime());
+    getRunningHandshakes(address).add(handshake);
+    var _ = result.whenComplete((_, _) -> getRunningHandshakes(address).remove(handshake));
+    return handshake;
   }
 
   /**

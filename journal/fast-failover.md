@@ -1,0 +1,73 @@
+# Replacing a silent leader
+
+## Problem
+
+A frozen or partitioned leader stalled its namespace for 2.4–4 s. Two timeouts of 2 s ran side by side: Raft's, and that of each client's connection.
+A prototype shortened both, and reached 0.35–0.42 s. But Raft's heartbeats pass through the Raft executor, which syncs the log, so each 700 ms stall of the disks then caused an election.
+Shortening only Raft's timeout gained nothing (2.25–2.76 s), so neither half of the design below is of use by itself.
+
+## Design
+
+**Followers** (`LeaderMonitor`). Every 50 ms, a thread checks whether a message has arrived from the leader. If none has, it sends a ping, which the leader's connection reader answers.
+After three more ticks without input, the follower starts a pre-vote. Raft's own timeout stays, and covers a leader that answers pings but whose disk hangs.
+
+| Option | Why not |
+|---|---|
+| The leader sends heartbeats every 50 ms on a second stream | A new message, also under load, and no round-trip time to adapt to |
+| Followers ping only when a client asks who leads | No idle cost, but no samples of the delay either, and one more round trip |
+| A phi accrual detector | It fits a distribution to the intervals. The delays that matter here are rare pauses, which a decaying maximum follows at once |
+
+Silence is counted in ticks, so a follower's own pause counts as one. The timeout is three times the longest recent delay of a ping or a tick, and halves every 5 s.
+The followers notice at different times, so the later one's pre-vote succeeds. If its log is shorter, the other answers with a pre-vote of its own. The election took 5–68 ms (measured, from the logs).
+
+**Clients** (`LeaderWatch`, in every `GroupClient`). If a call has waited 100 ms while its member answered no other, the client asks the members for their status. Once two agree on another leader,
+and the stalled member is silent or still claims an earlier term, the calls that await its response are cancelled and repeated.
+
+- A short silence timeout on all connections was rejected. It would end clones and transfers at each pause of a healthy node.
+- Asking only the stalled member misses a leader that is cut off from its followers but not from the client.
+- An idle or a busy group costs nothing. A long poll costs one or two status calls.
+
+## Results (measured)
+
+`mover bench drain --fault source-leader-stop --fault-delay 4s --push-rate 2000`, on a dedicated machine with 32 cores, alternating.
+The third run of each build exceeded the limit of 240 s before its report; its logs show one election, as in the others.
+
+| | 0.3.0 | Now |
+|---|---|---|
+| Longest stall of a probe's write | 2,117; 2,230 ms | 477; 435 ms |
+| The same after SIGCONT | 150; 234 ms | 97; 143 ms |
+| Slowest push of the whole drain | 3,772; 3,820 ms | 762; 736 ms |
+| Push p99 during the drain | 1,026; 761 ms | 178; 198 ms |
+| Drain time | 73; 78 s | 78; 83 s |
+| Failed operations; lost writes; other elections | 0 | 0 |
+
+The drain took 5 s longer in both pairs, which is as much as the two runs of one build differ. The slowest push is still above 0.5 s; that report does not say when it began.
+
+`bench/failover.py`, with 200–300 pushes/s, on a shared machine with a load average of 50–120:
+
+| Fault | Slowest push | Elections |
+|---|---|---|
+| SIGSTOP of the leader, three times | 355, 301, 370 ms | One each |
+| Three freezes of all members' file system, 700 ms each | 821 ms | None |
+| Each member suspended for a third of 20 s, in slices of up to 60 ms | 192 ms | None |
+| The leader is stopped for 5 s, killed and restarted, twice | 2,203; 370 ms | One each |
+
+Three members in one process, behind proxies with a round trip of 25 ms, had no election in about 30 s. After a partition of the leader, the next commit took 402, 346 and 349 ms.
+
+An idle follower sends at most ten pings a second, and wakes 20 times. The idle cost of 0.3.0 was not measured beside it.
+
+## Other costs of the same path
+
+None of these was timed by itself.
+
+- Each multiplexed connection woke its reader every 50 ms. One timer per process now enforces the deadlines, so a gateway with 100 namespaces wakes 20 times a second instead of 2,000 (counted, not measured).
+- A read no longer waits for a ping on an idle multiplexed connection. A write still does, so that it can be refused as unsent; the advertisement before a push usually makes that ping unnecessary.
+- Each checkpoint interval is shortened by a random amount of up to a quarter.
+- While the directory is late, a gateway asks 64 storage nodes a second for revocations, instead of all of them twice. With 100 namespaces it reaches each in 2 s, and every member in 5 s.
+
+## What remains
+
+- **The slow 20 s after a leader's return** were seen once, on 72 machines, and were not reproduced. After SIGCONT there was no slow write. In one of two restarts, pushes stalled for 2.2 s between the kill and the
+  new process's first log line, so before any catch-up; all members shared one loop device on a loaded host. That rules out none of the candidates: the catch-up on a saturated link, a majority without a spare, and the balancer's handover after exactly 20 s.
+- A node's timeout starts at 1 s, and reaches its minimum after about 13 s. A pause of under 2 s raises it again.
+- Streams that have begun, such as a clone or a transfer, still notice a silent node after 2 s.

@@ -156,8 +156,10 @@ public final class NamespaceStateMachine {
     return streamReceiptLogs(kind).mapToLong(ReceiptLog::estimateHeapBytes).sum();
   }
 
+  /** Omits the empty logs, which nearly all copies have, before the costly lookup of the kind. */
   private Stream<ReceiptLog> streamReceiptLogs(ResourceKind kind) {
     return receiptLogs.entrySet().stream()
+        .filter(entry -> entry.getValue().estimateHeapBytes() > 0)
         .filter(entry -> getRecord(entry.getKey()).getSpec().getKind() == kind)
         .map(Map.Entry::getValue);
   }

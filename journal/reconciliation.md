@@ -65,6 +65,8 @@ A namespace's part fell from 596 to 550. The directory's part grew, because it h
 - [request-outlives-recovery](bugs/request-outlives-recovery.md). The simulator excludes it.
 - Without the directory, a namespace sees only listings. It misses a later copy that was purged, or that moved and was reclaimed during the scan. Writes until the directory answers then end in a DIVERGED copy. No seed reached this.
 - A copy that 0.3.0 left unlisted wins at the directory's next recovery, if its epoch is higher. The other is kept as DIVERGED.
+- A directory that is recovered from a disk image of 0.3.0 has no record of a pass, looks like one that was just upgraded, and makes none.
+- A lost `namespace remove` is not restored from the backups. The namespace counts as unread until it is declared lost. An independent test by a model found this.
 - A destination that loses its own `Activate` is still unavailable until its old copy is imported.
 - `close_unconfirmed` and `closed_before_recovery` both remain. Entries of level 3 set each, and they differ: the first always keeps a copy, the second only if the directory's hint is derived.
 - The time of a pass in a large cluster was not measured. It reads what `directory rebuild` reads, and writes only the differences.

@@ -48,10 +48,32 @@ Why the last were last:
 - **`slow-member` did not finish.** Half of the moves had switched after 26 s, and all but one after 96 s. That one, of 1 GiB, had sent all its bytes and was still copying when the run was ended after 400 s.
   The machines lost 3–40% of their processor time.
 
+## On the way to 0.4.0
+
+These runs guided the changes. The first three predate the repair of the second eviction (see the mistakes), so their metadata was partly cached.
+
+| Commit: what it had | Case | Result | What it showed |
+|---|---|---|---|
+| `0ada3c77`: one read-back, reclaim as a stream, an adaptive window | `small-resources`, ended after 250 s | 10,268 switched | **Slower than 0.3.0.** The source's disks were at their limit of writes, so flushes fell from 250 to 15 a second. The window took that for overload and shrank to 24 moves, although a commit's cost is shared by all its moves |
+| `fa236498`: also bulk streams and the new scheduler | `small-resources`, ended after 465 s | 30,300 switched, 4,800 deleted | The request waited 97 s for the copies' sizes. Delays of 1–11 ms held the leader's uplink at 3–16 MiB/s. Every member made 2,150 writes a second throughout. The leader lost up to 54% of its processor time |
+| The same, with a flight recording | `full-size` | Invalid. Switched 63 / 100 / 141 s, deleted 116 / 173 s | **11 unmodified copies were DIVERGED** ([the bug](bugs/reordered-walk-results-diverge-move.md) has the same message); the others were gone after about 190 s. One client lost 46% of its processor time and collapsed. A scan of all receipt logs took **57% of a destination's CPU samples** |
+| `903e7d95`: a scheduler that tolerates noise | `uncapped`, with a flight recording | 58.8 s, invalid. Switched 10 / 28 / 53 s | The destinations were out of processor time (69% busy, 15% stolen), and push p99 rose from 654 to 1,924 ms. The source sent 420 MiB/s until 90% had switched, and then 180 |
+| The same | `slow-member` | 67.9 s, valid. Switched 9 / 23 / 39 s | The slow member no longer holds a move. Its catch-up delayed the last deletion by 32 s |
+| The same | `cost-volumes`, 11 machines, journaled loop devices | 7.05 bytes read per byte on the source, 6.15 on the destinations; 49 CPU s/GiB | Both are twice three: the sweep and the drain apparently inspected each copy at once |
+| The same | `cost-tiny-repositories`, 11 machines | 79 s and 32 ms each on journaled loop devices; 126 s and 40 ms on the machines' own file system | A source member made 6.0 reads and 1.7 writes per copy; without a journal and with `discard`, 9.5 reads, 5.0 writes and 10 discards. The moves were bound by the destinations' processors |
+
+A wrong guess: that a switch makes the source write, because a member made 28 writes for each. Without traffic it makes under 2. The rest is probably the flushing of replicas that clients had written;
+in the full-size profile, 38% of a source's waiting time was in the three `syncfs` rounds of such flushes.
+
+The receipt scan looked up every copy twice a second, about 0.2 cores for each of 177 nodes, and was already in 0.3.0. Empty logs are now skipped. Its gain by itself was not measured.
+
 ## Mistakes in the benchmark
 
 - The first `busy-volumes` run gave the busy repository its full 100 clones a second. They take 30 MiB/s, and the leader had the link of 0.5 Gbit/s, so volume writes took 13 s before the drain. Cases with slow links now use a fifth.
 - The disk limit first applied from the nodes' start, which measured the start-up scan above and warmed the metadata. It now applies when the disks are idle, after a second eviction. The `small-resources` column predates that.
+- That second eviction at first ran while the nodes were still starting, because both starts of a run used one barrier.
+- The disk's rate was measured on the largest replica files. With only tiny ones that gave 2 MiB/s, and a limit that flattered the drain. It now uses files of its own.
+- Three of ten earlier imports ended in the generator's read timeout. An import now asks for the side band, on which the gateway sends keepalives. No import has failed since.
 - The other shards took the closing of the source for the drain request, and so counted those 45 s as the time before the drain. The first shard now closes it explicitly.
 - One loop offered the pushes of all namespaces, so a source that held 10,000 of them made the generator drop pushes to the others. That may explain earlier failures of other namespaces beside a full source.
   With separate loops, `full-source-short` on a loaded host had no failed push to the others, but their p99 was 8 s.

@@ -54,7 +54,8 @@ The drain took 5 s longer in both pairs, which is as much as the two runs of one
 
 Three members in one process, behind proxies with a round trip of 25 ms, had no election in about 30 s. After a partition of the leader, the next commit took 402, 346 and 349 ms.
 
-An idle follower sends at most ten pings a second, and wakes 20 times. The idle cost of 0.3.0 was not measured beside it.
+An idle follower sends at most ten pings a second. The three members of an idle namespace used 33 ms of CPU and 622 context switches a second, against 24 ms and 428 in 0.3.0
+(one run each, with every other change since 0.3.0 included). That cost is per node, and does not grow with the cluster. At 20 pushes/s, the same runs' slowest push after SIGSTOP was 267 against 2,086 ms.
 
 ## Other costs of the same path
 

@@ -15,4 +15,4 @@ gateway that reaches no node with the revocation cannot learn of it.
 **Tests.** `TokenSafetyTest`.
 Its cut-off case fails without the polling: the gateway still accepts the token after two minutes.
 
-**Cost.** Only without the directory: two status calls a second from each gateway to each storage node. Not measured.
+**Cost.** Only without the directory: two status calls a second from each gateway to each storage node, [since bounded](../fast-failover.md#other-costs-of-the-same-path) to 64 a second for each gateway. Not measured.

@@ -40,6 +40,8 @@ Two drains into a destination with space for one of their volumes had both faile
 - **That the base can be measured whenever the size is at its minimum.** The first such round consists of moves that began under a large window, and gave a base five times too high in a model.
 - **That batches of commands would save much.** The log already combines commands into entries. Dispatch is 0.45 of the 4.4 ms that the source's leader spends on a tiny repository, and checking and unlinking are 1.9.
   With 59 destinations, each gets too few commands for a batch. The directory applies a move in 0.3 ms. Not built.
+- **That only a resource with a sixteenth of the remaining bytes can be the tail.** Under skewed traffic most repositories count as busy, so idle ones of 27–260 MiB started last and took 10–21 s each.
+  Those above a 128th now share half of the byte window. That change has not been timed.
 - **That 1,024 reclaims at once are harmless.** Up to 290 threads of each source member then waited for the file system's lock for renames between directories.
 
 ## What stands in the way

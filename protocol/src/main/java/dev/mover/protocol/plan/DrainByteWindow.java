@@ -26,13 +26,22 @@ final class DrainByteWindow {
 
   /** Returns whether another large move may start. {@code maxBytesPerSecond} is 0 if unlimited. */
   boolean hasCapacity(long maxBytesPerSecond) {
+    return moveCount < 2 || outstandingBytes < getSizeBytes(maxBytesPerSecond);
+  }
+
+  /** Returns how many of the largest moves fill half of the window. */
+  long getHalfMoveCount(long maxBytesPerSecond) {
+    return Math.ceilDiv(getSizeBytes(maxBytesPerSecond), 2 * MAX_BYTES_PER_MOVE);
+  }
+
+  private long getSizeBytes(long maxBytesPerSecond) {
     double sizeBytes =
         Math.max(MIN_SIZE_BYTES, copiedBytesInPeriod * HORIZON.toMillis() / RATE_PERIOD.toMillis());
     if (maxBytesPerSecond > 0) {
       // With few moves, each has enough of the limit to outrun its writers.
       sizeBytes = Math.min(sizeBytes, (double) maxBytesPerSecond * HORIZON.toSeconds());
     }
-    return moveCount < 2 || outstandingBytes < sizeBytes;
+    return (long) sizeBytes;
   }
 
   void addMove(long remainingBytes) {

@@ -22,7 +22,7 @@ final class DrainQueue {
   static final long MOVE_COST_BYTES = 1 << 20;
 
   /** A resource with more than this fraction of the remaining bytes risks being the tail. */
-  private static final double CRITICAL_SIZE_FRACTION = 1.0 / 16;
+  private static final double CRITICAL_SIZE_FRACTION = 1.0 / 128;
 
   private final Map<String, Candidate> candidatesById = new HashMap<>();
   private final NavigableSet<Candidate> candidatesBySize =
@@ -89,10 +89,10 @@ final class DrainQueue {
   }
 
   /**
-   * The largest resource precedes the busy ones if it risks being the tail and fewer than two moves
-   * of at least its size are in progress.
+   * The largest resource precedes the busy ones if it risks being the tail and fewer than {@code
+   * maxCriticalCount} moves of at least its size are in progress.
    */
-  @Nullable Candidate peekLarge(Collection<Candidate> largeMoving) {
+  @Nullable Candidate peekLarge(Collection<Candidate> largeMoving, long maxCriticalCount) {
     if (isEmpty() || isSmall(candidatesBySize.last().sizeBytes())) {
       return null;
     }
@@ -107,7 +107,7 @@ final class DrainQueue {
             && largeMoving.stream()
                     .filter(other -> other.sizeBytes() >= largest.sizeBytes())
                     .count()
-                < 2;
+                < maxCriticalCount;
     return isCritical ? largest : busiest;
   }
 

@@ -241,7 +241,10 @@ public final class DrainScheduler {
         || (small != null && 2 * largeCandidatesByMoveId.size() >= concurrency)) {
       return small;
     }
-    Candidate large = queue.peekLarge(largeCandidatesByMoveId.values());
+    Candidate large =
+        queue.peekLarge(
+            largeCandidatesByMoveId.values(),
+            byteWindow.getHalfMoveCount(drain.getMaxBytesPerSecond()));
     return large != null ? large : small;
   }
 

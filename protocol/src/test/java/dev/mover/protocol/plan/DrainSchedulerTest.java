@@ -111,7 +111,7 @@ final class DrainSchedulerTest {
   @Test
   void busyResourcesGoFirstByLoadPerByte() {
     setCandidates(
-        LongStream.concat(LongStream.range(1, 50), LongStream.range(MIB, MIB + 50)).toArray());
+        LongStream.concat(LongStream.range(1, 50), LongStream.range(MIB, MIB + 500)).toArray());
     scheduler.addCandidates(List.of(new Candidate("medium", 1, 2 * MIB)));
     scheduler.setRequestRates(
         Map.of("medium", 11.0, Long.toString(MIB), 10.0, "30", 1.0, "40", 5.0, "not queued", 99.0));
@@ -122,15 +122,19 @@ final class DrainSchedulerTest {
   }
 
   @Test
-  void resourceThatWouldBeTheTailStartsBesideTheBusyOnes() {
-    long[] busySizes = LongStream.range(2 * MIB, 2 * MIB + 50).toArray();
-    setCandidates(LongStream.concat(LongStream.of(busySizes), LongStream.of(GIB)).toArray());
+  void resourcesThatWouldBeTheTailGetHalfOfTheByteWindowBesideTheBusyOnes() {
+    setConcurrency(7);
+    long[] busySizes = LongStream.range(2 * MIB, 2 * MIB + 2_000).toArray();
+    long idleBytes = 100 * MIB;
+    setCandidates(
+        LongStream.concat(LongStream.of(busySizes), LongStream.range(idleBytes, idleBytes + 10))
+            .toArray());
     scheduler.setRequestRates(
         LongStream.of(busySizes).boxed().collect(Collectors.toMap(String::valueOf, _ -> 1.0)));
 
     assertThat(beginMoves(DESTINATION))
-        .extracting(BeginMove::getSizeBytes)
-        .containsExactly(2 * MIB, GIB, 2 * MIB + 1, 2 * MIB + 2);
+        .extracting(move -> move.getSizeBytes() / MIB)
+        .containsExactly(2L, 100L, 100L, 100L, 100L, 2L, 2L);
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.ResourceRecord;
+import dev.mover.protocol.SweptCopy;
 import dev.mover.protocol.plan.ClusterHealth;
 import dev.mover.protocol.plan.MoveOutcome;
 import dev.mover.protocol.plan.SweepPolicy;
@@ -42,7 +43,7 @@ final class DrainReclaimer {
   private static final long MAX_RETRY_DELAY_MILLIS = Duration.ofHours(1).toMillis();
 
   /** An attempt may read the whole copy. */
-  private static final int RETRY_DELAY_FACTOR = 4;
+  private static final int RETRY_DELAY_FACTOR = 2;
 
   /** A listing finds the moves that another coordinator has finished. */
   private static final Duration MIN_LISTING_INTERVAL = Duration.ofSeconds(10);
@@ -251,6 +252,12 @@ final class DrainReclaimer {
             health,
             /* dryRun= */ false);
     StepExecutor.runProcedure(procedure, cluster.executor()::executeStep);
+    procedure.getKeptCopies().stream()
+        .filter(SweptCopy::getFailedCheck)
+        .forEach(
+            kept ->
+                LOG.info(
+                    "move_id={} keeps its old copy for now: {}", copy.moveId(), kept.getReason()));
     return procedure.getKeptCopies().isEmpty()
         ? OptionalLong.empty()
         : OptionalLong.of(procedure.getRevisit().atMillis());

@@ -31,6 +31,8 @@ Times are the pushes offered during the drain divided by their rate. Each row ad
 
 Only the rows without stolen time can be compared, so multiplexing has no time of its own. The stream by itself was no gain; the windows were, at the price of clients' latency.
 For 8,000 repositories of 4 KiB without traffic, the coordinators' CPU time per resource fell from 4.0–4.4 to 2.5–3.0 ms.
+With 200,228 empty resources (one replica, tmpfs, a busy host), the first move began 0.5 s after the request instead of 6.5 s.
+Eight drains of six volumes, with sweeps back to back, each read 3.03 bytes per byte on the destination; in an earlier set of four, one read 4.04, for an unknown reason.
 Two drains into a destination with space for one of their volumes had both failed; now one moves and the other waits.
 
 ## Wrong guesses
@@ -51,4 +53,6 @@ At full size, `fa236498` (15% stolen time) began its first move after 1 s, switc
 - **The source's writes.** Each member issued 27 writes and 12 discards per copy, and deleted 260–280 copies a second. The old copies waited 50 s in their lane.
 - **Small restores.** A small move took 0.58 s, three quarters of it in the transfer, which waits for two `syncfs` rounds.
 - **Two large moves** took 111 and 134 s on destinations with stolen processor time. They began before any speed was known, and nothing restarts a slow move elsewhere.
+- A handover of the source's leadership repeats the checks in progress. One run of eight volumes therefore read each twice.
+- On 3,000 IOPS with a cold cache, two runs began their first move after 20 and 97 s. The start lists every size unless the destinations have space for the source's whole disk; whether that was the cause is not established.
 - A leader that has restarted knows a size only by opening the replica, so the listing reads every cold copy, in the background.

@@ -34,6 +34,9 @@ final class CapacityEstimator {
   /** The limit doubles in 100 ms at most. */
   private static final double MAX_GROWTH_PER_SECOND = 7;
 
+  /** Pacing slows a transfer with a small window until the limit is several times its rate. */
+  private static final double MIN_GROWING_FRACTION = 0.3;
+
   private static final double MIN_USED_FRACTION = 0.6;
   private static final double MAX_SHORTFALL_FRACTION = 0.8;
   private static final double MAX_CONFIRMING_FACTOR = 1.25;
@@ -250,7 +253,7 @@ final class CapacityEstimator {
     double stepSeconds = Math.min(seconds, profile.getIntervalNanos() / 1e9);
     for (int index = 0; index < dimensions.size(); index++) {
       Dimension dimension = dimensions.get(index);
-      if (usages.get(index).throughput() > MIN_USED_FRACTION * dimension.limit) {
+      if (usages.get(index).throughput() > MIN_GROWING_FRACTION * dimension.limit) {
         dimension.growthSeconds += stepSeconds;
         double growth = 2 * Math.log(2) * dimension.growthSeconds / Math.pow(periodSeconds, 2);
         if (dimension.isSaturated) {

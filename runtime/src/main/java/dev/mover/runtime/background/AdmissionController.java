@@ -1,6 +1,6 @@
 package dev.mover.runtime.background;
 
-import dev.mover.runtime.background.CapacityEstimator.Usage;
+import dev.mover.runtime.background.DimensionLimit.Usage;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.IdentityHashMap;

@@ -1,5 +1,7 @@
 # The background scheduler's controller
 
+[A later controller](disk-scheduler.md) has replaced this one.
+
 ## The problem
 
 Unmetered copies filled the source's 100 ms link queues, and a limit that an operator sets is wrong whenever traffic changes. The scheduler

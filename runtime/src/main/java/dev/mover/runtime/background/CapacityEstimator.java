@@ -124,7 +124,7 @@ final class CapacityEstimator {
       return handleDelay(excessSeconds, isBacklogged);
     }
     remainingGapCount = Math.max(0, remainingGapCount - 1);
-    handleIntervalWithoutDelay(Math.min(seconds, profile.getIntervalNanos() / 1e9));
+    handleIntervalWithoutDelay(Math.min(seconds, profile.getIntervalNanos() / 1e9), isBacklogged);
     return false;
   }
 
@@ -145,13 +145,13 @@ final class CapacityEstimator {
     return Math.max(toleranceSeconds, noiseSeconds);
   }
 
-  private void handleIntervalWithoutDelay(double seconds) {
+  private void handleIntervalWithoutDelay(double seconds, boolean isBacklogged) {
     boolean hasMixChanged = isLimitedByAnotherDimension();
     if (hasMixChanged) {
       periodSeconds = MIN_PERIOD_SECONDS;
     }
     if (!isHolding) {
-      dimensions.forEach(dimension -> dimension.raiseLimit(seconds, periodSeconds));
+      dimensions.forEach(dimension -> dimension.raiseLimit(seconds, periodSeconds, isBacklogged));
     } else if (hasMixChanged || remainingHoldSeconds <= 0) {
       beginProbe();
     }

@@ -11,6 +11,9 @@ final class DimensionLimit {
   /** Pacing slows a transfer with a small window until the limit is several times its rate. */
   private static final double MIN_GROWING_FRACTION = 0.3;
 
+  /** Work that keeps waiting although it uses less than this does not wait for the limit. */
+  private static final double MIN_BACKLOGGED_GROWING_FRACTION = 0.6;
+
   /** The credit of a token bucket lets a slow probe exceed the capacity by less than this. */
   private static final double MAX_CREDIT_FACTOR = 1.5;
 
@@ -105,8 +108,8 @@ final class DimensionLimit {
   }
 
   /** Raises a limit that is in use, so that it doubles within {@code doublingSeconds} of a probe. */
-  void raiseLimit(double seconds, double doublingSeconds) {
-    if (throughput <= MIN_GROWING_FRACTION * limit) {
+  void raiseLimit(double seconds, double doublingSeconds, boolean isBacklogged) {
+    if (throughput <= limit * (isBacklogged ? MIN_BACKLOGGED_GROWING_FRACTION : MIN_GROWING_FRACTION)) {
       return;
     }
     growthSeconds += seconds;

@@ -166,6 +166,16 @@ class LinkAdmissionTest {
   }
 
   @Test
+  void limitRisesWellAboveATransferThatRarelyWaits() {
+    AdmissionController controller = new AdmissionController(ResourceProfile.UPLINK, new LinkDelay(), 0);
+    for (long nowNanos = 0; nowNanos < 2_000_000_000L; nowNanos += 1_000_000) {
+      controller.advanceTime(nowNanos, /* hadWaiters= */ false);
+      assertThat(controller.tryAdmit(Work.createCharge(8000))).isZero();
+    }
+    assertThat(controller.getLimit(0)).isGreaterThan(3 * 8e6);
+  }
+
+  @Test
   void delayDuringLightUseDoesNotReduceTheLimit() {
     LinkDelay delay = new LinkDelay();
     AdmissionController controller = new AdmissionController(ResourceProfile.UPLINK, delay, 0);

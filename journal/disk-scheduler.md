@@ -60,11 +60,13 @@ Each row is one step, measured in the simulation unless it says otherwise.
 | The capacity from one interval | At a stalling bucket it was wrong by half: 62% used | Not below the recent mean: 91% |
 | A target of 1.5 ms for the disk | In a drain on a saturated host, a disk of 3,000 IOPS was held at 170–520. On virtual machines, an uncapped link fell to 3–16 MiB/s while its clients alone sent 30–50 | Delays up to 6 ms are noise, unless the preceding hold had none. A delay that persists at 75% of a recent throughput is tolerated, and one during light use is ignored |
 | The run queue's delay alone | With stolen time, nodes on a host that was 60% idle were held at one processor | The target is 4 ms instead of 0.5 while the host is a fifth idle |
+| The echo's delay alone | Relays whose threads waited 1–9 ms for a processor still held uncapped links at 7–13 MiB/s for up to 25 s. Simulated: under 1% used in the first 2.5 s | Eight times the node's own run-queue delay is no queue on the link: over 60%. Not repeated on virtual machines |
 | 20 ms of credit for counted use | Writes that `syncfs` delivers every 125 ms used 63% of a bucket | 90 ms: 82% |
 
 ## Limits
 
 - Bursts of `syncfs` delay a serial device's clients at any rate, and such work gets 39% of it. Shorter rounds were not tried.
+- A delay of tens of milliseconds that only busy receivers cause still slows a link for some seconds, until it is tolerated.
 - A confirmed capacity that rises is found after up to 15 s.
 - The limit does not shorten a burst that the clients' own flushes cause. On a source of 3,000 IOPS, those stalled writes for 120–320 ms before any move.
 

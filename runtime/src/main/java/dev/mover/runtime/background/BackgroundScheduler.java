@@ -51,9 +51,9 @@ public final class BackgroundScheduler {
 
   private final DiskDelay readDelay = new DiskDelay(System.nanoTime());
   private final DiskDelay writeDelay = new DiskDelay(System.nanoTime());
-  private final LinkDelay linkDelay = new LinkDelay();
   private final RunQueueDelay runQueueDelay =
       new RunQueueDelay(KernelCounters.createHostTimeCounter());
+  private final LinkDelay linkDelay = new LinkDelay(runQueueDelay::getRecentSeconds);
 
   // A device may cap reads and writes separately, and one then shows no delay of the other.
   private final PacedQueue reads = new PacedQueue(ResourceProfile.DISK, readDelay);

@@ -107,9 +107,12 @@ final class DimensionLimit {
     limitBeforeProbe = limit;
   }
 
-  /** Raises a limit that is in use, so that it doubles within {@code doublingSeconds} of a probe. */
+  /**
+   * Raises a limit that is in use, so that it doubles within {@code doublingSeconds} of a probe.
+   */
   void raiseLimit(double seconds, double doublingSeconds, boolean isBacklogged) {
-    if (throughput <= limit * (isBacklogged ? MIN_BACKLOGGED_GROWING_FRACTION : MIN_GROWING_FRACTION)) {
+    if (throughput
+        <= limit * (isBacklogged ? MIN_BACKLOGGED_GROWING_FRACTION : MIN_GROWING_FRACTION)) {
       return;
     }
     growthSeconds += seconds;

@@ -3,6 +3,7 @@ package dev.mover.runtime.background;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.DoubleSupplier;
 
 /**
  * Separates a link's queue from the noise in its round trips. Paced work changes a queue gradually,
@@ -18,6 +19,12 @@ public final class LinkDelay implements DelaySignal {
   private static final int JITTER_SAMPLE_COUNT = 32;
   private static final long MAX_DIFFERENCE_NANOS = Duration.ofMillis(15).toNanos();
 
+  /** An echo waits for a processor about this often, and some waits are far above their mean. */
+  private static final int RUN_QUEUE_FACTOR = 8;
+
+  private static final double MAX_PROCESSOR_DELAY_SECONDS = 0.04;
+
+  private final DoubleSupplier runQueueSeconds;
   private final long[] samplesNanos = new long[SAMPLE_COUNT];
   private int newestIndex;
 
@@ -28,7 +35,10 @@ public final class LinkDelay implements DelaySignal {
   private boolean hasSample;
   private boolean hasOverdueProbes;
 
-  LinkDelay() {}
+  /** {@code runQueueSeconds} returns how long a thread of this host now waits for a processor. */
+  LinkDelay(DoubleSupplier runQueueSeconds) {
+    this.runQueueSeconds = runQueueSeconds;
+  }
 
   /** Takes one round trip's time above its {@link BaseDelay}. */
   public synchronized void addSample(long delayNanos) {
@@ -51,7 +61,7 @@ public final class LinkDelay implements DelaySignal {
 
   @Override
   public double getPendingSeconds(long nowNanos) {
-    return getQueueNanos() / 1e9;
+    return Math.max(0, getQueueNanos() / 1e9 - computeProcessorDelaySeconds());
   }
 
   @Override
@@ -69,6 +79,16 @@ public final class LinkDelay implements DelaySignal {
     long growthNanos = Math.max(0, queueNanos - previousQueueNanos);
     previousQueueNanos = queueNanos;
     return Optional.of(
-        new Delay(queueNanos / 1e9, MIN_TARGET_SECONDS + jitterNanos / 1e9, growthNanos / 1e9));
+        new Delay(
+            queueNanos / 1e9,
+            MIN_TARGET_SECONDS + jitterNanos / 1e9 + computeProcessorDelaySeconds(),
+            growthNanos / 1e9));
+  }
+
+  /**
+   * Returns the part of a round trip that busy processors explain, without any queue on the link.
+   */
+  private double computeProcessorDelaySeconds() {
+    return Math.min(RUN_QUEUE_FACTOR * runQueueSeconds.getAsDouble(), MAX_PROCESSOR_DELAY_SECONDS);
   }
 }

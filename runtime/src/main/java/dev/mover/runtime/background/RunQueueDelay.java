@@ -15,6 +15,7 @@ final class RunQueueDelay implements DelaySignal {
   private static final double IDLE_HOST_TARGET_SECONDS = 0.004;
 
   private static final double MIN_IDLE_FRACTION = 0.2;
+  private static final double RECENT_SECONDS = 1;
   private static final int MIN_DISPATCH_COUNT = 8;
   private static final long MIN_SAMPLE_NANOS = Duration.ofMillis(50).toNanos();
   private static final long MAX_SAMPLE_NANOS = Duration.ofSeconds(1).toNanos();
@@ -31,9 +32,15 @@ final class RunQueueDelay implements DelaySignal {
 
   private long runQueueNanos;
   private long dispatchCount;
+  private volatile double recentSeconds;
 
   RunQueueDelay(UsageCounter hostCounter) {
     this.hostCounter = hostCounter;
+  }
+
+  /** Returns the mean wait during about the last second. */
+  double getRecentSeconds() {
+    return recentSeconds;
   }
 
   synchronized void addSample(ThreadTimes times) {
@@ -59,6 +66,8 @@ final class RunQueueDelay implements DelaySignal {
   @Override
   public synchronized Optional<Delay> finishInterval(double seconds, long nowNanos) {
     double meanSeconds = runQueueNanos / 1e9 / (double) Math.max(dispatchCount, MIN_DISPATCH_COUNT);
+    recentSeconds =
+        meanSeconds + (recentSeconds - meanSeconds) * Math.exp(-seconds / RECENT_SECONDS);
     runQueueNanos = 0;
     dispatchCount = 0;
     long[] previous = hostTimes.clone();

@@ -23,7 +23,8 @@ class LinkAdmissionTest {
 
   private static final class Node {
     final SimulatedResource link;
-    final LinkDelay delay = new LinkDelay();
+    double runQueueSeconds;
+    final LinkDelay delay = new LinkDelay(() -> runQueueSeconds);
     final AdmissionController controller;
     double meanNoiseNanos;
     long extraDelayNanos;
@@ -113,6 +114,23 @@ class LinkAdmissionTest {
 
   @ParameterizedTest
   @EnumSource
+  void delayThatTheRunQueueExplainsDoesNotSlowTheStart(Position position) {
+    SimulatedResource link = createLink(500e6);
+    Node node = new Node(link, position);
+    node.runQueueSeconds = 0.003;
+    link.addStepListener(
+        () -> {
+          if (link.nowNanos % 200_000_000 == SimulatedResource.STEP_NANOS) {
+            node.extraDelayNanos = 5_000_000 + link.random.nextLong(20_000_000);
+          }
+        });
+    link.runFor(0.5);
+
+    assertThat(link.runFor(2).utilization()).isGreaterThan(0.5);
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void longConstantDelayStopsTheWorkOnlyBriefly(Position position) {
     SimulatedResource link = createLink(1.25e9);
     Node node = new Node(link, position);
@@ -156,7 +174,7 @@ class LinkAdmissionTest {
   @Test
   void limitDoesNotRiseWhileItIsUnused() {
     AdmissionController controller =
-        new AdmissionController(ResourceProfile.UPLINK, new LinkDelay(), 0);
+        new AdmissionController(ResourceProfile.UPLINK, new LinkDelay(() -> 0), 0);
     double initialLimit = controller.getLimit(0);
     for (long nowNanos = 0; nowNanos < 10_000_000_000L; nowNanos += 1_000_000) {
       controller.advanceTime(nowNanos, /* hadWaiters= */ false);
@@ -167,7 +185,8 @@ class LinkAdmissionTest {
 
   @Test
   void limitRisesWellAboveATransferThatRarelyWaits() {
-    AdmissionController controller = new AdmissionController(ResourceProfile.UPLINK, new LinkDelay(), 0);
+    AdmissionController controller =
+        new AdmissionController(ResourceProfile.UPLINK, new LinkDelay(() -> 0), 0);
     for (long nowNanos = 0; nowNanos < 2_000_000_000L; nowNanos += 1_000_000) {
       controller.advanceTime(nowNanos, /* hadWaiters= */ false);
       assertThat(controller.tryAdmit(Work.createCharge(8000))).isZero();
@@ -177,7 +196,7 @@ class LinkAdmissionTest {
 
   @Test
   void delayDuringLightUseDoesNotReduceTheLimit() {
-    LinkDelay delay = new LinkDelay();
+    LinkDelay delay = new LinkDelay(() -> 0);
     AdmissionController controller = new AdmissionController(ResourceProfile.UPLINK, delay, 0);
     double initialLimit = controller.getLimit(0);
     for (long nowNanos = 0; nowNanos < 5_000_000_000L; nowNanos += 1_000_000) {

@@ -43,6 +43,9 @@ for the first controller, and 20 s for this one.
 With `discard`, the stacked loop devices completed only 20–40 discards a second. An early version of this controller, like the first, then left clients' writes at a p50 above 140 ms: unlinks
 cost nothing until the journal commits. That case is not solved.
 
+One run of `slow-links-short` on a host at a load average of up to 107 was invalid, with a push p99 of 3.2 s in all namespaces. After the first sample, the source's limits were 21–23 MiB/s on links
+that gave 22.9. The drain moved 50% of their rate, of which clients had used 28% before it. **No whole drain has been compared with the first controller on quiet machines.**
+
 `DiskAdmissionTest` simulates a serial device, a bucket that is refilled every 100 ms, and one that stalls for 100 ms when it is empty. Over 120 s, each kind of work uses 86–95% of each,
 at a p99 of 0–39 ms; a saturated bucket gives about 95 ms. Simulated links are used to 91–94%. The stalling bucket's p99 depends on the seed, because its stalls take about 1% of the time.
 

@@ -1,12 +1,15 @@
 package dev.mover.faults.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
+import dev.mover.storage.replica.VolumeStamp;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The sweep rereads an old volume unless nothing has written it since its last full check. */
 final class IdleVolumeTest extends RecoveryTestBase {
@@ -28,6 +32,9 @@ final class IdleVolumeTest extends RecoveryTestBase {
 
   @BeforeEach
   void createVolume() throws IOException {
+    assumeTrue(
+        VolumeStamp.supportsStamps(Path.of(System.getProperty("java.io.tmpdir"))),
+        "requires ext4, XFS or Btrfs");
     for (TestGroup group : List.of(source, destination)) {
       group.setFailpoint(REREAD_FAILPOINT, Action.PASS);
     }
@@ -124,6 +131,30 @@ final class IdleVolumeTest extends RecoveryTestBase {
     assertThat(sweep).succeedsWithin(Duration.ofMinutes(2));
     sweepOldCopy(movePath, "COMPLETED");
     assertThat(listRereadingMembers(source)).containsExactly(nodeId);
+  }
+
+  /** On tmpfs, a read maps the page as writable, so the write after it sets no change time. */
+  @Test
+  void editThroughAMappingOnTmpfsDiverges(@TempDir Path mountPoint) throws IOException {
+    assumeTrue(SmallFileSystem.isSupported(mountPoint), "requires root and Linux 6.6 or later");
+    String nodeId = source.awaitFollower();
+    try (var _ = new SmallFileSystem(cluster, nodeId)) {
+      source.startMembers();
+      // The restart could leave the first volume without a stamp.
+      volume = createResource(Kind.VOLUME, source, 4096);
+      Path data = locateReplica(volume, nodeId).resolve("data");
+      fillAndAwaitChecks();
+      String movePath = moveResource(volume);
+
+      try (Arena arena = Arena.ofConfined()) {
+        MemorySegment page = mapFirstPage(data, arena);
+        byte original = page.get(ValueLayout.JAVA_BYTE, 0);
+        page.set(ValueLayout.JAVA_BYTE, 0, (byte) ~original);
+      }
+
+      sweepOldCopy(movePath, "DIVERGED");
+    }
+    source.startMembers();
   }
 
   private static MemorySegment mapFirstPage(Path file, Arena arena) throws IOException {

@@ -1,7 +1,11 @@
 package dev.mover.storage.replica;
 
+import com.google.common.collect.ImmutableSet;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.ResourceKind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -29,6 +33,13 @@ public final class VolumeStamp {
   private static final long MIN_STAMPED_BYTES = 1 << 20;
 
   private static final long MIN_EARLY_CHECK_BYTES = 4 << 20;
+
+  /**
+   * On these, the first write through a new mapping sets the change time. On tmpfs it does not if
+   * the page was read first.
+   */
+  private static final ImmutableSet<String> STAMPED_FILE_SYSTEMS =
+      ImmutableSet.of("ext4", "xfs", "btrfs");
 
   private final Replica replica;
   private final AtomicLong uncheckedBytes = new AtomicLong();
@@ -65,7 +76,9 @@ public final class VolumeStamp {
    */
   public FileStamp beginCheck() {
     uncheckedBytes.set(0);
-    if (!isIdleVolume(MIN_IDLE_TIME) || replica.getSizeBytes() < MIN_STAMPED_BYTES) {
+    if (!isIdleVolume(MIN_IDLE_TIME)
+        || replica.getSizeBytes() < MIN_STAMPED_BYTES
+        || !supportsStamps(replica.getPath())) {
       return FileStamp.UNKNOWN;
     }
     ReplicaScan scan = ReplicaScan.take(replica);
@@ -87,6 +100,16 @@ public final class VolumeStamp {
     return new Check(scan.stamp(), version).equals(lastCheck)
         && scan.excludesWriters()
         && replica.getFault().isEmpty();
+  }
+
+  /** Returns whether the file system of {@code path} is known to record every write in a stamp. */
+  public static boolean supportsStamps(Path path) {
+    try {
+      return STAMPED_FILE_SYSTEMS.contains(Files.getFileStore(path).type());
+    } catch (IOException e) {
+      // Without a stamp, the sweep reads the blocks.
+      return false;
+    }
   }
 
   private boolean isIdleVolume(Duration idleTime) {

@@ -1,5 +1,7 @@
 # Bulk transfer
 
+The transport and the handling of slow members have since been replaced: see [bulk-streams.md](bulk-streams.md) and [stragglers.md](stragglers.md).
+
 ## The problem
 
 At `006c4ee` each source member sent the whole namespace to one member of the destination, at full speed. On

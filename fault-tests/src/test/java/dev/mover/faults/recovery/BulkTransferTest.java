@@ -124,13 +124,24 @@ final class BulkTransferTest extends RecoveryTestBase {
 
     waitUntil(
         "the follower has every replica",
-        () ->
-            MoreFiles.listFiles(copies).stream()
-                    .filter(replica -> !earlierReplicas.contains(replica))
-                    .filter(replica -> Files.exists(replica.resolve("state")))
-                    .count()
-                == resources.size());
+        () -> countNewVolumes(copies, earlierReplicas) == resources.size());
     awaitCompleteReplicas(resources.getLast(), destination);
+  }
+
+  @Test
+  void followerWhoseRestoreOutlastsTheSnapshotRepairsItselfWithoutASweep() throws IOException {
+    TestResource volume = createResource(Kind.VOLUME, source, 8 * MEBIBYTE);
+    String stalledId = destination.awaitFollower();
+    Path copies = getDataDirectory(stalledId).resolve("copies");
+    List<Path> earlierReplicas = MoreFiles.listFiles(copies);
+    cluster.getFailpoints(stalledId).setAction("storage.fetchSnapshot", Action.BLOCK);
+    awaitMove(startMove(volume, destination), "SWITCHED");
+    awaitFailpoint(stalledId, "storage.fetchSnapshot");
+
+    cluster.getFailpoints(stalledId).clearAction("storage.fetchSnapshot");
+
+    waitUntil("the follower has the replica", () -> countNewVolumes(copies, earlierReplicas) == 1);
+    awaitCompleteReplicas(volume, destination);
   }
 
   @Test
@@ -165,6 +176,14 @@ final class BulkTransferTest extends RecoveryTestBase {
     for (TestResource resource : resources) {
       resource.assertContent();
     }
+  }
+
+  /** Reads only the disk, since a request for the replicas would make the member examine them. */
+  private static long countNewVolumes(Path copies, List<Path> earlierReplicas) throws IOException {
+    return MoreFiles.listFiles(copies).stream()
+        .filter(replica -> !earlierReplicas.contains(replica))
+        .filter(replica -> Files.exists(replica.resolve("state")))
+        .count();
   }
 
   private long countSentBytes() {

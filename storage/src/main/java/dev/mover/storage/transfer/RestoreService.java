@@ -2,8 +2,10 @@ package dev.mover.storage.transfer;
 
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.RestoreProgress;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.replica.ReplicaState;
 import dev.mover.rpc.server.HandlerPool;
 import dev.mover.rpc.server.RpcServer;
 import dev.mover.runtime.background.BackgroundScheduler;
@@ -115,6 +117,12 @@ public final class RestoreService {
       if (replica.getRecord().getState() == CopyState.DELETED) {
         throw new IOException("the move was aborted");
       }
+      // The session has closed, and without it the last pass of a volume would fail.
+      if (isLeftOut()
+          && replica.getRecord().getSpec().getKind() == ResourceKind.VOLUME
+          && !request.getSnapshot().getInline().getIsComplete()) {
+        throw new IOException("the move has continued, so a repair takes over");
+      }
       if (diskSpace.getFreeBytes() == 0) {
         throw new IOException("node " + group.getNodeId() + " is out of disk space");
       }
@@ -170,7 +178,17 @@ public final class RestoreService {
                 : "cannot copy from namespace %s: %s"
                     .formatted(record.getPredecessor().getNamespace(), e.getMessage()),
             diskSpace.getFreeBytes() == 0 || !diskSpace.hasSpaceFor(0));
+        if (isLeftOut()) {
+          // Verify could not reach the files during the restore. This finds them incomplete.
+          replica.applyPendingChanges();
+        }
       }
+    }
+
+    /** Returns whether the move has been verified without this restore. */
+    private boolean isLeftOut() {
+      return !request.hasPeer()
+          && ReplicaState.needsData(replica.getRecord(), /* hasDirectory= */ false);
     }
 
     /** Records success if the replica is complete, durable and recent enough. */

@@ -7,16 +7,26 @@ enum Caching {
   BUFFERED,
   DIRECT,
   /** Direct, and through {@link BackgroundScheduler} so that it does not delay the log. */
-  BULK;
+  BULK,
+  /** Buffered, and through {@link BackgroundScheduler}. */
+  BUFFERED_BULK;
 
   /** Below this length, a device round trip costs more than the page cache does. */
   private static final int MIN_DIRECT_BYTES = 128 << 10;
 
   static Caching forBulkTransfer(ChunkRange range) {
-    return range.getLengthBytes() >= MIN_DIRECT_BYTES ? BULK : BUFFERED;
+    return range.getLengthBytes() >= MIN_DIRECT_BYTES ? BULK : BUFFERED_BULK;
   }
 
   static Caching forClientAccess(ChunkRange range) {
     return range.getLengthBytes() >= MIN_DIRECT_BYTES ? DIRECT : BUFFERED;
+  }
+
+  boolean isDirect() {
+    return this == DIRECT || this == BULK;
+  }
+
+  boolean isBackground() {
+    return this == BULK || this == BUFFERED_BULK;
   }
 }

@@ -20,7 +20,7 @@ record DataFile(SparseFile buffered, SparseFile direct) {
             VolumeFiles.readBytes(
                 getFile(caching), range.getOffsetBytes(), (int) range.getLengthBytes());
     return UnsafeByteOperations.unsafeWrap(
-        caching == Caching.BULK
+        caching.isBackground()
             ? BackgroundScheduler.PROCESS.runDiskRead(range.getLengthBytes(), read)
             : read.runOperation());
   }
@@ -45,12 +45,12 @@ record DataFile(SparseFile buffered, SparseFile direct) {
           return range;
         };
     var _ =
-        caching == Caching.BULK
+        caching.isBackground()
             ? BackgroundScheduler.PROCESS.runDiskWrite(range.getLengthBytes(), write)
             : write.runOperation();
   }
 
   private SparseFile getFile(Caching caching) {
-    return caching == Caching.BUFFERED ? buffered : direct;
+    return caching.isDirect() ? direct : buffered;
   }
 }

@@ -5,7 +5,6 @@ import static dev.mover.volume.VolumeGeometry.GROUP_CHUNKS;
 
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Digest;
-import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.PieceWindow;
 import dev.mover.storage.spi.SnapshotSource;
@@ -197,9 +196,6 @@ final class VolumeRestore {
   private void writeChunks(List<ChunkRange> ranges, ByteBuffer content) throws IOException {
     undoLog.saveChunks(ranges);
     for (ChunkRange range : ranges) {
-      if (Caching.forBulkTransfer(range) != Caching.BULK) {
-        BackgroundScheduler.PROCESS.awaitMetadataWrite();
-      }
       byte[] hashes = new byte[(int) range.getCount() * ChunkHashes.HASH_BYTES];
       takeBytes(content, hashes.length).get(hashes);
       for (ChunkRange hole : range.selectChunks(index -> !ChunkHashes.isAllocated(hashes, index))) {

@@ -65,11 +65,7 @@ final class VolumeSnapshot implements CopySnapshot {
       }
       case CHUNKS -> {
         for (ChunkRange range : ChunkRange.decodeAll(request.getRanges())) {
-          Caching caching = Caching.forBulkTransfer(range);
-          if (caching != Caching.BULK) {
-            BackgroundScheduler.PROCESS.awaitMetadataRead();
-          }
-          replica.readContent(files, range, caching).writeTo(response);
+          replica.readContent(files, range, Caching.forBulkTransfer(range)).writeTo(response);
         }
       }
       case TYPE_UNSPECIFIED, UNRECOGNIZED ->
@@ -118,7 +114,7 @@ final class VolumeSnapshot implements CopySnapshot {
       // The capture holds the lock, and so should not wait for the device.
       BackgroundScheduler.PROCESS.awaitMetadataRead();
       for (ChunkRange range : dirty.getWrittenRanges()) {
-        var _ = files.readContent(range, Caching.BUFFERED);
+        var _ = replica.readContent(files, range, Caching.BUFFERED);
       }
     }
     writeDelta(delta.getVersion(), dirty, response);

@@ -164,6 +164,29 @@ class VolumeRestoreTest extends TemporaryDirectoryTest {
   }
 
   @Example
+  void firstAnswerOfASmallVolumeTakesNoConcurrentWriteForDamage() throws Exception {
+    try (TestVolume source = createScatteredSource(1, 1);
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<?> writer =
+          executor.submit(
+              () -> {
+                for (int index = 0; index < 3_000; index++) {
+                  source.write(createWrite(CHUNK_BYTES, CHUNK_BYTES, 1 + index % 100));
+                }
+                return null;
+              });
+      do {
+        try (CopySnapshot snapshot = source.getStore().openSnapshot()) {
+          ByteString request = snapshot.findFirstRequest().orElseThrow().request();
+          assertThat(TestVolume.encodeBody(output -> snapshot.serve(request, output)))
+              .hasSizeGreaterThan(CHUNK_BYTES);
+        }
+      } while (!writer.isDone());
+      writer.get();
+    }
+  }
+
+  @Example
   void firstAnswerOfALargeVolumeIsIncomplete() throws IOException {
     try (TestVolume source = createFilledSource(new VolumeResourceStore())) {
       LocalSource connection = new LocalSource(source);

@@ -1,0 +1,71 @@
+# Bulk streams
+
+## Problem
+
+At `3544b871` a drain's bytes moved at 16% of uncapped links, and no machine was busy ([drain-time.md](drain-time.md)). Each piece of 1 MiB was a call on its own
+connection and was copied about 29 times. A restore had at most 16 in flight, and one below 4 MiB. An idle connection was pinged first, and then restarted slow start.
+
+## The record layer
+
+Measured on loopback with pieces of 1 MiB, in CPU seconds per GiB and hop:
+
+| Option | Cost | Decision |
+|---|---|---|
+| Calls on `SSLSocket` | 2.4 | Kept only below feature level 4. The same handlers serve it through an adapter |
+| The JDK's `SSLEngine` with direct buffers | 2.0 | |
+| An exported key and the JDK's AES-GCM | 1.0 | Rejected: a record protocol of our own |
+| Netty's `SSLEngine` on BoringSSL | 1.0 | Chosen |
+
+**Wrong guess: that BoringSSL could use the node's certificate.** It completed handshakes with P-256, P-384 and RSA keys, but not with P-521 or Ed25519, which the JDK accepts.
+A stream therefore starts as an ordinary connection, with mutual TLS and the cluster secret. Both sides then send the fingerprint of a certificate that their process has generated, and start a second
+session on the same socket that trusts only that. This needs no port, no protocol detection and no second trust configuration, and costs two round trips per stream.
+
+Netty's event loops need a `SocketChannel`. A listener that returns those would make every timed read of every other call switch the blocking mode twice, so the engine runs on the blocking socket. That leaves two copies through the heap at each end.
+
+A test that inverts one byte found a busy loop: after an invalid record, the engine reports success and throws only once its alert has been wrapped.
+
+## Windows
+
+A window settles at the rate multiplied by a target time, which is 1.5 times the fastest piece, between 100 and 500 ms. It holds 2 to 128 pieces, each charged to the memory budget.
+Linux's default buffers limit a connection to about 3 MiB per round trip, so a peer gets a further stream for every four outstanding calls, up to eight.
+
+A chunk of a pack is written only when the second before it is complete, which bounds what a restart loses. That wait used to precede the request, and so limited a file to 32 MiB per round trip. It now precedes the write.
+Pieces get their memory in order; otherwise later ones could hold all of it while they wait for an earlier one.
+
+## Volumes
+
+The first pass made a piece of each 1 MiB of address space, so one chunk in every 512 KiB took 6.6 times as long as the same data in one extent.
+
+| Option | Assessment |
+|---|---|
+| Size pieces by the mean density | A dense region of a sparse volume gives pieces of 64 MiB |
+| Count the chunks in the pages of hashes | One random read for each 512 KiB before the first byte moves |
+| List the data file's extents, and treat them as written (chosen) | An empty restore needs no sums, sends no hashes of holes, and shares the code of later passes. A small volume's listing includes its data |
+
+The listing is not trusted: a lost extent fails the digest. Above 524,288 extents, and when a restore resumes, sums are compared and pieces follow the address space as before.
+
+## Round trips
+
+The answer to a restore's first request comes with the opened snapshot, so it crosses the link once and saves a round trip: a repository's manifest and up to 16,384 refs, or a volume's listing.
+More refs, the sums of a resumed restore, and later deltas still go to each receiver. Relaying them would save no time, and would make the end of every volume's copy depend on a relay.
+
+The calls for copies of up to 128 KiB share one connection, and the source's leader is their primary, because it has just opened its replica.
+
+**Not built: one sync round for a small restore.** Rounds are already shared by all restores of a node. Writing the state record in the same round as the data would save 125 ms of latency but no
+device flush under load, and every open would have to distinguish a torn restore from damage.
+
+## Measurements
+
+One move of 512 MiB between namespaces of three members, with TLS and no traffic, in CPU seconds per GiB on all six members. These are single runs on a host whose load varied severalfold, which changes CPU times by about 30%.
+
+| | Blobs | Volume |
+|---|---|---|
+| `3544b871`, two runs | 16.6, 14.5 | 23.8, 22.1 |
+| Streams, windows and the listing | 13.0 | 21.6 |
+| Later, with volume pieces off the heap; these runs include most of the read-back | 15.2 | 18.2 |
+
+The source read each byte once in every run. **The gain is within the noise, and the targets of 8 and 12 for a whole drain are missed.** The inline answer took a move of a tiny volume from 56 to 44 ms on the storage nodes (100 volumes, one run each).
+The scattered volume, the larger windows and the shared connection for tiny copies were not timed by themselves.
+
+In a profile of the destination's move of blobs, AES-GCM was 4% of the samples. Copies were about 20%, thread switches 15% and CRC32C 8%. For a volume, SHA-256 was 23%.
+**Wrong guess:** that protobuf wraps a direct buffer without copying it. The next steps are aligned piece buffers that direct I/O can use, and reads from the socket into direct memory.

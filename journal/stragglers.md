@@ -1,0 +1,41 @@
+# Slow members in a bulk copy
+
+## Problem
+
+Each destination member relayed a third of the pieces and was bypassed only after a failure. A copy of 1 GiB with one slow relay took 79 s of an 88 s drain, and a follower
+that ran a tenth of the time made a move five times as long. After the majority had finished, the move also waited as long again for the third member.
+
+## Who relays
+
+| Option | Assessment |
+|---|---|
+| The leader fetches everything | A slow follower never matters, but the leader's uplink carries every byte twice, and nothing helps when that uplink is the slow part |
+| The leader assigns relays by their progress | Its reports are a second old, and the largest moves start before it has any |
+| Each member bypasses the relays that it finds late | Members that disagree fetch a piece twice. If each blames the others, the source sends everything three times |
+| One verdict for the namespace, carried by every request and response (chosen) | The highest sequence number wins, so members agree after one message. At most one member is bypassed, for 30 s, and the verdict changes at most once a second |
+
+A relay is late after 100 ms plus three times the slowest recent or outstanding response of the source, so a slow source makes nobody late. A wait is counted in intervals, so a paused process does not blame its peers.
+Under an operator's bandwidth limit no relay is late, because a piece may wait for its turn for any time.
+
+A bypassed member must ask relays that follow it in a piece's order, which could form a cycle. Such a request forbids forwarding, and is refused if the relay is itself waiting for one. The simulator checks that.
+
+## Who sends
+
+A request is cancelled and repeated with another sender after 100 ms plus four times that sender's response time.
+
+**Failed: counting every response as a sample.** A killed sender refuses connections within a millisecond, and so looked like the fastest. Every other request was abandoned after its bytes were in the socket,
+and the source sent 181–216 MB of a copy of 101 MB (measured). With samples only from full pieces it sent 101–104 MB.
+
+## Who is waited for
+
+After the leader and a majority have finished, the others get an eighth of that time, and at least 2 s. A member gets 50 ms if it is the late relay, has lagged by 200 ms four times in a row, or is 2 s behind with another restore.
+A shorter period for everyone would leave healthy members out on a busy host.
+
+A member that is left out continues from its peers' files. With 64 unfinished restores it gets no further one, and repairs those replicas when it applies `Verify`. The old copy waits for all members either way.
+
+**Wrong guess: that any restore could simply continue.** A volume's last pass needs the snapshot, which has closed. A slow follower fetched whole volumes, failed up to 100 s after the move began, and its repair then hashed them again.
+An idle volume was repaired only when something examined it. Such a restore now stops when the member applies `Verify`, and any failed one starts the repair.
+
+## What remains
+
+A slow destination *leader* still sets the pace, since clients would wait for its replica. It should hand over its leadership. Packs under 8 MiB come only from the primary, however slow it becomes.

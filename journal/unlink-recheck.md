@@ -41,6 +41,8 @@ record stays DELETED, the member keeps its replica, and an inspection presents t
 deleted copy before `RecordDeleted`. Sweeps of 1,500 small repositories, both builds at once on a host with a load average of 90 to 160:
 6.1, 9.2 and 7.5 s before; 5.9, 10.5 and 4.6 s after. The noise hides any difference.
 
+A kept replica was [later logged](bugs/removed-member-hides-kept-replica.md) after all, which costs an entry only when there is one.
+
 The first version also delayed the directory's record of a purge. A drain would then have failed on that resource while a
 member was down, which is when namespaces are drained. The role PURGED records the purge and keeps the name.
 

@@ -1,6 +1,6 @@
 # Reordered walk results made an unmodified old copy diverge
 
-**Found by** `FaultRunTest`, in a run by another model. It was a regression of the stored walk results, and was never released.
+**Found by** `FaultRunTest`, in a run by another model. It was a regression of [the stored walk results](../single-checks.md), and was never released.
 
 **Symptom.** A member that had restarted reported an old repository as modified: "the state file is missing or differs from what was written".
 

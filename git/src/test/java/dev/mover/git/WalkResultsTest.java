@@ -1,5 +1,6 @@
 package dev.mover.git;
 
+import com.google.common.collect.Iterables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -52,7 +53,7 @@ class WalkResultsTest extends RepositoryFixture {
 
     CopyStore copy =
         reopenCopy(
-            restoreCopy(manifest -> manifest.removePacks(packIndex).removeWalkResults(packIndex)));
+            restoreCopy(manifest -> removePack(manifest, packIndex)));
 
     assertThat(copy.findUnwalkedContent()).isPresent();
     assertThatThrownBy(copy::verifyStructure).isInstanceOf(CorruptCopyException.class);
@@ -127,6 +128,13 @@ class WalkResultsTest extends RepositoryFixture {
     Path renamed = Files.move(directory, directory.resolveSibling("renamed"));
     CopyStore reopened = ((BufferingCopyStore) store).reopenAfterRename(renamed);
     assertThatNoException().isThrownBy(() -> reopened.verify(true));
+  }
+
+  private static void removePack(Manifest.Builder manifest, int packIndex) {
+    byte[] record = manifest.getPacks(packIndex).toByteArray();
+    long fingerprint = Hashing.farmHashFingerprint64().hashBytes(record).asLong();
+    int resultIndex = Iterables.indexOf(manifest.getWalkResultsList(), result -> result.getPack() == fingerprint);
+    manifest.removePacks(packIndex).removeWalkResults(resultIndex);
   }
 
   private void pushLargePack() throws IOException {

@@ -66,6 +66,50 @@ final class IdleVolumeTest extends RecoveryTestBase {
   }
 
   @Test
+  void repeatedReclaimRereadsOnlyTheReplicaThatWasEdited() throws IOException {
+    String reclaimFailpoint = "storage.beforePropose.RECLAIM";
+    String nodeId = source.awaitFollower();
+    Path replica = getQuarantinePath(locateReplica(volume, nodeId));
+    volume.writeData(MEBIBYTE);
+    String movePath = moveResource(volume);
+    source.setFailpoint(reclaimFailpoint, Action.THROW);
+    waitUntil(
+        "every member has reported",
+        () -> {
+          gateway.postJson("/sweeps", Map.of());
+          return cluster.getFailpoints(source.awaitLeader()).isReached(reclaimFailpoint);
+        });
+    source.setFailpoint(REREAD_FAILPOINT, Action.PASS);
+    volume.addForeignWrite(replica);
+    source.clearFailpoint(reclaimFailpoint);
+
+    sweepOldCopy(movePath, "DIVERGED");
+
+    assertThat(listRereadingMembers(source)).containsExactly(nodeId);
+  }
+
+  @Test
+  void nothingIsReadBackWhileAMemberIsStillCopying() throws IOException {
+    String readFailpoint = "storage.verifyReplica";
+    String nodeId = destination.awaitFollower();
+    volume.writeData(5 * MEBIBYTE);
+    cluster.getFailpoints(nodeId).setAction("storage.beforeRestore", Action.BLOCK);
+    destination.setFailpoint("storage.serveSnapshot", Action.THROW);
+    String movePath = moveResource(volume);
+    source.setFailpoint("storage.serveSnapshot", Action.THROW);
+    destination.setFailpoint(readFailpoint, Action.PASS);
+
+    waitUntil(
+        "a sweep has found the incomplete replica",
+        () -> gateway.postJson("/sweeps", Map.of()).toString().contains("not intact: " + nodeId));
+
+    assertThat(destination.getMemberIds()).noneMatch(id -> cluster.getFailpoints(id).isReached(readFailpoint));
+    destination.clearFailpoint("storage.beforeRestore");
+    destination.clearFailpoint("storage.serveSnapshot");
+    sweepOldCopy(movePath, "COMPLETED");
+  }
+
+  @Test
   void restartedMemberRereadsTheVolume() throws IOException {
     fillAndAwaitChecks();
     String nodeId = source.awaitFollower();

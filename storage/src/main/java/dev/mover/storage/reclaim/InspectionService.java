@@ -1,5 +1,11 @@
 package dev.mover.storage.reclaim;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import dev.mover.runtime.concurrent.ProgressMonitor;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
@@ -42,6 +48,9 @@ public final class InspectionService {
   private final String nodeId;
   private final ReplicaSet replicas;
   private final Map<CopyId, StampedReport> lastReports = new ConcurrentHashMap<>();
+
+  private final LoadingCache<CopyId, Lock> checkLocks =
+      CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(() -> new ReentrantLock()));
 
   public InspectionService(String nodeId, ReplicaSet replicas) {
     this.nodeId = nodeId;
@@ -116,7 +125,21 @@ public final class InspectionService {
         .build();
   }
 
+  /** Concurrent checks of one replica take turns, so that the second can use the first's stamp. */
   private StampedReport createStampedReport(Replica replica, InspectRequest.Depth depth)
+      throws IOException {
+    Lock lock = checkLocks.getUnchecked(replica.getId());
+    try (var _ = ProgressMonitor.beginWait()) {
+      lock.lock();
+    }
+    try {
+      return checkAndStamp(replica, depth);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private StampedReport checkAndStamp(Replica replica, InspectRequest.Depth depth)
       throws IOException {
     replicas.relocateReplica(replica);
     ReplicaScan scan = ReplicaScan.take(replica);
@@ -159,7 +182,7 @@ public final class InspectionService {
       throws IOException {
     InspectRequest.Depth depth = request.getDepth();
     boolean isOld = replica.getRecord().hasSuccessor();
-    boolean isReadBack = depth == InspectRequest.Depth.CONTENT && walk != Walk.ONLY && !isOld;
+    boolean isReadBack = depth == InspectRequest.Depth.CONTENT && walk != Walk.ONLY && walk != Walk.NO_CHECK && !isOld;
     if (depth != InspectRequest.Depth.LOCATION) {
       BackgroundScheduler.PROCESS.awaitMetadataRead();
     }
@@ -167,7 +190,9 @@ public final class InspectionService {
     try (ReplicaHandle handle = replica.acquireHandle()) {
       CopyStore store = handle.getStore();
       describeStore(replica, store, depth, report);
-      if (walk == Walk.ONLY) {
+      if (walk == Walk.NO_CHECK) {
+        return;
+      } else if (walk == Walk.ONLY) {
         store.findUnwalkedContent().ifPresent(report::setUnwalkedContentId);
         walkObjects(store);
       } else if (depth != InspectRequest.Depth.LOCATION) {
@@ -191,6 +216,7 @@ public final class InspectionService {
   private static void checkOldCopy(
       Replica replica, InspectRequest.Depth depth, ReplicaScan scan, ReplicaReport.Builder report)
       throws IOException {
+    FileStamp stamp = replica.getVolumeStamp().beginCheck();
     try (ReplicaHandle handle = replica.acquireHandle()) {
       CopyStore store = handle.getStore();
       describeStore(replica, store, depth, report);
@@ -206,6 +232,10 @@ public final class InspectionService {
       }
       FileTree files = scan.tree().isPresent() ? scan.tree().get() : listFiles(replica, store);
       report.setRefsHash(store.verifyOldCopy(files, checksContent || isUnchanged));
+      if (!isUnchanged) {
+        // Reclaim is repeated after a change of leader, or while the current copy is incomplete.
+        replica.getVolumeStamp().finishCheck(stamp, report.getVersion());
+      }
     } catch (IOException e) {
       throw replica.reportReadFailure(e);
     }

@@ -1,5 +1,7 @@
 package dev.mover.storage.reclaim;
 
+import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
@@ -52,6 +54,13 @@ public final class ReportCollector {
     if (request.getDepth() != InspectRequest.Depth.LOCATION && isSmall(request.getCopy())) {
       // A second call would cost more than each member's own walk.
       return batcher.sendRequest(request);
+    }
+    if (request.getAcceptsWalkResults() && Copies.isCurrent(state.getRecords().getRecord(request.getCopy())) && group.getStatus().featureLevel() >= FeatureLevel.RELEASE_0_4) {
+      // A member that the move left out may still be copying, and the others would read in vain.
+      InspectResponse presence = inspectCopies(List.of(request), Walk.NO_CHECK).getFirst();
+      if (presence.getReportsList().stream().anyMatch(report -> report.getCondition() != ReplicaReport.Condition.INTACT)) {
+        return presence;
+      }
     }
     InspectResponse response = inspectCopies(List.of(request), Walk.DEFERRED).getFirst();
     List<ReplicaReport> reports =

@@ -64,7 +64,7 @@ public final class ReplicaMaintenance {
             .filter(
                 replica ->
                     replica.getFlushedVersion() < replica.getRecord().getVersion()
-                        && replica.getFault().isEmpty())
+                        && replica.getFault().isEmpty() && !isLeftToSweep(replica))
             .toList();
     List<Replica> idleReplicas =
         dirtyReplicas.stream()
@@ -129,13 +129,18 @@ public final class ReplicaMaintenance {
   /** The sweep can verify these without a flush, so one that it has reached is skipped. */
   private void flushOldCopies() {
     for (Replica replica : replicas.getOpenReplicas()) {
-      if (replica.isUnflushedOldCopy() && replica.canDeferFlush()) {
+      if (replica.isUnflushedOldCopy() && !isLeftToSweep(replica) && replica.canDeferFlush()) {
         BackgroundScheduler.PROCESS.awaitMetadataWrite();
         if (replica.isUnflushedOldCopy()) {
           replica.flushOldCopy();
         }
       }
     }
+  }
+
+  /** While copies are being deleted, this one is likely to follow. A checkpoint still flushes it. */
+  private boolean isLeftToSweep(Replica replica) {
+    return replica.getRecord().hasSuccessor() && replica.canDeferFlush() && replicas.hasRecentDeletion();
   }
 
   /** A compaction that could use the reserved space is left until after the next flush. */

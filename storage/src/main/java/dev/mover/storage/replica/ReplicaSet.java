@@ -1,5 +1,6 @@
 package dev.mover.storage.replica;
 
+import java.time.Duration;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.protocol.Change;
@@ -23,6 +24,9 @@ import java.util.function.IntSupplier;
 
 /** The replicas of one storage node: one for each copy that is not yet deleted and in the trash. */
 public final class ReplicaSet {
+  private static final Duration RECENT_PERIOD = Duration.ofSeconds(3);
+
+  private volatile long lastDeletionNanos = System.nanoTime() - RECENT_PERIOD.toNanos();
   private final ReplicaContext context;
   private final Map<CopyId, Replica> replicas = new ConcurrentHashMap<>();
   private final RestoreMarkers restoreMarkers;
@@ -107,6 +111,7 @@ public final class ReplicaSet {
     if (isDeleted) {
       restoreMarkers.removeMarkerIf(replica.getId(), () -> true);
       replicas.remove(replica.getId(), replica);
+      lastDeletionNanos = System.nanoTime();
     }
   }
 
@@ -125,6 +130,10 @@ public final class ReplicaSet {
           }
         });
     return replica.getRecord().getState() == CopyState.DELETED;
+  }
+
+  boolean hasRecentDeletion() {
+    return System.nanoTime() - lastDeletionNanos < RECENT_PERIOD.toNanos();
   }
 
   public ReplicaLayout getLayout() {

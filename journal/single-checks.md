@@ -74,5 +74,5 @@ a read lease, also fails on this process's own descriptors. So the store of an i
 needs four times its size in reads. Tracking this process's own writes would not help, because another program's write in between leaves no trace. Two ways remain, both untried:
 to make the files unwritable for others while they are open, or to let each member's share of the move count as its check, which saves one read in four.
 
-Writing the tests exposed an older gap. A process that had a volume mapped during the member's report could write to a dirty page, which sets no change time, and exit before the unlink.
+Reviewing these conditions exposed an older gap. A process that had a volume mapped during the member's report could write to a dirty page, which sets no change time, and exit before the unlink.
 A report's stamp now counts only if there was no writer.

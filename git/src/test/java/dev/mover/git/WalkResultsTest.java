@@ -1,10 +1,10 @@
 package dev.mover.git;
 
-import com.google.common.collect.Iterables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.mover.git.proto.Manifest;
@@ -51,9 +51,7 @@ class WalkResultsTest extends RepositoryFixture {
       pushLargePack();
     }
 
-    CopyStore copy =
-        reopenCopy(
-            restoreCopy(manifest -> removePack(manifest, packIndex)));
+    CopyStore copy = reopenCopy(restoreCopy(manifest -> removePack(manifest, packIndex)));
 
     assertThat(copy.findUnwalkedContent()).isPresent();
     assertThatThrownBy(copy::verifyStructure).isInstanceOf(CorruptCopyException.class);
@@ -133,7 +131,8 @@ class WalkResultsTest extends RepositoryFixture {
   private static void removePack(Manifest.Builder manifest, int packIndex) {
     byte[] record = manifest.getPacks(packIndex).toByteArray();
     long fingerprint = Hashing.farmHashFingerprint64().hashBytes(record).asLong();
-    int resultIndex = Iterables.indexOf(manifest.getWalkResultsList(), result -> result.getPack() == fingerprint);
+    int resultIndex =
+        Iterables.indexOf(manifest.getWalkResultsList(), result -> result.getPack() == fingerprint);
     manifest.removePacks(packIndex).removeWalkResults(resultIndex);
   }
 

@@ -103,7 +103,8 @@ final class IdleVolumeTest extends RecoveryTestBase {
         "a sweep has found the incomplete replica",
         () -> gateway.postJson("/sweeps", Map.of()).toString().contains("not intact: " + nodeId));
 
-    assertThat(destination.getMemberIds()).noneMatch(id -> cluster.getFailpoints(id).isReached(readFailpoint));
+    assertThat(destination.getMemberIds())
+        .noneMatch(id -> cluster.getFailpoints(id).isReached(readFailpoint));
     destination.clearFailpoint("storage.beforeRestore");
     destination.clearFailpoint("storage.serveSnapshot");
     sweepOldCopy(movePath, "COMPLETED");

@@ -3,9 +3,6 @@ package dev.mover.storage.reclaim;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
-import dev.mover.runtime.concurrent.ProgressMonitor;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
@@ -15,6 +12,7 @@ import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.replica.ReplicaFault;
 import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.concurrent.ProgressMonitor;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.file.FileTree;
@@ -34,6 +32,8 @@ import java.nio.file.LinkOption;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /** Reports what this member finds in the files of a copy. */
 public final class InspectionService {
@@ -182,7 +182,11 @@ public final class InspectionService {
       throws IOException {
     InspectRequest.Depth depth = request.getDepth();
     boolean isOld = replica.getRecord().hasSuccessor();
-    boolean isReadBack = depth == InspectRequest.Depth.CONTENT && walk != Walk.ONLY && walk != Walk.NO_CHECK && !isOld;
+    boolean isReadBack =
+        depth == InspectRequest.Depth.CONTENT
+            && walk != Walk.ONLY
+            && walk != Walk.NO_CHECK
+            && !isOld;
     if (depth != InspectRequest.Depth.LOCATION) {
       BackgroundScheduler.PROCESS.awaitMetadataRead();
     }

@@ -1,12 +1,12 @@
 package dev.mover.storage.reclaim;
 
-import dev.mover.protocol.FeatureLevel;
-import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.CopyId;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.ReplicaReport;
+import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.namespace.ReclaimRules;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.concurrent.RequestBatcher;
@@ -55,10 +55,13 @@ public final class ReportCollector {
       // A second call would cost more than each member's own walk.
       return batcher.sendRequest(request);
     }
-    if (request.getAcceptsWalkResults() && Copies.isCurrent(state.getRecords().getRecord(request.getCopy())) && group.getStatus().featureLevel() >= FeatureLevel.RELEASE_0_4) {
+    if (request.getAcceptsWalkResults()
+        && Copies.isCurrent(state.getRecords().getRecord(request.getCopy()))
+        && group.getStatus().featureLevel() >= FeatureLevel.RELEASE_0_4) {
       // A member that the move left out may still be copying, and the others would read in vain.
       InspectResponse presence = inspectCopies(List.of(request), Walk.NO_CHECK).getFirst();
-      if (presence.getReportsList().stream().anyMatch(report -> report.getCondition() != ReplicaReport.Condition.INTACT)) {
+      if (presence.getReportsList().stream()
+          .anyMatch(report -> report.getCondition() != ReplicaReport.Condition.INTACT)) {
         return presence;
       }
     }

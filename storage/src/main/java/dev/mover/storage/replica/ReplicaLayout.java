@@ -217,7 +217,10 @@ public final class ReplicaLayout {
 
   private void unlinkEntries(List<Path> entries) throws IOException {
     if (!entries.isEmpty()) {
-      DurableFiles.sync(List.of(copiesDirectory, quarantineDirectory, trashDirectory));
+      // A shared syncfs would also write the bitmaps and inode tables in place for every batch.
+      for (Path directory : List.of(copiesDirectory, quarantineDirectory, trashDirectory)) {
+        DurableFiles.syncDirectory(directory);
+      }
       ParallelTasks.runAll(entries, UNLINK_CONCURRENCY, this::tryUnlinkEntry);
     }
   }

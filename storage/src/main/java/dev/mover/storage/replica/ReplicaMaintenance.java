@@ -64,7 +64,8 @@ public final class ReplicaMaintenance {
             .filter(
                 replica ->
                     replica.getFlushedVersion() < replica.getRecord().getVersion()
-                        && replica.getFault().isEmpty() && !isLeftToSweep(replica))
+                        && replica.getFault().isEmpty()
+                        && !isLeftToSweep(replica))
             .toList();
     List<Replica> idleReplicas =
         dirtyReplicas.stream()
@@ -138,9 +139,13 @@ public final class ReplicaMaintenance {
     }
   }
 
-  /** While copies are being deleted, this one is likely to follow. A checkpoint still flushes it. */
+  /**
+   * While copies are being deleted, this one is likely to follow. A checkpoint still flushes it.
+   */
   private boolean isLeftToSweep(Replica replica) {
-    return replica.getRecord().hasSuccessor() && replica.canDeferFlush() && replicas.hasRecentDeletion();
+    return replica.getRecord().hasSuccessor()
+        && replica.canDeferFlush()
+        && replicas.hasRecentDeletion();
   }
 
   /** A compaction that could use the reserved space is left until after the next flush. */

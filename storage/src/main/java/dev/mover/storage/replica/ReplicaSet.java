@@ -1,6 +1,5 @@
 package dev.mover.storage.replica;
 
-import java.time.Duration;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.protocol.Change;
@@ -12,6 +11,7 @@ import dev.mover.runtime.failure.Fatal;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.ResourceStore;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;

@@ -114,6 +114,7 @@ public final class VolumeStamp {
 
   private boolean isIdleVolume(Duration idleTime) {
     return replica.getRecord().getSpec().getKind() == ResourceKind.VOLUME
-        && (replica.getRecord().hasSuccessor() || System.nanoTime() - lastChangeNanos >= idleTime.toNanos());
+        && (replica.getRecord().hasSuccessor()
+            || System.nanoTime() - lastChangeNanos >= idleTime.toNanos());
   }
 }

@@ -26,6 +26,8 @@ Each row adds one change.
 The remaining 0.3 bytes for git/git are the restore's peeling of tags. Of the sweep's 3.4 CPU s/GiB, 1.3 are the destination's; the rest is mostly the idle cost
 of the other processes. The volume's read-back is bound by SHA-256. The move's own cost belongs to the [bulk transfer](bulk-transfer.md).
 
+At 5ae2d146, with the new transport too, the destination read 3.27 bytes per byte of git/git, and the whole drain took 20.5 CPU s/GiB (31.2 for the volume; one run). The aim of 8 is missed, mostly by the move.
+
 ## One read-back
 
 The read-back that counts is the last, so the one before `Quarantine` went. A damaged current copy is now found while the old one is in quarantine.

@@ -65,7 +65,15 @@ One move of 512 MiB between namespaces of three members, with TLS and no traffic
 | Later, with volume pieces off the heap; these runs include most of the read-back | 15.2 | 18.2 |
 
 The source read each byte once in every run. **The gain is within the noise, and the targets of 8 and 12 for a whole drain are missed.** The inline answer took a move of a tiny volume from 56 to 44 ms on the storage nodes (100 volumes, one run each).
-The scattered volume, the larger windows and the shared connection for tiny copies were not timed by themselves.
+The larger windows and the shared connection for tiny copies were not timed by themselves.
+
+| Move of an idle volume with 160 MiB, on a disk; one run each | `3544b871` | With the listing |
+|---|---|---|
+| Extents of 64 KiB with equal gaps | 0.7 s; 5 CPU s | 0.7 s; 5 CPU s |
+| Extents of 4 KiB with equal gaps | 4.2 s; 11 CPU s | 2.4 s; 13 CPU s |
+| 4 KiB in every 512 KiB | 6.8 s; 53 CPU s | 6.6 s; 19 CPU s |
+
+The scattered move needs a third of the CPU time but is no faster. Each of its chunks is a disk operation that the scheduler now meters, which is the likely limit; that was not confirmed.
 
 In a profile of the destination's move of blobs, AES-GCM was 4% of the samples. Copies were about 20%, thread switches 15% and CRC32C 8%. For a volume, SHA-256 was 23%.
 **Wrong guess:** that protobuf wraps a direct buffer without copying it. The next steps are aligned piece buffers that direct I/O can use, and reads from the socket into direct memory.

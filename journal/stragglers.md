@@ -38,4 +38,9 @@ An idle volume was repaired only when something examined it. Such a restore now 
 
 ## What remains
 
+On 17 machines, with a follower that ran a tenth of the time, a drain's last switch came after 39 s; at `3544b871` one move had not switched after 400 s. Those are single runs that include other changes. In the same series, with overloaded destinations, the source sent
+1.21 bytes per byte, above the bound of 1.15. Verdicts that change often are a possible cause.
+
+A left-out member that becomes the leader while its restore of a repository is still running does not hand over, so that repository waits for the restore. Only a repair hands over.
+
 A slow destination *leader* still sets the pace, since clients would wait for its replica. It should hand over its leadership. Packs under 8 MiB come only from the primary, however slow it becomes.

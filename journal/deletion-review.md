@@ -26,6 +26,10 @@ One bug, fixed: [a mapped write on tmpfs kept a volume's stamp](bugs/tmpfs-mappi
 | The purge of a renamed repository* | A rebuilt group lost the restoration of 10 repositories, with different renames and moves before and after | None was purged. A control that was deleted again was |
 | The fence's new hook* | `--finalize` of each version, with the hooks of the other | Each source was fenced, or the command failed. A hook that 0.3.0 had moved still ran |
 
+At `e2717357`, the edits on ext4 (also after a first check in quarantine), the stages of the unlink, the damaged destinations and the drain with retention ran again, and held.
+That drain first reported an early deletion, which was an error of the checker: a small repository has no directory until its first flush.
+In two diagnostic runs, the reported repositories were exactly those without a directory before the drain began. With a flush before it, the checks passed.
+
 ## Not tested
 
 - A repository that lacks an object although its packs match their checksums; only `MissingObjectTest` covers that. By reading, a rebuild, a rebase, an unvalidated change and a manifest of 0.3.0 each drop the walk results.

@@ -17,6 +17,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Drains
 
 - [The hard cases of a drain](drain-cases.md)
+- [0.4.0 against 0.3.0 on one host](drain-alternating-runs.md)
 - [Where the time of a drain goes](drain-time.md)
 - [Reclaim as a stream, adaptive windows, and busy resources first](drain-coordination.md)
 - [What limits a drain of small repositories](drain-speed.md)

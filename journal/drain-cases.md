@@ -59,7 +59,7 @@ These runs guided the changes. The first three predate the repair of the second 
 | The same, with a flight recording | `full-size` | Invalid. Switched 63 / 100 / 141 s, deleted 116 / 173 s | **11 unmodified copies were DIVERGED** ([the bug](bugs/reordered-walk-results-diverge-move.md) has the same message); the others were gone after about 190 s. One client lost 46% of its processor time and collapsed. A scan of all receipt logs took **57% of a destination's CPU samples** |
 | `903e7d95`: a scheduler that tolerates noise | `uncapped`, with a flight recording | 58.8 s, invalid. Switched 10 / 28 / 53 s | The destinations were out of processor time (69% busy, 15% stolen), and push p99 rose from 654 to 1,924 ms. The source sent 420 MiB/s until 90% had switched, and then 180 |
 | The same | `slow-member` | 67.9 s, valid. Switched 9 / 23 / 39 s | The slow member no longer holds a move. Its catch-up delayed the last deletion by 32 s |
-| The same | `cost-volumes`, 11 machines, journaled loop devices | 7.05 bytes read per byte on the source, 6.15 on the destinations; 49 CPU s/GiB | Both are twice three: the sweep and the drain apparently inspected each copy at once |
+| The same | `cost-volumes`, 11 machines, journaled loop devices | 7.05 bytes read per byte on the source, 6.15 on the destinations; 49 CPU s/GiB | Every check ran twice. The first guess was that the sweep and the drain did so at once; the log shows a handover of the source's leadership just after the last switch, and a new leader repeats the checks |
 | The same | `cost-tiny-repositories`, 11 machines | 79 s and 32 ms each on journaled loop devices; 126 s and 40 ms on the machines' own file system | A source member made 6.0 reads and 1.7 writes per copy; without a journal and with `discard`, 9.5 reads, 5.0 writes and 10 discards. The moves were bound by the destinations' processors |
 
 A wrong guess: that a switch makes the source write, because a member made 28 writes for each. Without traffic it makes under 2. The rest is probably the flushing of replicas that clients had written;

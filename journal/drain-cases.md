@@ -6,11 +6,11 @@ One host has one disk and one set of processors, and the [first table](drain-tim
 
 1. How far is version 0.3.0 from the limit with slow disks, many small resources, uncapped links, 25 ms, busy volumes or one slow member,
    once the source's latencies are counted apart and its metadata is cold? (17 machines for each case)
-2. What bounds the same cases, and the full-size one, after each large change? (17 and about 72 machines)
+2. What bounds the same cases, and the full-size one, after each large change? (17 and 72 machines)
 
 ## The machines
 
-Each case had 17 virtual machines: 3 sources with 8 cores, 6 destinations with 6, 3 gateways with 5, 3 directory hosts with 2 or 3, and 2 clients with 6.
+Unless stated, a case had 17 virtual machines: 3 sources with 8 cores, 6 destinations with 6, 3 gateways with 5, 3 directory hosts with 2 or 3, and 2 clients with 6.
 They share their hosts with other tenants, differ in speed by up to a factor of two, and send through a user-space tunnel that uses their own cores.
 Data was on ext4 without a journal (`storage.allowUnjournaled`), mounted with `discard`. The hypervisor imposed the disk limits and the delay (`--external-limits`).
 Its 3,000 operations a second apply to reads, and separately to writes, flushes and discards together.
@@ -66,6 +66,71 @@ A wrong guess: that a switch makes the source write, because a member made 28 wr
 in the full-size profile, 38% of a source's waiting time was in the three `syncfs` rounds of such flushes.
 
 The receipt scan looked up every copy twice a second, about 0.2 cores for each of 177 nodes, and was already in 0.3.0. Empty logs are now skipped. Its gain by itself was not measured.
+
+## Full size
+
+Commit `7b18fc8f`, `--case full-size` with git/git (0.3 GiB). 72 machines with 269 cores: 3 sources with 8, 59 destinations with 3, 4 gateways and 3 clients with 8, and 3 directory hosts with 4.
+**It has the full count of resources, but 12.2 GiB and not terabytes, and it was invalid.** None of 1,627,090 writes was lost.
+0.3.0 took 169 s and was valid, but on other machines, and without the busy repository, the clones, the volume reads, git/git and the cold metadata. So the two are not a controlled comparison.
+
+| Question | Measured |
+|---|---|
+| Until the source was empty | **133.3 s** for 37,374 resources |
+| Limit, calculated | **7.7 s**: 12.2 GiB at the uplinks' measured 1,637 MiB/s, less half of the clients' use. **The run took 17 times that.** It leaves out the disks' operations, whose highest rate was not measured |
+| **Phase** | **Seconds until half / 90% / all had finished; the tail** |
+| Moves: started | 28 / 49 / 57; 8 |
+| Moves: switched | 29 / 50 / 62; 13 |
+| The 35 moves from 64 MiB, with 6.8 GiB | 45 / 53 / 62; 9 |
+| The 59 destinations: last switch | 57 / 58 / 62; 5 |
+| Old copies deleted | 90 / 127 / 133; 7 |
+| **Request** | **Median / p99 in ms, before → during** |
+| Push: the source's; the others' | 38 / 271 → 74 / 1,163; 42 / 271 → 66 / 536 |
+| Read: the source's; the others' | 29 / 281 → 50 / 4,948; 22 / 200 → 33 / 373 |
+| Volume write | 17 / 134 → 32 / 667 |
+| Cutover delay, 67 moves | 122 / 9,124. The second longest was 850 |
+| **Until 90% had switched** | **Each source; each destination; each directory host** |
+| Computing | 2.3 of 8 cores; 1.4 of 3, of which 0.3 compile; 1.6 of 4. Before the drain 1.3; 0.6; 0.3 |
+| Sending | 69 MiB/s, 13% of the link; 8 MiB/s; 4 MiB/s |
+| On disk | Busy 64%, with 1,800 reads, 4,600 writes and 1,300 discards a second; 19%; 5% |
+| Time with a thread waiting for a processor; for the disk | 21%, 38%; 52%, 7%; 43%, 1% |
+| Processor time stolen | 5%; 12%, and up to 49% over the whole drain; 18%. The gateways lost 32% |
+| What moves waited for | 523 ran at once. One under 1 MiB took 0.6 s, and its old copy then waited 61 s (p99 86 s) |
+| Why the last were last | They waited for others: the last deletions were of tiny copies that had switched 82 s before. The last switch was of 103 MiB, which started after 39 s and took 23 s |
+
+What stands in the way:
+
+- **Deletion.** About 28,000 copies were left at the last switch, and went at 400–500 a second. Each source's disk was then busy 76% of the time, with 4,300 discards and 2,800 writes a second, and the scheduler held nothing back.
+  Over the drain a member made 5.7 reads, 12.3 writes and 11.3 discards for each copy. Without traffic, deletion ended 19 s after the last switch on a journaled file system without `discard`, and 71 s after it on this one (see above), so the next run should use the former.
+- **Small moves** ran at about 750 a second, while the destinations' and the directory's processors were the busiest resources. The target of 30 s needs over 1,250.
+- **The bytes start late.** Half of the moves of 1–64 MiB switched only after 56 s, and from 10 to 22 s the source sent under 80 MiB/s. Later it reached 350–730.
+- **The busy repository made the run invalid.** It had 3,839 of the source's 3,841 late pushes and reads, mostly from 8 to 26 s. It was among the first to start moving, to a namespace on three-core hosts whose leadership moved at 12 s.
+  Probably those could not serve its 300 reads a second beside the incoming moves; that was not examined. Nor was the one failed attempt, an `EOFException`.
+- The 60 groups changed their leaders 16 times during the drain, 8 times by the balancer.
+
+Before the drain a destination now used 0.6 cores, against 1.2 in the earlier full-size run. That fits the removed receipt scan, but that run also had a flight recording.
+
+## Slow links and disks at `7b18fc8f`
+
+These ran beside the full-size case, with only three destinations, on machines that lost more processor time than the earlier ones. **0.3.0 did not run on them**, so they neither show nor exclude a regression.
+
+| | `fleet` behind 400 Mbit/s | `slow-disk` | `small-resources` |
+|---|---|---|---|
+| Machines; the source's disks | 13; their own | 14; journaled loop devices | 14; journaled loop devices |
+| **Until empty** | **121.7 s, invalid**: 67% of the links, with 1.10 bytes sent per byte | **112.3 s, invalid** | Ended after 238 s with 26,269 copies left, which went at 265 a second: about 340 s, extrapolated |
+| Limit, calculated | 83 s | 31 s | 119 s without the clients' share |
+| Switched: half / 90% / all | 21 / 73 / 116 | 13 / 52 / 104 | All after 217 s |
+| Old copies deleted | 24 / 74 / 122 | 20 / 87 / 112 | |
+| The source's push p99; volume write p99, ms | 85 → 3,260; 48 → 6,554 | 308 → 1,990; 163 → 30,818 | Not recorded |
+| Other namespaces' push p99, ms | 145 → 3,418 | 245 → 1,749 | |
+| A destination until 90%: cores; time with a thread waiting for one | 2.5 of 6; 50% | 2.9 of 8; 46% | |
+| Bytes read per byte: source; destinations | 1.75; 3.23 | 2.20; 4.03 | |
+| Processor time stolen: mean; worst source | 17%; 48% | 23%; 49% | Sources under 12%; the first client up to 50% |
+| Why the last were last | The two largest moves ran throughout, for 110–115 s. The member that lost half its processor time sent 27 of 48 MiB/s, the others 39 | Two moves of 0.6–0.7 GiB to one namespace took 100 s. The last 18 s sent about 40 MiB/s | The members made up to 3,000 writes a second, their limit |
+
+In `slow-disk` the disks read at about half their limit, so the destinations set the pace. Pushes to other namespaces slowed as much as the source's in both finished runs:
+**the scheduler does not protect clients on a destination that is short of processor time.** Volume latencies include the client's queue of depth 8, which grows once a request takes over 160 ms.
+
+Not run on separate machines: `full-source`, `four-drains` and `many-resources`; and `distant` and `busy-volumes` after 0.3.0. `many-resources` and `cost-tiny-volumes` have never run, and `cost-blobs` not to its end.
 
 ## Mistakes in the benchmark
 

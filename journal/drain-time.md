@@ -34,7 +34,7 @@ No separate machines were available. The 12 machines were network namespaces on 
 ## What stands in the way
 
 The shared disk. The traffic's logs alone keep it busy, with 1,400 flushes a second, so the [scheduler](background-scheduler.md) holds the copies back while the links are three quarters idle. Pushes still miss their target.
-That disk read 43 GiB until the 90% mark for 6.4 GiB of resources; which work read them was not measured, and is the first thing to examine. On [separate machines](../docs/performance.md#the-reference-drain) the limit may be another one. Nothing was tuned.
+That disk read 43 GiB until the 90% mark for 6.4 GiB of resources; which work read them was not measured, and is the first thing to examine. On [separate machines](earlier-figures.md#the-reference-drain) the limit may be another one. Nothing was tuned.
 
 ## The larger run, which failed
 

@@ -108,7 +108,7 @@ unanswered attempt is [the case that replay cannot decide](gateway-hold-and-repl
 
 ## The reference drain at `daae771f`
 
-[The manual](../docs/performance.md) has these runs. The same machines gave 65.0% and 64.6% at `b6cecfcc`, and then 49.6%, 66.0% and 75.9%. The last was the only one during whose drain no other
+[The earlier figures](earlier-figures.md) have these runs. The same machines gave 65.0% and 64.6% at `b6cecfcc`, and then 49.6%, 66.0% and 75.9%. The last was the only one during whose drain no other
 large cluster of ours ran, which suggests noise. No run compared this build with the one that reached 74–80% on the same machines.
 One run of `55cadd79` on fresh machines gave 78.9%, and lost none of 957,946 writes.
 On one host, both builds had one slow run in three (59% and 54%), with a push p99 above 490 ms.

@@ -61,5 +61,5 @@ After the [change of SHA-1](export.md), with 20 commits in the small repository.
 | `repo rename` | 1.0; 2.2 | | 1.5; 2.0 |
 | `repo changes`, with no change and after the import | 1.2; 2.7 | 1.7; 1.3 | |
 
-[scale-runs.md](scale-runs.md) has the times at 2.19 million resources, and [performance.md](../docs/performance.md) the rates of pushes, fetches
+[scale-runs.md](scale-runs.md) has the times at 2.19 million resources, and [earlier-figures.md](earlier-figures.md) the rates of pushes, fetches
 and volume I/O.

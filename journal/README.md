@@ -95,6 +95,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Measurements
 
 - [Baseline](baseline.md)
+- [The figures of versions 0.2.0 and 0.3.0](earlier-figures.md)
 - [A benchmark that measures bytes](fleet-benchmark.md)
 - [Machines that fail during the reference drain](fleet-faults.md)
 - [Tuning the drain peers](peer-tuning.md)

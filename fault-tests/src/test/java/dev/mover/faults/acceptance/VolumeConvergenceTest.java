@@ -4,6 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
 import dev.mover.volume.nbd.NbdClient;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.RateLimiter;
+import dev.mover.faults.fixture.BackgroundClient;
+import java.io.UncheckedIOException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
@@ -49,6 +56,43 @@ class VolumeConvergenceTest extends ConvergenceTestBase {
         assertThat(Arrays.mismatch(reader.read(region.getKey(), regionBytes), region.getValue()))
             .isNegative();
       }
+    }
+  }
+
+  /** An equal share of the 8 MiB/s would be half of what the volume's client writes. */
+  @Test
+  void writerIsNotSlowedWhileIdleVolumesShareTheBandwidth() throws IOException {
+    List<String> names = IntStream.range(0, 16).mapToObj(index -> "convergence/shared-" + index).toList();
+    List<URI> uris = new ArrayList<>();
+    for (String name : names) {
+      uris.add(URI.create(createVolume(name).nbdUri()));
+      try (NbdClient client = NbdClient.connect(uris.getLast())) {
+        client.write(0, generateBytes((uris.size() == 1 ? 6 : 12) * MIB));
+      }
+    }
+    RateLimiter writeLimiter = RateLimiter.create(16);
+    try (NbdClient client = NbdClient.connect(uris.getFirst());
+        BackgroundClient writer =
+            new BackgroundClient(
+                sequence -> {
+                  writeLimiter.acquire();
+                  try {
+                    client.write(sequence % 512L * (MIB / 16), generateBytes(MIB / 16));
+                  } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                  }
+                })) {
+      writer.awaitProgress();
+      gateway.postJson("/drains", Map.of("namespace", "ns-1", "names", names, "maxBytesPerSecond", 8 * MIB));
+      Stopwatch stopwatch = Stopwatch.createStarted();
+      JsonNode drain;
+      do {
+        assertThat(stopwatch.elapsed()).isLessThan(MOVE_TIMEOUT);
+        assertThat(gateway.getJson("/moves?state=COPYING").findValues("writerLimitBytesPerSecond"))
+            .allSatisfy(limit -> assertThat(limit.asLong()).isZero());
+        drain = gateway.getJson("/drains/ns-1?waitMillis=100");
+      } while (drain.get("state").asText().equals("RUNNING"));
+      assertThat(drain.get("movedCount").asInt()).as(drain.toString()).isEqualTo(names.size());
     }
   }
 }

@@ -1,5 +1,9 @@
 package dev.mover.runtime.background;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import java.util.Comparator;
+import java.util.Objects;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -13,7 +17,8 @@ import java.util.function.LongSupplier;
  *
  * <p>Work is admitted while the balance is not negative, and is charged its estimated size at once.
  * The admitted bytes therefore exceed the rate by at most one charge and {@link #BURST_SECONDS}.
- * Flows take turns, so that one with many waiting requests does not starve the others.
+ * Flows take turns in proportion to their weights, so that one with many waiting requests does not
+ * starve the others.
  */
 public final class BandwidthCeiling {
   private static final double BURST_SECONDS = 0.1;
@@ -24,13 +29,24 @@ public final class BandwidthCeiling {
   private static final class Flow {
     final Queue<Thread> waiters = new ArrayDeque<>();
     long lastWaitNanos;
+
+    /** The time of its next turn, as in self-clocked fair queueing. */
+    double turnTime;
+
+    Flow(double turnTime) {
+      this.turnTime = turnTime;
+    }
   }
 
   private final LongSupplier nanoClock;
 
-  /** In the order of their turns. */
+  /** Equal times of turns are served in this order. */
   private final SequencedMap<String, Flow> flows = new LinkedHashMap<>();
 
+  private final Cache<String, Double> weights =
+      CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(10)).build();
+
+  private double currentTurnTime;
   private long bytesPerSecond;
   private double balanceBytes;
   private long refillNanos;
@@ -50,11 +66,21 @@ public final class BandwidthCeiling {
     }
   }
 
+  /** The weight returns to 1 unless it is renewed. */
+  public synchronized void setWeight(String flowId, double weight) {
+    weights.put(flowId, weight);
+    Flow flow = flows.get(flowId);
+    if (flow != null) {
+      flow.turnTime = Math.min(flow.turnTime, computeNextTurnTime(flowId));
+      notifyAll();
+    }
+  }
+
   /** Returns false, and charges nothing, if the work is not admitted within {@code timeout}. */
   public synchronized boolean tryCharge(String flowId, long byteCount, Duration timeout)
       throws InterruptedException {
     long deadlineNanos = nanoClock.getAsLong() + timeout.toNanos();
-    Flow flow = flows.computeIfAbsent(flowId, _ -> new Flow());
+    Flow flow = flows.computeIfAbsent(flowId, _ -> new Flow(computeNextTurnTime(flowId)));
     flow.waiters.add(Thread.currentThread());
     try {
       for (long delayNanos; (delayNanos = computeDelayNanos()) > 0; ) {
@@ -65,6 +91,8 @@ public final class BandwidthCeiling {
         TimeUnit.NANOSECONDS.timedWait(this, Math.min(delayNanos, remainingNanos));
       }
       balanceBytes -= (double) byteCount;
+      currentTurnTime = Math.max(currentTurnTime, flow.turnTime);
+      flow.turnTime = computeNextTurnTime(flowId);
       flows.remove(flowId);
       if (flow.waiters.size() > 1) {
         flows.putLast(flowId, flow);
@@ -84,13 +112,21 @@ public final class BandwidthCeiling {
     notifyAll();
   }
 
+  private double computeNextTurnTime(String flowId) {
+    return currentTurnTime + 1 / Objects.requireNonNullElse(weights.getIfPresent(flowId), 1.0);
+  }
+
   private long computeDelayNanos() {
     refillBalance();
     flows
         .values()
         .removeIf(each -> each.waiters.isEmpty() && refillNanos - each.lastWaitNanos > RETRY_NANOS);
     Thread next =
-        flows.values().stream().flatMap(each -> each.waiters.stream()).findFirst().orElse(null);
+        flows.values().stream()
+            .filter(each -> !each.waiters.isEmpty())
+            .min(Comparator.comparingDouble(each -> each.turnTime))
+            .map(each -> each.waiters.element())
+            .orElse(null);
     if (!Thread.currentThread().equals(next)) {
       return Long.MAX_VALUE;
     }

@@ -54,9 +54,23 @@ final class BandwidthCeilingTest {
 
   @Test
   void flowsTakeTurns() throws InterruptedException {
+    assertThat(listAdmissions("bulk", "bulk", "bulk", "changes"))
+        .containsExactly("bulk", "changes", "bulk", "bulk");
+  }
+
+  @Test
+  void flowGetsTurnsInProportionToItsWeight() throws InterruptedException {
+    ceiling.setWeight("busy", 2.5);
+
+    assertThat(listAdmissions("idle", "idle", "other", "busy", "busy", "busy", "busy"))
+        .containsExactly("busy", "busy", "idle", "other", "busy", "busy", "idle");
+  }
+
+  /** Queues one request for each of {@code flowIds}, and returns the order of their admissions. */
+  private List<String> listAdmissions(String... flowIds) throws InterruptedException {
     assertThat(tryCharge(RATE)).isTrue();
     BlockingQueue<String> admitted = new LinkedBlockingQueue<>();
-    for (String flowId : List.of("bulk", "bulk", "bulk", "changes")) {
+    for (String flowId : flowIds) {
       Thread waiter =
           Thread.ofPlatform()
               .start(
@@ -74,11 +88,11 @@ final class BandwidthCeilingTest {
       }
     }
     List<String> order = new ArrayList<>();
-    while (order.size() < 4) {
+    while (order.size() < flowIds.length) {
       ceiling.correctCharge(-RATE);
       order.add(admitted.take());
     }
-    assertThat(order).containsExactly("bulk", "changes", "bulk", "bulk");
+    return order;
   }
 
   private boolean tryCharge(long byteCount) throws InterruptedException {

@@ -230,6 +230,9 @@ final class ChangeApplier {
       throw state.handleApplyFailure(e);
     }
     VersionedDigest result = store.getVersionedDigest();
+    if (getRecord().getPinEpoch() != 0) {
+      journal.recordWrite(change, System.nanoTime());
+    }
     if (change.getPayloadsCount() > 0) {
       // Only a restore carries payloads to another namespace.
       journal.clear();

@@ -1,6 +1,7 @@
 package dev.mover.storage.replica;
 
 import dev.mover.protocol.Change;
+import dev.mover.protocol.Payload;
 import dev.mover.protocol.Digest;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeBuffer {
   private static final long MAX_BYTES = 64L << 20;
   private static final long GUARANTEED_BYTES = 64L << 10;
+  private static final double WEIGHT_BYTES_PER_SECOND = 4 << 10;
 
   /** A change, and the digest after it if that is known. */
   public record Entry(Change change, @Nullable Digest digest) {
@@ -27,6 +29,7 @@ public final class ChangeBuffer {
   private final MemoryBudget budget;
   private final MemoryPool pool;
   private final Deque<Entry> entries = new ArrayDeque<>(0);
+  private final DecayingRate writeRate = new DecayingRate();
   private long sizeBytes;
 
   ChangeBuffer(MemoryBudget budget, MemoryPool pool) {
@@ -43,6 +46,20 @@ public final class ChangeBuffer {
         .takeWhile(entry -> entry.getVersion() > version)
         .toList()
         .reversed();
+  }
+
+  /**
+   * Returns how many times the share of an idle copy this one's move should get. A move ends only
+   * if it is faster than the writers, which are otherwise slowed.
+   */
+  public double computeTransferWeight(long nowNanos) {
+    return 1 + writeRate.getAmountPerSecond(nowNanos) / WEIGHT_BYTES_PER_SECOND;
+  }
+
+  /** Counts a change of a pinned copy, whether or not it becomes an entry. */
+  void recordWrite(Change change, long nowNanos) {
+    long payloadBytes = change.getPayloadsList().stream().mapToLong(Payload::getSizeBytes).sum();
+    writeRate.addAmount((double) (change.getSerializedSize() + payloadBytes), nowNanos);
   }
 
   /** Returns the lowest version from which the entries lead to {@code targetVersion}. */

@@ -7,27 +7,17 @@ public final class RequestRate {
   /** A read costs one member's time, and a write a commit on every member. */
   private static final double READ_WEIGHT = 0.25;
 
-  private static final double PERIOD_SECONDS = 10;
-
-  private double requestsPerSecond;
-  private long updateNanos;
+  private final DecayingRate rate = new DecayingRate();
 
   public void recordWrite(long nowNanos) {
-    addRequest(1, nowNanos);
+    rate.addAmount(1, nowNanos);
   }
 
   public void recordRead(long nowNanos) {
-    addRequest(READ_WEIGHT, nowNanos);
+    rate.addAmount(READ_WEIGHT, nowNanos);
   }
 
-  public synchronized double getRequestsPerSecond(long nowNanos) {
-    return requestsPerSecond == 0
-        ? 0
-        : requestsPerSecond * Math.exp(Math.min(0, updateNanos - nowNanos) / 1e9 / PERIOD_SECONDS);
-  }
-
-  private synchronized void addRequest(double weight, long nowNanos) {
-    requestsPerSecond = getRequestsPerSecond(nowNanos) + weight / PERIOD_SECONDS;
-    updateNanos = nowNanos;
+  public double getRequestsPerSecond(long nowNanos) {
+    return rate.getAmountPerSecond(nowNanos);
   }
 }

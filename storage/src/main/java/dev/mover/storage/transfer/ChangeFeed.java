@@ -99,6 +99,10 @@ public final class ChangeFeed {
     BandwidthCeiling ceiling =
         BackgroundScheduler.PROCESS.getCeiling(limit.getGroup(), limit.getBytesPerSecond());
     ceiling.setRate(limit.getBytesPerSecond());
+    if (limit.getBytesPerSecond() > 0) {
+      ceiling.setWeight(
+          request.getCopy().getResourceId(), replica.getJournal().computeTransferWeight(System.nanoTime()));
+    }
     if (limit.getBytesPerSecond() == 0 || request.getBaseVersion() < 0) {
       return readAndCloseGate(request, replica);
     }

@@ -55,7 +55,7 @@ public final class SnapshotService {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(2);
   private static final long SESSION_TIMEOUT_NANOS = Duration.ofSeconds(15).toNanos();
 
-  /** Other answers, which are mostly short, overtake the pieces that have waited less than this. */
+  /** Other answers, which are mostly short, overtake the pieces that have waited less than this. The pieces of a copy that is being written gain up to half of it. */
   private static final long PIECE_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
 
   private static final int PIECE_ADMISSION_BYTES = 16 << 10;
@@ -291,7 +291,9 @@ public final class SnapshotService {
   private void servePiece(FetchSnapshotRequest request, BulkExchange<PieceHeader> exchange)
       throws IOException, InterruptedException {
     Session session = prepareFetch(request);
-    long priority = System.nanoTime() + PIECE_DELAY_NANOS;
+    long nowNanos = System.nanoTime();
+    double weight = session.replica().getJournal().computeTransferWeight(nowNanos);
+    long priority = nowNanos + (long) (PIECE_DELAY_NANOS * (1 + 1 / Math.sqrt(weight)) / 2);
     // A piece is read only when its turn has come, so a long queue takes no memory.
     BackgroundScheduler.PROCESS.awaitUplink(PIECE_ADMISSION_BYTES, priority);
     try (var _ =

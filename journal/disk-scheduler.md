@@ -78,3 +78,5 @@ Each row is one step, measured in the simulation unless it says otherwise.
 A volume that wrote 1 MiB/s was slowed to 160 KiB/s under `--max-bandwidth 8MiB`, because 24 moves shared that rate. Weighted fair queueing by each copy's write rate was built,
 for the operator's limit and for the pieces on the uplink. It was not adopted: the drain now starts only as many moves as two seconds of the limit can copy, and
 `VolumeConvergenceTest` then saw no writer limit without the weights.
+
+The weighting of written resources under a bandwidth limit, which gained nothing over the byte window of a drain, is in the history as commit `13fabee9`.

@@ -7,6 +7,8 @@ One host has one disk and one set of processors, and the [first table](drain-tim
 1. How far is version 0.3.0 from the limit with slow disks, many small resources, uncapped links, 25 ms, busy volumes or one slow member,
    once the source's latencies are counted apart and its metadata is cold? (17 machines for each case)
 2. What bounds the same cases, and the full-size one, after each large change? (17 and 72 machines)
+3. Is the missed guard of the 400 Mbit/s links a regression, or an effect of the machines? (0.3.0 and `ff5981f7` on the same 16 machines)
+4. Do the hard cases that have never run on separate machines work at all: a full source, 200,000 resources, silent failures during a drain? (16 machines each)
 
 ## The machines
 

@@ -34,7 +34,7 @@ import dev.mover.runtime.config.Settings;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.text.Addresses;
 import dev.mover.runtime.tls.TlsTrust;
-import dev.mover.storage.WriteCredentials;
+import dev.mover.storage.access.WriteCredentials;
 import dev.mover.volume.nbd.NbdServer;
 import java.io.Closeable;
 import java.io.IOException;

@@ -13,7 +13,7 @@ import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.GroupClient;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.service.NamespaceLocator;
-import dev.mover.storage.WriteCredentials;
+import dev.mover.storage.access.WriteCredentials;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -22,7 +22,7 @@ import dev.mover.protocol.routing.FailureReason;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.time.Conditions;
 import dev.mover.runtime.time.Deadline;
-import dev.mover.storage.WriteCredentials;
+import dev.mover.storage.access.WriteCredentials;
 import dev.mover.storage.spi.AccessException;
 import java.io.IOException;
 import java.io.InputStream;

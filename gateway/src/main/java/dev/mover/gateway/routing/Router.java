@@ -20,7 +20,7 @@ import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.time.Deadline;
-import dev.mover.storage.WriteCredentials;
+import dev.mover.storage.access.WriteCredentials;
 import dev.mover.storage.spi.AccessException;
 import dev.mover.storage.spi.ResourceAccess;
 import dev.mover.storage.spi.ResourceAccess.RequestBody;

@@ -1,4 +1,4 @@
-package dev.mover.storage;
+package dev.mover.storage.health;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;

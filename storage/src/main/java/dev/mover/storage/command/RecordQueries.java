@@ -1,4 +1,4 @@
-package dev.mover.storage;
+package dev.mover.storage.command;
 
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyIds;
@@ -26,7 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 
 /** Linearizable reads of a namespace's records. */
-final class RecordQueries {
+public final class RecordQueries {
   private static final int MAX_PAGE_SIZE = 10_000;
   private static final int SIZE_CONCURRENCY = 16;
 
@@ -34,13 +34,13 @@ final class RecordQueries {
   private final NamespaceState state;
   private final ReplicaSet replicas;
 
-  RecordQueries(NamespaceGroup group, NamespaceState state, ReplicaSet replicas) {
+  public RecordQueries(NamespaceGroup group, NamespaceState state, ReplicaSet replicas) {
     this.group = group;
     this.state = state;
     this.replicas = replicas;
   }
 
-  CopyRecords getCopies(CopyIds request) throws IOException {
+  public CopyRecords getCopies(CopyIds request) throws IOException {
     group.getLog().awaitReadIndex();
 
     return CopyRecords.newBuilder()
@@ -49,7 +49,7 @@ final class RecordQueries {
         .build();
   }
 
-  ListCopiesResponse listCopies(ListCopiesRequest request) throws IOException {
+  public ListCopiesResponse listCopies(ListCopiesRequest request) throws IOException {
     group.getLog().awaitReadIndex();
     ListCopiesResponse.Builder response =
         readPage(
@@ -70,7 +70,8 @@ final class RecordQueries {
     return response.build();
   }
 
-  ListChangedCopiesResponse listChangedCopies(ListChangedCopiesRequest request) throws IOException {
+  public ListChangedCopiesResponse listChangedCopies(ListChangedCopiesRequest request)
+      throws IOException {
     HistoryPosition position = group.getLog().awaitHistoryPosition();
     return state
         .getChangeIndex()
@@ -80,7 +81,7 @@ final class RecordQueries {
         .build();
   }
 
-  ListCopiesResponse listPendingDeletions(ListCopiesRequest request) throws IOException {
+  public ListCopiesResponse listPendingDeletions(ListCopiesRequest request) throws IOException {
     group.checkReady();
     return readPage(
             request,
@@ -90,7 +91,7 @@ final class RecordQueries {
         .build();
   }
 
-  ReadBackupResponse readBackup(ReadBackupRequest request) throws IOException {
+  public ReadBackupResponse readBackup(ReadBackupRequest request) throws IOException {
     group.getLog().awaitReadIndex();
     return state
         .getRecords()

@@ -1,4 +1,4 @@
-package dev.mover.storage;
+package dev.mover.storage.command;
 
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.namespace.NamespaceStateMachine;
@@ -16,7 +16,7 @@ import java.time.Duration;
  * receipt. It cannot repeat a push, whose receipt outlasts the hold unless the receipts of
  * repositories alone exceed the maximum of the pool.
  */
-final class ReceiptEvictor {
+public final class ReceiptEvictor {
   /** A write names a version that is up to 30 s older than its first attempt. */
   private static final Duration HOLD_MARGIN = Duration.ofSeconds(40);
 
@@ -54,7 +54,7 @@ final class ReceiptEvictor {
   private final Generation repositories;
   private final Generation volumes;
 
-  ReceiptEvictor(MemoryBudget budget, Settings settings, long nowNanos) {
+  public ReceiptEvictor(MemoryBudget budget, Settings settings, long nowNanos) {
     usage = new MeasuredUsage(budget, MemoryPool.RECEIPTS);
     maxBytes = budget.getMaxBytes(MemoryPool.RECEIPTS);
     repositories =
@@ -65,7 +65,7 @@ final class ReceiptEvictor {
             ResourceKind.VOLUME, settings.get(Settings.GATEWAY_VOLUME_HOLD_TIMEOUT), nowNanos);
   }
 
-  void evictIfDue(NamespaceStateMachine records, long nowNanos) {
+  public void evictIfDue(NamespaceStateMachine records, long nowNanos) {
     repositories.totalBytes = records.estimateReceiptBytes(repositories.kind);
     volumes.totalBytes = records.estimateReceiptBytes(volumes.kind);
     long limitBytes = usage.getLimitBytes();

@@ -1,4 +1,4 @@
-package dev.mover.storage;
+package dev.mover.storage.health;
 
 import com.google.protobuf.Empty;
 import dev.mover.protocol.NodeAddress;
@@ -32,7 +32,7 @@ public final class GroupSpaceMonitor {
   }
 
   /** A follower with critical space also checks, to learn whether the others can commit alone. */
-  void checkVoters() throws IOException {
+  public void checkVoters() throws IOException {
     LogStatus status = group.getStatus();
     if (!status.leader() && !diskSpace.isCritical()) {
       diskSpace.setMajorityFull(false);

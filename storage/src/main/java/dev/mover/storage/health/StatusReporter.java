@@ -1,10 +1,11 @@
-package dev.mover.storage;
+package dev.mover.storage.health;
 
 import dev.mover.protocol.LeadershipReport;
 import dev.mover.protocol.NodeBottleneck;
 import dev.mover.protocol.StorageReport;
 import dev.mover.replication.LogStatus;
 import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.storage.lifecycle.IncarnationCheck;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.replica.ReplicaSet;
@@ -14,7 +15,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 
 /** Describes this node for the directory and for operators. */
-final class StatusReporter {
+public final class StatusReporter {
   private static final long MIN_SAMPLE_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final String namespace;
@@ -32,7 +33,7 @@ final class StatusReporter {
   private long sampleWriteCount;
   private double writesPerSecond;
 
-  StatusReporter(
+  public StatusReporter(
       String namespace,
       NamespaceGroup group,
       IncarnationCheck incarnationCheck,
@@ -53,16 +54,16 @@ final class StatusReporter {
   }
 
   /** One thread calls this periodically. */
-  void sampleLatency() {
+  public void sampleLatency() {
     latencyProbe.startSample();
   }
 
   /** Keeps this member from being chosen as a leader. */
-  void markStopping() {
+  public void markStopping() {
     isStopping = true;
   }
 
-  StorageReport createReport() {
+  public StorageReport createReport() {
     LogStatus status = group.getStatus();
     return StorageReport.newBuilder()
         .setNamespace(namespace)

@@ -1,4 +1,4 @@
-package dev.mover.storage;
+package dev.mover.storage.health;
 
 import com.google.protobuf.Empty;
 import dev.mover.protocol.CopyState;
@@ -18,7 +18,7 @@ import java.time.Duration;
  * Hands leadership over at a coordinator's request. The coordinator's reports are seconds old and
  * writes wait during the transfer, so the target is checked again before that begins.
  */
-final class HandoverService {
+public final class HandoverService {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration CATCH_UP_POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration PAUSE_TIMEOUT = Duration.ofSeconds(1);
@@ -26,12 +26,12 @@ final class HandoverService {
   private final NamespaceGroup group;
   private final NamespaceState state;
 
-  HandoverService(NamespaceGroup group, NamespaceState state) {
+  public HandoverService(NamespaceGroup group, NamespaceState state) {
     this.group = group;
     this.state = state;
   }
 
-  synchronized Empty handleHandover(HandoverRequest request)
+  public synchronized Empty handleHandover(HandoverRequest request)
       throws IOException, InterruptedException {
     group.checkLeader();
     awaitTarget(request.getTargetNodeId());

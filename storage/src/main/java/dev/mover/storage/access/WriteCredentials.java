@@ -1,4 +1,4 @@
-package dev.mover.storage;
+package dev.mover.storage.access;
 
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.CopyId;

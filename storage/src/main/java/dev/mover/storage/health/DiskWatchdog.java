@@ -1,4 +1,4 @@
-package dev.mover.storage;
+package dev.mover.storage.health;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.protocol.NodeAddress;
@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * storage that they share interrupts no call. An isolated follower whose syncs return still follows
  * the log, because a state transfer cannot restore a replica that a hung read holds. Thread-safe.
  */
-final class DiskWatchdog {
+public final class DiskWatchdog {
   private static final Logger LOG = LoggerFactory.getLogger(DiskWatchdog.class);
   private static final int ISOLATION_TIMEOUT_COUNT = 4;
   private static final Duration BACKOFF_RESET_INTERVAL = Duration.ofHours(1);
@@ -54,7 +54,7 @@ final class DiskWatchdog {
   private long lastStallNanos = System.nanoTime();
 
   /** {@code syncProbe} writes and syncs a file, and {@code readProbe} reads it. */
-  DiskWatchdog(
+  public DiskWatchdog(
       NamespaceGroup group,
       Lifecycle.IoAction syncProbe,
       Lifecycle.IoAction readProbe,
@@ -74,7 +74,7 @@ final class DiskWatchdog {
     return isIsolated;
   }
 
-  void checkCall(RpcMethod<?, ?> method) throws RpcException {
+  public void checkCall(RpcMethod<?, ?> method) throws RpcException {
     if (isIsolated && (isRefusingRaft || !RAFT_METHODS.contains(method))) {
       throw new RpcException(
           RpcException.Status.UNAVAILABLE, "the disk of node " + group.getNodeId() + " hangs");
@@ -82,7 +82,7 @@ final class DiskWatchdog {
   }
 
   /** Makes {@link #checkDisk} return at its next timeout. */
-  void stopWaiting() {
+  public void stopWaiting() {
     isStopped = true;
   }
 
@@ -90,7 +90,7 @@ final class DiskWatchdog {
    * Runs one probe, and waits for the {@link PendingReads}. It counts timeouts, not elapsed time,
    * so a pause of the process is no stall. One caller at a time.
    */
-  void checkDisk(RpcServer server) {
+  public void checkDisk(RpcServer server) {
     CountDownLatch finished =
         startProbe(
             () -> {

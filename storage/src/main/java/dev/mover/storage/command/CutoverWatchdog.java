@@ -1,4 +1,4 @@
-package dev.mover.storage;
+package dev.mover.storage.command;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.protocol.CopyId;
@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Every move of a drain can be overdue at once, so each waits on a virtual thread.
  */
-final class CutoverWatchdog {
+public final class CutoverWatchdog {
   private static final Logger LOG = LoggerFactory.getLogger(CutoverWatchdog.class);
   private static final long ACTIVATION_DELAY_NANOS = Duration.ofMillis(500).toNanos();
   private static final long MAX_EXPIRY_MARGIN_NANOS = Duration.ofSeconds(1).toNanos();
@@ -47,7 +47,7 @@ final class CutoverWatchdog {
   private long observedTerm = -1;
   private long termStartNanos;
 
-  CutoverWatchdog(
+  public CutoverWatchdog(
       NamespaceGroup group, NamespaceState state, NamespaceLocator namespaces, Duration maxPause) {
     this.group = group;
     this.state = state;
@@ -57,7 +57,7 @@ final class CutoverWatchdog {
     pauseExpiryNanos = maxPause.toNanos() - expiryMarginNanos;
   }
 
-  void checkCutovers() {
+  public void checkCutovers() {
     LogStatus status = group.getStatus();
     if (!status.leader()) {
       return;

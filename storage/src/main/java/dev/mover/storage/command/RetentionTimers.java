@@ -1,4 +1,4 @@
-package dev.mover.storage;
+package dev.mover.storage.command;
 
 import com.google.common.base.Ticker;
 import com.google.common.hash.Hashing;
@@ -30,8 +30,8 @@ import org.slf4j.LoggerFactory;
  * <p>Downtime, a crash and the loss of the file only prolong a retention. One thread calls {@link
  * #updateTimers}; any thread may read.
  */
-final class RetentionTimers {
-  static final Duration UPDATE_INTERVAL = Duration.ofSeconds(30);
+public final class RetentionTimers {
+  public static final Duration UPDATE_INTERVAL = Duration.ofSeconds(30);
 
   /** A timer starts at the next update, which must not delay the end of the retention. */
   private static final long TOLERANCE_MILLIS = 2 * UPDATE_INTERVAL.toMillis();
@@ -45,7 +45,7 @@ final class RetentionTimers {
   private final Ticker ticker;
   private volatile Map<Retention, Long> monotonicStartsMillis;
 
-  RetentionTimers(Path dataDirectory, Ticker ticker) {
+  public RetentionTimers(Path dataDirectory, Ticker ticker) {
     this.file = dataDirectory.resolve("retention");
     this.ticker = ticker;
     Map<Retention, Long> startsMillis = new HashMap<>();
@@ -58,7 +58,7 @@ final class RetentionTimers {
   }
 
   /** Keeps a timer for each of {@code records} that is closed or retired, and saves their ages. */
-  void updateTimers(Collection<CopyRecord> records) throws IOException {
+  public void updateTimers(Collection<CopyRecord> records) throws IOException {
     Map<Retention, Long> previous = monotonicStartsMillis;
     Map<Retention, Long> next = new HashMap<>();
     for (CopyRecord record : records) {

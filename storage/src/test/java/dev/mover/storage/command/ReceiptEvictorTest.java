@@ -1,4 +1,4 @@
-package dev.mover.storage;
+package dev.mover.storage.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.mover.storage;
+package dev.mover.storage.command;
 
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.CommandResult;
@@ -33,7 +33,7 @@ import java.io.IOException;
 import java.util.Optional;
 
 /** Proposes the commands of coordinators and gateways, adding what only the leader can know. */
-final class CommandService {
+public final class CommandService {
   private final NamespaceGroup group;
   private final NamespaceState state;
   private final ReplicaSet replicas;
@@ -41,7 +41,7 @@ final class CommandService {
   private final ReclaimService reclaims;
   private final RetentionTimers retentionTimers;
 
-  CommandService(
+  public CommandService(
       NamespaceGroup group,
       NamespaceState state,
       ReportCollector inspections,
@@ -55,7 +55,7 @@ final class CommandService {
     this.inspections = inspections;
   }
 
-  CommandResult handleCommand(NamespaceCommand request) throws IOException {
+  public CommandResult handleCommand(NamespaceCommand request) throws IOException {
     CopyId id = request.getCopy();
     checkValid(
         request.hasStoreBackup() || ReplicaLayout.parseName(Copies.formatId(id)).isPresent(),

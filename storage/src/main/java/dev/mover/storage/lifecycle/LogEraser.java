@@ -1,4 +1,4 @@
-package dev.mover.storage;
+package dev.mover.storage.lifecycle;
 
 import com.google.common.io.MoreFiles;
 import dev.mover.rpc.RpcException;
@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * <p>A marker file is written first. After a crash, the next start finds it, finishes the deletion
  * and opens no log.
  */
-final class LogEraser {
+public final class LogEraser {
   private static final Logger LOG = LoggerFactory.getLogger(LogEraser.class);
   private static final String MARKER_FILE_NAME = "removed";
 
@@ -28,16 +28,16 @@ final class LogEraser {
 
   private final Path dataDirectory;
 
-  LogEraser(Path dataDirectory) {
+  public LogEraser(Path dataDirectory) {
     this.dataDirectory = dataDirectory;
   }
 
-  boolean hasBegun() throws IOException {
+  public boolean hasBegun() throws IOException {
     return DurableFiles.exists(dataDirectory.resolve(MARKER_FILE_NAME));
   }
 
   /** Refuses while there are {@code replicaPaths}, since they are unreadable without the log. */
-  void begin(List<Path> replicaPaths) throws IOException {
+  public void begin(List<Path> replicaPaths) throws IOException {
     if (!replicaPaths.isEmpty()) {
       throw new RpcException(
           RpcException.Status.INVALID,
@@ -47,7 +47,7 @@ final class LogEraser {
   }
 
   /** The log must be closed. */
-  void eraseFiles() throws IOException {
+  public void eraseFiles() throws IOException {
     for (Path path : MoreFiles.listFiles(dataDirectory)) {
       if (ERASED_NAME.matcher(String.valueOf(path.getFileName())).matches()) {
         DurableFiles.deleteRecursively(path);

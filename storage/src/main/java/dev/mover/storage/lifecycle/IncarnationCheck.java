@@ -1,4 +1,4 @@
-package dev.mover.storage;
+package dev.mover.storage.lifecycle;
 
 import com.google.common.base.Ticker;
 import dev.mover.protocol.IncarnationVerdict;
@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * directory had confirmed. The other calls come from a rebuild too, so they wait only briefly for a
  * verdict.
  */
-final class IncarnationCheck {
+public final class IncarnationCheck {
   private static final Logger LOG = LoggerFactory.getLogger(IncarnationCheck.class);
   private static final String FENCED_FILE_NAME = "fenced";
   private static final long VERDICT_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
@@ -54,7 +54,7 @@ final class IncarnationCheck {
   private final long startNanos;
   private volatile IncarnationVerdict verdict;
 
-  IncarnationCheck(
+  public IncarnationCheck(
       String namespace, Path dataDirectory, BooleanSupplier isEstablished, Ticker ticker)
       throws IOException {
     this.namespace = namespace;
@@ -66,11 +66,11 @@ final class IncarnationCheck {
         DurableFiles.exists(fencedFile) ? IncarnationVerdict.FENCED : IncarnationVerdict.UNDECIDED;
   }
 
-  IncarnationVerdict getVerdict() {
+  public IncarnationVerdict getVerdict() {
     return verdict;
   }
 
-  boolean isOpen() {
+  public boolean isOpen() {
     return switch (verdict) {
       case CONFIRMED -> true;
       case UNDECIDED ->
@@ -79,7 +79,7 @@ final class IncarnationCheck {
     };
   }
 
-  void checkCall(RpcMethod<?, ?> method) throws RpcException {
+  public void checkCall(RpcMethod<?, ?> method) throws RpcException {
     if (verdict == IncarnationVerdict.CONFIRMED
         || (!CLIENT_METHODS.contains(method) && (isOpen() || !GUARDED_METHODS.contains(method)))) {
       return;
@@ -94,7 +94,7 @@ final class IncarnationCheck {
   /**
    * Verdicts arrive in any order, and an incarnation advances only in the order of their numbers.
    */
-  synchronized void acceptVerdict(IncarnationVerdict received) {
+  public synchronized void acceptVerdict(IncarnationVerdict received) {
     if (received == IncarnationVerdict.UNRECOGNIZED
         || received.getNumber() <= verdict.getNumber()) {
       return;
@@ -113,7 +113,7 @@ final class IncarnationCheck {
   }
 
   /** Takes over the verdict of another member. */
-  void acceptPeerReport(StorageReport peer, String incarnationId) {
+  public void acceptPeerReport(StorageReport peer, String incarnationId) {
     if (!incarnationId.isEmpty() && peer.getIncarnationId().equals(incarnationId)) {
       acceptVerdict(peer.getVerdict());
     }

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.eclipse.jgit.lib.Constants;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,10 @@ final class AppliedState {
   private final Object refsLock = new Object();
 
   private volatile RepositoryState state;
+
+  /** See {@link #findPackBaseVersion}. It is raised before {@link #state}. */
+  private volatile long packBaseVersion;
+
   private volatile boolean isClosed;
   private List<RefUpdate> unflushedUpdates = new ArrayList<>();
 
@@ -62,6 +67,18 @@ final class AppliedState {
     this.account = account;
     this.state = state;
     this.packDirectory = packDirectory;
+    packBaseVersion = state.versionedDigest().version();
+  }
+
+  /**
+   * Returns a version after which the changes up to {@code version} have only added objects and
+   * updated refs other than tags. A pack that answered a fetch then still does, unless the fetch
+   * names a ref. A change that removes or hides objects must raise it.
+   */
+  long findPackBaseVersion(long version) {
+    return state.versionedDigest().version() < version
+        ? version
+        : Math.min(packBaseVersion, version);
   }
 
   RepositoryState getState() {
@@ -158,6 +175,11 @@ final class AppliedState {
               .minus(RefDigests.hashHead(previous.headTarget()))
               .plus(RefDigests.hashHead(next.headTarget()));
     }
+    if (updates.isEmpty()
+        || !next.equals(previous.withRefs(refs))
+        || updates.stream().anyMatch(update -> update.name().startsWith(Constants.R_TAGS))) {
+      packBaseVersion = version;
+    }
     VersionedDigest versionedDigest = new VersionedDigest(version, digest);
     if (change.getPayloadsCount() == 0) {
       publishChange(decoded, updates, versionedDigest, next);
@@ -172,6 +194,7 @@ final class AppliedState {
   synchronized void copyUnflushedChanges(AppliedState other) {
     FlushBatch batch = other.beginFlush();
     RepositoryState latest = batch.state();
+    packBaseVersion = latest.versionedDigest().version();
     // Packs are compared by identity, so the flushed ones keep the objects that the flusher has.
     Map<PackRecord, StoredPack> flushedPacks = Maps.uniqueIndex(state.packs(), StoredPack::record);
     List<StoredPack> packs =

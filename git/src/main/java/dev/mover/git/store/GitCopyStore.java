@@ -188,6 +188,11 @@ final class GitCopyStore implements BufferingCopyStore, RebuildableCopyStore {
   }
 
   @Override
+  public long findResponseBaseVersion(long version) {
+    return applied.findPackBaseVersion(version);
+  }
+
+  @Override
   public void patchDamage(List<SnapshotSource> peers) throws IOException {
     flusher.patchPacks(peers);
   }

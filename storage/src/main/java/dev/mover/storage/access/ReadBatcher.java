@@ -140,6 +140,10 @@ public final class ReadBatcher implements Closeable {
     if (Admission.checkReadRequest(record, read.request()) != AccessResponse.Status.OK) {
       return false;
     }
+    if (read.request().getNeedsGrant()) {
+      read.exchange().enqueueResponse(reads.grantRead(record), ByteString.EMPTY);
+      return true;
+    }
     Optional<ByteString> body =
         replica
             .getReader()

@@ -6,6 +6,8 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.NodeAddress;
+import dev.mover.protocol.ReadGrant;
 import dev.mover.protocol.ReadRequest;
 import dev.mover.protocol.namespace.Admission;
 import dev.mover.rpc.RpcException;
@@ -33,10 +35,12 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Serves linearizable reads on the leader.
+ * Serves linearizable reads. The leader admits each, and either serves it or issues a {@link
+ * ReadGrant}, with which a follower or the gateway's cache does.
  *
  * <p>A read that finds damage before its first byte is answered with RETRY. The gateway replays it,
  * and until the replica is repaired its reads go to the other members ({@link PeerReads}).
@@ -52,6 +56,9 @@ public final class ReadService {
 
   private static final Duration PEER_CATCH_UP_TIMEOUT = Duration.ofSeconds(2);
 
+  /** A follower learns of a commit within milliseconds, and the leader can serve the read. */
+  private static final Duration FOLLOWER_CATCH_UP_TIMEOUT = Duration.ofMillis(100);
+
   private final NamespaceGroup group;
   private final NamespaceState state;
   private final ReplicaSet replicas;
@@ -65,6 +72,10 @@ public final class ReadService {
 
   public void handleRead(ReadRequest request, RpcExchange<AccessResponse> exchange)
       throws IOException, InterruptedException {
+    if (request.hasGrant()) {
+      serveGrantedRead(request, exchange);
+      return;
+    }
     Failpoints.reach("storage.admitRead", request.getCopy().getResourceId());
     awaitReadIndex();
     serveAfterReadIndex(request, exchange);
@@ -75,14 +86,7 @@ public final class ReadService {
       throws IOException, InterruptedException {
     group.checkReady();
     Replica replica = replicas.getReplica(request.getCopy());
-    long version = request.getMinimumVersion();
-    if (replica
-            .awaitRecord(record -> record.getVersion() >= version, PEER_CATCH_UP_TIMEOUT)
-            .getVersion()
-        < version) {
-      throw new RpcException(
-          RpcException.Status.UNAVAILABLE, "the replica has not reached version " + version);
-    }
+    var _ = awaitVersion(replica, request.getMinimumVersion(), PEER_CATCH_UP_TIMEOUT);
     streamCount.incrementAndGet();
     try {
       replica
@@ -101,6 +105,74 @@ public final class ReadService {
     }
   }
 
+  /**
+   * The gateway repeats the read at the leader after any refusal, and after a failure before the
+   * first byte of the body. The early response tells it that this member is alive and current.
+   */
+  private void serveGrantedRead(ReadRequest request, RpcExchange<AccessResponse> exchange)
+      throws IOException, InterruptedException {
+    group.checkReady();
+    Replica replica = replicas.getReplica(request.getCopy());
+    CopyRecord record =
+        awaitVersion(replica, request.getGrant().getVersion(), FOLLOWER_CATCH_UP_TIMEOUT);
+    if (group.getLog().getHistory().getId() != request.getGrant().getHistoryId()) {
+      throw new RpcException(
+          RpcException.Status.UNAVAILABLE, "the history of the log differs from the grant's");
+    }
+    AccessResponse.Status status =
+        replica.getFault().isPresent()
+            ? AccessResponse.Status.RETRY
+            : Admission.checkReadRequest(record, request);
+    AccessResponse response = AccessResponses.create(status, record, "");
+    exchange.respond(response);
+    if (status != AccessResponse.Status.OK) {
+      return;
+    }
+    exchange.getResponseBody().flush();
+    streamCount.incrementAndGet();
+    try {
+      streamResponse(response, exchange);
+    } catch (InvalidRequestException | RetryableException e) {
+      throw new RpcException(RpcException.Status.UNAVAILABLE, String.valueOf(e.getMessage()), e);
+    } finally {
+      streamCount.decrementAndGet();
+    }
+  }
+
+  private static CopyRecord awaitVersion(Replica replica, long version, Duration timeout)
+      throws RpcException, InterruptedException {
+    CopyRecord record = replica.awaitRecord(latest -> latest.getVersion() >= version, timeout);
+    if (record.getVersion() < version) {
+      throw new RpcException(
+          RpcException.Status.UNAVAILABLE, "the replica has not reached version " + version);
+    }
+    return record;
+  }
+
+  /** Admits a read of {@code record}, which was read after {@link #awaitReadIndex}. */
+  AccessResponse grantRead(CopyRecord record) {
+    long version = record.getVersion();
+    ReadGrant.Builder grant =
+        ReadGrant.newBuilder()
+            .setHistoryId(group.getLog().getHistory().getId())
+            .setVersion(version)
+            .setResponseBaseVersion(
+                replicas
+                    .findReplica(record.getId())
+                    .map(replica -> replica.getReader().findResponseBaseVersion(version))
+                    .orElse(version))
+            .setLeaderReadCount(streamCount.get());
+    Set<String> voterIds = group.getStatus().voterIds();
+    for (NodeAddress peer : group.getPeers()) {
+      if (voterIds.contains(peer.getNodeId())) {
+        grant.addFollowerAddresses(peer.getAddress());
+      }
+    }
+    return AccessResponses.create(AccessResponse.Status.OK, record, "").toBuilder()
+        .setGrant(grant)
+        .build();
+  }
+
   static boolean hasFailpoint() {
     return Failpoints.isConfigured("storage.admitRead") || Failpoints.isConfigured("storage.read");
   }
@@ -117,7 +189,9 @@ public final class ReadService {
     CopyRecord record = CopyLookup.awaitActivation(state, replicas, request.getCopy());
     AccessResponse response =
         AccessResponses.create(Admission.checkReadRequest(record, request), record, "");
-    if (response.getStatus() == AccessResponse.Status.OK && !request.getOmitsContent()) {
+    if (response.getStatus() == AccessResponse.Status.OK && request.getNeedsGrant()) {
+      response = grantRead(record);
+    } else if (response.getStatus() == AccessResponse.Status.OK && !request.getOmitsContent()) {
       try {
         streamCount.incrementAndGet();
         AccessResponse admission = response;

@@ -49,6 +49,14 @@ public final class ReplicaReader {
     }
   }
 
+  /** See {@link CopyStore#findResponseBaseVersion}. */
+  public long findResponseBaseVersion(long version) {
+    CopyStore store = files.findOpenStore();
+    return store == null || replica.getState().fault() != null
+        ? version
+        : store.findResponseBaseVersion(version);
+  }
+
   /**
    * Serves a read without blocking, if the store is open, has no fault and has reached {@code
    * version}.

@@ -109,6 +109,14 @@ public interface CopyStore extends Closeable {
   }
 
   /**
+   * Returns a version since which the changes up to {@code version} have left cached responses
+   * valid. The kind of resource defines which responses that covers. Does not block.
+   */
+  default long findResponseBaseVersion(long version) {
+    return version;
+  }
+
+  /**
    * Rewrites in place, durably, the damaged data that {@code peers} can supply, while the store
    * serves requests. A peer may itself be damaged, or at another version. {@link #verify} tells
    * whether damage remains.

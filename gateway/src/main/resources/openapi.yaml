@@ -874,8 +874,9 @@ paths:
               required: [scope, resource]
               properties:
                 scope: {$ref: '#/components/schemas/Scope'}
-                resource: {type: string}
+                resource: {type: string, description: "A name, PREFIX/* or *"}
                 ttlMillis: {type: integer, format: int64}
+                subject: {type: string}
       responses:
         '200':
           description: Success
@@ -1355,13 +1356,14 @@ components:
         featureLevel: {oneOf: [{type: integer}, {type: 'null'}]}
     Token:
       type: object
-      required: [token, id, scope, resource, expiresAtMillis]
+      required: [token, id, scope, resource, expiresAtMillis, subject]
       properties:
         token: {type: string}
         id: {type: string}
         scope: {$ref: '#/components/schemas/Scope'}
         resource: {type: string}
         expiresAtMillis: {type: integer, format: int64}
+        subject: {oneOf: [{type: string}, {type: 'null'}]}
     Route:
       type: object
       required: [method, path, fields, scope, perResource]

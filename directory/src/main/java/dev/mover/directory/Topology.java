@@ -1,5 +1,6 @@
 package dev.mover.directory;
 
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.protocol.ClusterView;
@@ -44,6 +45,7 @@ public final class Topology implements NamespaceLocator, Closeable {
   private final PeriodicTask refreshTask;
   private volatile ClusterView view = ClusterView.getDefaultInstance();
   private volatile List<NamespaceStatus> namespaces = List.of();
+  private final OlderNodes olderNodes = new OlderNodes(Ticker.systemTicker());
 
   private long membershipFingerprint;
 
@@ -81,6 +83,7 @@ public final class Topology implements NamespaceLocator, Closeable {
   private ClusterView storeView(ClusterView latest) {
     mergeRecords(latest);
     view = latest;
+    olderNodes.recordBuilds(latest.getBuildsMap());
     if (latest.getNamespacesCount() > 0 && latest.getDirectoryLoss().isEmpty()) {
       namespaces = latest.getNamespacesList();
     }
@@ -139,6 +142,11 @@ public final class Topology implements NamespaceLocator, Closeable {
   /** Returns the view as of the last refresh. */
   public ClusterView getClusterView() {
     return view;
+  }
+
+  /** Returns the nodes of an earlier release, as of the last refresh. */
+  public OlderNodes getOlderNodes() {
+    return olderNodes;
   }
 
   /** Returns the namespaces by name, as of the last refresh at which the directory had any. */

@@ -68,6 +68,23 @@ class GitServiceTest extends GitServiceFixture {
   }
 
   @Test
+  void limitsAPrefixTokenToTheNamesBelowItsPrefix() throws Exception {
+    String header =
+        "Bearer " + tokens.encodeToken(Claims.create(Scope.READ, "ACME/*", Claims.NO_EXPIRY));
+    cluster.addResource("b".repeat(32), "acme/team/api", ResourceKind.REPOSITORY);
+    cluster.addResource("c".repeat(32), "acme-labs/web", ResourceKind.REPOSITORY);
+    cluster.addResource("d".repeat(32), "acme", ResourceKind.REPOSITORY);
+
+    assertThat(getStatus(NAME, header)).isEqualTo(200);
+    assertThat(getStatus("acme/team/api", header)).isEqualTo(200);
+    assertThat(getStatus("acme-labs/web", header)).isEqualTo(404);
+    assertThat(getStatus("acme", header)).isEqualTo(404);
+
+    cluster.addResource(RESOURCE_ID, "other/web", ResourceKind.REPOSITORY);
+    assertThat(getStatus("other/web", header)).isEqualTo(404);
+  }
+
+  @Test
   void acceptsNoTokenBeforeRevocationsAreLoaded() throws Exception {
     cluster.loaded = false;
 

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.StringLength;
 import org.junit.jupiter.api.Test;
 
 class TokensTest {
@@ -26,11 +27,23 @@ class TokensTest {
     String resourceId = coversAll ? Claims.ALL_RESOURCES : "0".repeat(32);
     List<String> issuerIds = IntStream.range(0, issuerCount).mapToObj("%032x"::formatted).toList();
     Claims claims =
-        new Claims("f".repeat(32), scope, resourceId, expiresAtMillis, attachment, issuerIds);
+        new Claims("f".repeat(32), scope, resourceId, expiresAtMillis, attachment, issuerIds, "");
 
     assertThat(tokens.decodeToken(tokens.encodeToken(claims))).contains(claims);
     assertThat(tokens.decodeExportName(tokens.encodeExportName(claims))).contains(claims);
     assertThat(tokens.encodeToken(claims)).matches("mvr_[A-Za-z0-9_-]{112,283}");
+  }
+
+  @Property(seed = "1", tries = 500)
+  void decodesTheSubjectAndThePrefix(
+      @ForAll @StringLength(max = 60) String subject,
+      @ForAll @IntRange(max = 2) int resourceIndex,
+      @ForAll @IntRange(max = Claims.MAX_ISSUER_COUNT) int issuerCount) {
+    String resourceId = List.of("*", "acme/Team/*", "0".repeat(32)).get(resourceIndex);
+    List<String> issuerIds = IntStream.range(0, issuerCount).mapToObj("%032x"::formatted).toList();
+    Claims claims = new Claims("f".repeat(32), Scope.WRITE, resourceId, 1, 0, issuerIds, subject);
+
+    assertThat(tokens.decodeToken(tokens.encodeToken(claims))).contains(claims);
   }
 
   @Property(seed = "1", tries = 5000)

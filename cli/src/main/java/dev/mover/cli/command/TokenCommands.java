@@ -36,9 +36,16 @@ final class TokenCommands extends CommandSupport {
       @Option(
               names = "--resource",
               required = true,
-              paramLabel = "NAME|'*'",
-              description = "One repository or volume, or all of them.")
+              paramLabel = "NAME|'PREFIX/*'|'*'",
+              description =
+                  "One repository or volume, those whose current name starts with PREFIX/, or all.")
           String resource,
+      @Option(
+              names = "--subject",
+              paramLabel = "NAME",
+              description =
+                  "The user or service, as the reflog and the pre-receive webhook name it.")
+          @Nullable String subject,
       @Option(
               names = "--ttl",
               paramLabel = "DURATION",
@@ -53,6 +60,7 @@ final class TokenCommands extends CommandSupport {
                 new RequestFields()
                     .add("scope", scope.name().toLowerCase(Locale.ROOT))
                     .add("resource", resource)
+                    .add("subject", subject)
                     .add("ttlMillis", timeToLive == null ? null : timeToLive.toMillis())
                     .toMap());
     getOutput().printDetails(token);

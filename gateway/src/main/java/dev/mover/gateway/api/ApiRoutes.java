@@ -67,7 +67,7 @@ public record ApiRoutes(
             new NamespaceRoutes(directory, topology, coordinators).getRoutes(),
             new NodeRoutes(client, directory, recorder, topology, directoryAddresses).getRoutes(),
             new DirectoryRoutes(directory, cache).getRoutes(),
-            new TokenRoutes(directory, cache, tokens, clock).getRoutes())
+            new TokenRoutes(directory, cache, topology, tokens, clock).getRoutes())
         .flatMap(List::stream)
         .toList();
   }

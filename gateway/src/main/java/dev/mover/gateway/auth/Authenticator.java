@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Accepts credentials that are correctly signed, unexpired and not revoked. */
 public final class Authenticator {
   private static final int MAX_CACHED_HEADER_COUNT = 16_384;
-  private static final int MAX_CACHED_HEADER_LENGTH = 512;
+  private static final int MAX_CACHED_HEADER_LENGTH = 768;
 
   /** Correctly signed Authorization headers. Expiry and revocation are checked on every use. */
   private final Map<String, Claims> claimsByHeader = new ConcurrentHashMap<>();

@@ -12,7 +12,8 @@ import java.util.Optional;
 
 /**
  * Resolves names on behalf of a token. A token for one resource is resolved by its resource id, so
- * it learns nothing about other names and gives no access to a later owner of its name.
+ * it learns nothing about other names and gives no access to a later owner of its name. A token for
+ * a prefix covers the current names only, since storage refuses a request for a former name.
  */
 public final class Authorizer {
   private final Catalog catalog;
@@ -34,9 +35,7 @@ public final class Authorizer {
   public ResourceRoute resolveName(Claims claims, ResourceKind kind, String name)
       throws IOException {
     Optional<ResourceRoute> found = findCovered(claims, name);
-    if (claims.coversAllResources()
-        && found.isPresent()
-        && found.get().getSpec().getKind() != kind) {
+    if (claims.coversName(name) && found.isPresent() && found.get().getSpec().getKind() != kind) {
       found = catalog.refreshByName(name); // The cache may hold a former owner of the name.
     }
     return found
@@ -48,9 +47,7 @@ public final class Authorizer {
                         .formatted(
                             Ascii.toLowerCase(kind.name()),
                             name,
-                            claims.coversAllResources()
-                                ? ""
-                                : ", or the token does not cover it")));
+                            claims.coversName(name) ? "" : ", or the token does not cover it")));
   }
 
   /** Returns what {@link #resolveName} would, or empty if that would block or throw. */
@@ -61,13 +58,12 @@ public final class Authorizer {
             resource ->
                 resource.getSpec().getKind() == kind
                     && Ascii.equalsIgnoreCase(resource.getName(), name)
-                    && (claims.coversAllResources()
-                        || claims.resourceId().equals(resource.getId())));
+                    && (claims.coversName(name) || claims.resourceId().equals(resource.getId())));
   }
 
   /** Returns whether {@code refusal} may come from a former owner of the requested name. */
   public static boolean mayHaveStaleName(Claims claims, AccessException refusal) {
-    return refusal.getReason() == FailureReason.NOT_FOUND && claims.coversAllResources();
+    return refusal.getReason() == FailureReason.NOT_FOUND && claims.coversNames();
   }
 
   /** Returns whether the directory has given the name of {@code cached} to another resource. */
@@ -102,7 +98,7 @@ public final class Authorizer {
   }
 
   private Optional<ResourceRoute> findCovered(Claims claims, String name) throws IOException {
-    if (!claims.coversAllResources()) {
+    if (!claims.coversNames()) {
       Optional<ResourceRoute> cached = catalog.findById(claims.resourceId());
       if (cached.isEmpty() || Ascii.equalsIgnoreCase(cached.get().getName(), name)) {
         return cached;
@@ -112,7 +108,7 @@ public final class Authorizer {
           .refreshByName(name)
           .filter(resource -> resource.getId().equals(claims.resourceId()));
     }
-    return ResourceNames.findViolation(name).isPresent()
+    return !claims.coversName(name) || ResourceNames.findViolation(name).isPresent()
         ? Optional.empty()
         : catalog.findByName(name);
   }

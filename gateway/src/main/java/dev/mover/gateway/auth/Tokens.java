@@ -1,5 +1,9 @@
 package dev.mover.gateway.auth;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Shorts;
 import dev.mover.rpc.ClusterSecret;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -14,15 +18,17 @@ import java.util.Optional;
  *
  * <pre>
  * version (2 bytes), scope (1), all resources (1), token id (16), resource id (16),
- * expiry (8), attachment (8), issuer ids (16 each), HMAC-SHA256 (32)
+ * expiry (8), attachment (8), issuer ids (16 each), text fields, HMAC-SHA256 (32)
  * </pre>
  *
- * Version 1 has no issuer id, and version 2 at least one. The prefix is part of the signature
- * domain, so neither can be used as the other.
+ * Version 1 has no issuer id, and version 2 at least one. Only version 3 has text fields: the name
+ * prefix, NUL, the subject in UTF-8, and their total length (2). The prefix is part of the
+ * signature domain, so neither can be used as the other.
  */
 public final class Tokens {
   private static final String TOKEN_PREFIX = "mvr_";
   private static final String EXPORT_PREFIX = "mvx_";
+  private static final short TEXT_FORMAT_VERSION = 3;
   private static final int ID_BYTES = 16;
   private static final int FIXED_CLAIMS_BYTES = 52;
   private static final int MIN_SIGNED_BYTES = FIXED_CLAIMS_BYTES + ClusterSecret.SIGNATURE_BYTES;
@@ -59,20 +65,31 @@ public final class Tokens {
   }
 
   private String encodeClaims(String prefix, Claims claims) {
-    boolean coversAll = claims.coversAllResources();
-    int contentBytes = FIXED_CLAIMS_BYTES + ID_BYTES * claims.issuerIds().size();
+    byte[] text = encodeTextFields(claims);
+    int contentBytes = FIXED_CLAIMS_BYTES + ID_BYTES * claims.issuerIds().size() + text.length;
     ByteBuffer signed =
         ByteBuffer.allocate(contentBytes + ClusterSecret.SIGNATURE_BYTES)
-            .putShort(getFormatVersion(contentBytes))
+            .putShort(text.length > 0 ? TEXT_FORMAT_VERSION : getFormatVersion(contentBytes))
             .put((byte) claims.scope().level)
-            .put((byte) (coversAll ? 1 : 0))
+            .put((byte) (claims.coversAllResources() ? 1 : 0))
             .put(HEX.parseHex(claims.tokenId()))
-            .put(coversAll ? new byte[ID_BYTES] : HEX.parseHex(claims.resourceId()))
+            .put(claims.coversNames() ? new byte[ID_BYTES] : HEX.parseHex(claims.resourceId()))
             .putLong(claims.expiresAtMillis())
             .putLong(claims.attachment());
     claims.issuerIds().forEach(issuerId -> signed.put(HEX.parseHex(issuerId)));
+    signed.put(text);
     signed.put(secret.sign(prefix, Arrays.copyOf(signed.array(), contentBytes)));
     return prefix + ENCODER.encodeToString(signed.array());
+  }
+
+  private static byte[] encodeTextFields(Claims claims) {
+    if (!claims.hasTextFields()) {
+      return new byte[0];
+    }
+    String namePrefix =
+        claims.resourceId().endsWith(Claims.PREFIX_SUFFIX) ? claims.resourceId() : "";
+    byte[] text = (namePrefix + '\0' + claims.subject()).getBytes(UTF_8);
+    return Bytes.concat(text, Shorts.toByteArray(Shorts.checkedCast(text.length)));
   }
 
   private Optional<Claims> decodeClaims(String prefix, String text) {
@@ -85,9 +102,8 @@ public final class Tokens {
     } catch (IllegalArgumentException e) {
       return Optional.empty();
     }
-    if (signed.length < MIN_SIGNED_BYTES
-        || (signed.length - MIN_SIGNED_BYTES) % ID_BYTES != 0
-        || !text.equals(prefix + ENCODER.encodeToString(signed))) {
+    if (signed.length < MIN_SIGNED_BYTES || !text.equals(prefix + ENCODER.encodeToString(signed))) {
+
       return Optional.empty();
     }
     byte[] content = Arrays.copyOf(signed, signed.length - ClusterSecret.SIGNATURE_BYTES);
@@ -97,14 +113,19 @@ public final class Tokens {
   }
 
   private static Optional<Claims> parseClaims(ByteBuffer content) {
-    if (content.getShort() != getFormatVersion(content.limit())) {
+    short version = content.getShort();
+    if (version != TEXT_FORMAT_VERSION && version != getFormatVersion(content.limit())) {
       return Optional.empty();
     }
+    String text = version == TEXT_FORMAT_VERSION ? removeTextFields(content) : "\0";
+    String namePrefix = text.substring(0, text.indexOf('\0'));
+    String subject = text.substring(namePrefix.length() + 1);
     int scopeLevel = content.get();
     boolean coversAll = content.get() != 0;
     String tokenId = readId(content);
     String encodedResourceId = readId(content);
-    String resourceId = coversAll ? Claims.ALL_RESOURCES : encodedResourceId;
+    String resourceId =
+        coversAll ? Claims.ALL_RESOURCES : namePrefix.isEmpty() ? encodedResourceId : namePrefix;
     long expiresAtMillis = content.getLong();
     long attachment = content.getLong();
     List<String> issuerIds = new ArrayList<>();
@@ -114,7 +135,16 @@ public final class Tokens {
     return Scope.findByLevel(scopeLevel)
         .map(
             scope ->
-                new Claims(tokenId, scope, resourceId, expiresAtMillis, attachment, issuerIds));
+                new Claims(
+                    tokenId, scope, resourceId, expiresAtMillis, attachment, issuerIds, subject));
+  }
+
+  private static String removeTextFields(ByteBuffer content) {
+    int end = content.limit() - Short.BYTES;
+    int start = end - content.getShort(end);
+    String text = UTF_8.decode(content.slice(start, end - start)).toString();
+    content.limit(start);
+    return text;
   }
 
   private static String readId(ByteBuffer content) {

@@ -142,7 +142,7 @@ public final class SpoolFactory implements UploadSpool {
    * repository nor one token for all repositories can fill it.
    */
   private static List<String> createOwnerPath(ResourceRoute repository, Claims claims) {
-    return claims.coversAllResources()
+    return claims.coversNames()
         ? List.of(claims.tokenId(), repository.getId())
         : List.of(repository.getId(), claims.tokenId());
   }

@@ -33,24 +33,41 @@ public final class GitRequests {
   }
 
   public static RequestBody encodeUploadPackAdvertisement(int protocolVersion) {
-    return createHeader(ReadHeader.Operation.ADVERTISE_UPLOAD_PACK, protocolVersion)::writeTo;
+    return encodeUploadPackAdvertisement(protocolVersion, /* showsHiddenRefs= */ false);
+  }
+
+  public static RequestBody encodeUploadPackAdvertisement(
+      int protocolVersion, boolean showsHiddenRefs) {
+    return createHeader(
+            ReadHeader.Operation.ADVERTISE_UPLOAD_PACK, protocolVersion, showsHiddenRefs)
+        ::writeTo;
   }
 
   public static RequestBody encodeReceivePackAdvertisement() {
-    return createHeader(ReadHeader.Operation.ADVERTISE_RECEIVE_PACK, 0)::writeTo;
+    return encodeReceivePackAdvertisement(/* showsHiddenRefs= */ false);
+  }
+
+  public static RequestBody encodeReceivePackAdvertisement(boolean showsHiddenRefs) {
+    return createHeader(ReadHeader.Operation.ADVERTISE_RECEIVE_PACK, 0, showsHiddenRefs)::writeTo;
   }
 
   /** Returns the read for the decompressed body of a POST to git-upload-pack. */
   public static RequestBody encodeUploadPack(int protocolVersion, RequestBody clientRequest) {
+    return encodeUploadPack(protocolVersion, /* showsHiddenRefs= */ false, clientRequest);
+  }
+
+  public static RequestBody encodeUploadPack(
+      int protocolVersion, boolean showsHiddenRefs, RequestBody clientRequest) {
     return output -> {
-      createHeader(ReadHeader.Operation.UPLOAD_PACK, protocolVersion).writeTo(output);
+      createHeader(ReadHeader.Operation.UPLOAD_PACK, protocolVersion, showsHiddenRefs)
+          .writeTo(output);
       clientRequest.writeTo(output);
     };
   }
 
   /** Returns a read whose response is HEAD's target, such as "refs/heads/main". */
   public static RequestBody encodeGetHead() {
-    return createHeader(ReadHeader.Operation.GET_HEAD, 0)::writeTo;
+    return createHeader(ReadHeader.Operation.GET_HEAD, 0, /* showsHiddenRefs= */ false)::writeTo;
   }
 
   /**
@@ -113,11 +130,13 @@ public final class GitRequests {
     }
   }
 
-  private static ByteString createHeader(ReadHeader.Operation operation, int protocolVersion) {
+  private static ByteString createHeader(
+      ReadHeader.Operation operation, int protocolVersion, boolean showsHiddenRefs) {
     return encodeDelimited(
         ReadHeader.newBuilder()
             .setOperation(operation)
             .setProtocolVersion(protocolVersion)
+            .setShowsHiddenRefs(showsHiddenRefs)
             .build());
   }
 

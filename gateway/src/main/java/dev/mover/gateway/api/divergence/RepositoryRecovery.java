@@ -217,7 +217,10 @@ record RepositoryRecovery(
     Map<String, String> refs = new TreeMap<>();
     try (InputStream advertisement =
         new BufferedInputStream(
-            router.read(resourceId, 0, GitRequests.encodeReceivePackAdvertisement()))) {
+            router.read(
+                resourceId,
+                0,
+                GitRequests.encodeReceivePackAdvertisement(/* showsHiddenRefs= */ true)))) {
       // The service line and the refs each end with a flush packet.
       for (int section = 0; section < 2; section++) {
         for (String line; (line = PacketLines.readLine(advertisement)) != null; ) {

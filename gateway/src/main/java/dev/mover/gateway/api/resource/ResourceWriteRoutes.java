@@ -265,7 +265,7 @@ public final class ResourceWriteRoutes {
   private AttachmentView attachReadOnly(ApiRequest request) throws IOException {
     ResourceRoute volume = resolveName(request, ResourceKind.VOLUME);
     try {
-      if (request.claims().coversAllResources() && authorizer.isNameReassigned(volume)) {
+      if (request.claims().coversNames() && authorizer.isNameReassigned(volume)) {
         volume = resolveName(request, ResourceKind.VOLUME);
       }
     } catch (RpcException _) {

@@ -67,6 +67,7 @@ import dev.mover.storage.state.RetainedLog;
 import dev.mover.storage.transfer.ChangeFeed;
 import dev.mover.storage.transfer.DelayProbes;
 import dev.mover.storage.transfer.RelayService;
+import dev.mover.storage.transfer.RepairHandover;
 import dev.mover.storage.transfer.ReplicaRepairer;
 import dev.mover.storage.transfer.RestoreService;
 import dev.mover.storage.transfer.Scrubber;
@@ -342,6 +343,10 @@ public final class StorageNode implements Closeable {
     startTask("flush", HOUSEKEEPING_INTERVAL, maintenance::flushIdleReplicas);
     startTask("compaction", HOUSEKEEPING_INTERVAL, maintenance::compactReplicas);
     startTask("repair", HOUSEKEEPING_INTERVAL, repairer::startRepairs);
+    startTask(
+        "repair-handover",
+        RepairHandover.CHECK_INTERVAL,
+        new RepairHandover(group, replicas)::checkReplicas);
     startTask("recheck", HOUSEKEEPING_INTERVAL, repairer::runScheduledChecks);
     startTask(
         "unlink",

@@ -9,36 +9,67 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A move may switch before one follower has its replica, and that follower may then be elected. */
 final class LeftOutLeaderTest extends RecoveryTestBase {
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class, value = "left-out-leader-stalls-writes")
-  void leaderWithAnUnfinishedRestoreLetsAnotherMemberServeWrites() throws IOException {
+  /** A restore that waits here holds the replica's lock, so no fault is recorded. */
+  private static final String LOCKED_FAILPOINT = "volume.restore.chunksReceived";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"storage.beforeRestore", LOCKED_FAILPOINT})
+  void leaderWithAnUnfinishedRestoreLetsAnotherMemberServeWrites(String failpoint)
+      throws IOException {
     TestResource volume = createResource(Kind.VOLUME, source, 4096);
     TestResource neighbour = createResource(Kind.REPOSITORY, destination, 4096);
     String stalledId = destination.awaitFollower();
-    cluster.getFailpoints(stalledId).setAction("storage.beforeRestore", Action.BLOCK);
+    cluster.getFailpoints(stalledId).setAction(failpoint, Action.BLOCK);
     moveResource(volume);
-    awaitFailpoint(stalledId, "storage.beforeRestore");
+    awaitFailpoint(stalledId, failpoint);
     try (var _ = new WriteLoad(List.of(neighbour))) {
       destination.electLeader(stalledId);
     }
 
-    FutureTask<Boolean> write =
+    assertWritesSucceed(List.of(volume), failpoint);
+  }
+
+  @Test
+  void membersThatLackDifferentReplicasTakeTurns() throws IOException {
+    List<TestResource> volumes =
+        List.of(
+            createResource(Kind.VOLUME, source, 4096), createResource(Kind.VOLUME, source, 4096));
+    String leaderId = destination.awaitLeader();
+    for (int index = 0; index < volumes.size(); index++) {
+      String stalledId = destination.getPeerIds(leaderId).get(index);
+      cluster.getFailpoints(stalledId).setAction(LOCKED_FAILPOINT, Action.BLOCK_FIRST);
+      moveResource(volumes.get(index));
+      awaitFailpoint(stalledId, LOCKED_FAILPOINT);
+    }
+    cluster.killNode(leaderId);
+
+    assertWritesSucceed(volumes, LOCKED_FAILPOINT);
+  }
+
+  private void assertWritesSucceed(List<TestResource> volumes, String failpoint)
+      throws IOException {
+    FutureTask<Boolean> writes =
         new FutureTask<>(
             () -> {
-              volume.completeWrite();
+              for (TestResource volume : volumes) {
+                volume.completeWrite();
+              }
               return true;
             });
-    Thread.startVirtualThread(write);
+    Thread.startVirtualThread(writes);
     try {
-      assertThat(write).succeedsWithin(Duration.ofSeconds(20));
+      assertThat(writes).succeedsWithin(Duration.ofSeconds(20));
     } finally {
-      cluster.getFailpoints(stalledId).clearAction("storage.beforeRestore");
-      waitUntil("the write has ended", write::isDone);
+      destination.clearFailpoint(failpoint);
+      waitUntil("the writes have ended", writes::isDone);
     }
-    volume.assertContent();
+    for (TestResource volume : volumes) {
+      volume.assertContent();
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.mover.protocol.leader;
 
+import dev.mover.protocol.CopyId;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.StorageReport;
@@ -25,6 +26,9 @@ import java.util.Set;
  * that was replaced is no candidate for a hold-down time, which doubles at each replacement.
  */
 public final class LeaderTracker {
+  /** A report that lists this many unavailable copies may omit others. */
+  public static final int MAX_UNAVAILABLE_COPY_COUNT = 64;
+
   /** A member is slow if its latency exceeds both of these relative to the fastest other member. */
   private static final int SLOW_FACTOR = 4;
 
@@ -68,12 +72,25 @@ public final class LeaderTracker {
 
   /** Returns whether the sender of {@code report} is fit to lead, apart from its lag and speed. */
   public static boolean isHealthy(StorageReport report) {
+    return canLead(report)
+        && report.getRepairBacklog() == 0
+        && report.getLeadership().getUnavailableCopiesCount() == 0;
+  }
+
+  /** Returns whether the sender of {@code report} could serve {@code copy} as the leader. */
+  public static boolean canServe(StorageReport report, CopyId copy) {
+    List<CopyId> unavailableCopies = report.getLeadership().getUnavailableCopiesList();
+    return canLead(report)
+        && unavailableCopies.size() < MAX_UNAVAILABLE_COPY_COUNT
+        && !unavailableCopies.contains(copy);
+  }
+
+  private static boolean canLead(StorageReport report) {
     return report.hasLeadership()
         && !report.getLeadership().getStopping()
         && report.getReady()
         && !report.getLearner()
-        && report.getFreeBytes() > 0
-        && report.getRepairBacklog() == 0;
+        && report.getFreeBytes() > 0;
   }
 
   /** Records the reports in {@code namespaces}, and returns {@link LeaderPlanner#planRound}. */

@@ -3,11 +3,13 @@ package dev.mover.storage.health;
 import dev.mover.protocol.LeadershipReport;
 import dev.mover.protocol.NodeBottleneck;
 import dev.mover.protocol.StorageReport;
+import dev.mover.protocol.leader.LeaderTracker;
 import dev.mover.replication.LogStatus;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.storage.lifecycle.IncarnationCheck;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.DiskSpace;
+import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.state.NamespaceState;
 import dev.mover.storage.transfer.ReplicaRepairer;
@@ -93,6 +95,11 @@ public final class StatusReporter {
                 .setAppliedIndex(status.appliedIndex())
                 .setLatencyMicros(latencyProbe.getLatencyMicros())
                 .setProcessId(processId)
+                .addAllUnavailableCopies(
+                    replicas.listUnavailableReplicas().stream()
+                        .limit(LeaderTracker.MAX_UNAVAILABLE_COPY_COUNT)
+                        .map(Replica::getId)
+                        .toList())
                 .setStopping(isStopping || diskWatchdog.isStalled()))
         .build();
   }

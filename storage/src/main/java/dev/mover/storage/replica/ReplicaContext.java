@@ -15,6 +15,7 @@ import java.util.function.BooleanSupplier;
  * @param memberReadiness whether the member has redone its log
  * @param openReplicas the replicas whose store is open
  * @param faultyReplicas the replicas that have a fault
+ * @param rewrittenReplicas the replicas that a restore or a repair has locked
  */
 record ReplicaContext(
     ReplicaLayout layout,
@@ -26,7 +27,8 @@ record ReplicaContext(
     DiskSpace diskSpace,
     BooleanSupplier memberReadiness,
     Set<Replica> openReplicas,
-    Set<Replica> faultyReplicas) {
+    Set<Replica> faultyReplicas,
+    Set<Replica> rewrittenReplicas) {
   ResourceStore getStore(ResourceSpec spec) {
     return Objects.requireNonNull(
         stores.get(spec.getKind()), () -> "no store for kind " + spec.getKind());

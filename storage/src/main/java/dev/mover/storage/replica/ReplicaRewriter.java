@@ -178,6 +178,6 @@ public final class ReplicaRewriter {
 
   private void runExclusively(ReplicaLock.Action action) throws IOException {
     preemptions.forEach(Runnable::run);
-    storeLock.runExclusively("it is in use", action);
+    storeLock.runExclusively("it is in use", () -> state.runRewrite(action));
   }
 }

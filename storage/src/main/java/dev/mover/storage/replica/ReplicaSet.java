@@ -6,6 +6,7 @@ import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.namespace.Copies;
 import dev.mover.replication.History;
 import dev.mover.runtime.failure.Fatal;
 import dev.mover.storage.spi.PayloadFiles;
@@ -21,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 
 /** The replicas of one storage node: one for each copy that is not yet deleted and in the trash. */
 public final class ReplicaSet {
@@ -52,6 +54,7 @@ public final class ReplicaSet {
             payloads,
             diskSpace,
             memberReadiness,
+            ConcurrentHashMap.newKeySet(),
             ConcurrentHashMap.newKeySet(),
             ConcurrentHashMap.newKeySet());
   }
@@ -102,6 +105,16 @@ public final class ReplicaSet {
 
   public List<Replica> getFaultyReplicas() {
     return List.copyOf(context.faultyReplicas());
+  }
+
+  /** Returns the replicas of current copies that cannot serve until a restore or repair ends. */
+  public List<Replica> listUnavailableReplicas() {
+    return Stream.concat(
+            context.faultyReplicas().stream().filter(replica -> !replica.getState().isUsable()),
+            context.rewrittenReplicas().stream())
+        .filter(replica -> Copies.isCurrent(replica.getRecord()))
+        .distinct()
+        .toList();
   }
 
   /** Moves the replica's directory to where its state requires it. */

@@ -64,6 +64,16 @@ final class ReplicaStateHolder {
     flushReservation.addChanges(state, changes);
   }
 
+  /** Lists the replica as rewritten while {@code rewrite} runs. The caller holds the store lock. */
+  void runRewrite(ReplicaLock.Action rewrite) throws IOException {
+    context.rewrittenReplicas().add(replica);
+    try {
+      rewrite.run();
+    } finally {
+      context.rewrittenReplicas().remove(replica);
+    }
+  }
+
   /** Makes the callers of {@link #awaitRecord} test their conditions again. */
   synchronized void wakeWaiters() {
     notifyAll();

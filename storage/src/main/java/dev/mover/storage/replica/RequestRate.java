@@ -26,6 +26,10 @@ public final class RequestRate {
         : requestsPerSecond * Math.exp(Math.min(0, updateNanos - nowNanos) / 1e9 / PERIOD_SECONDS);
   }
 
+  public synchronized boolean hasRequestAfter(long timeNanos) {
+    return requestsPerSecond > 0 && updateNanos - timeNanos > 0;
+  }
+
   private synchronized void addRequest(double weight, long nowNanos) {
     requestsPerSecond = getRequestsPerSecond(nowNanos) + weight / PERIOD_SECONDS;
     updateNanos = nowNanos;

@@ -37,7 +37,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -57,8 +56,6 @@ public final class ReplicaRepairer {
 
   private static final long MAX_RETRY_DELAY_NANOS = Duration.ofMinutes(10).toNanos();
 
-  private static final Duration LEADERSHIP_TRANSFER_DELAY = Duration.ofSeconds(2);
-
   private interface RepairStep {
     void run() throws IOException;
   }
@@ -68,7 +65,6 @@ public final class ReplicaRepairer {
   private final RelayService relays;
   private final NamespaceLocator namespaces;
   private final DiskSpace diskSpace;
-  private final RepairHandover handover;
   private final Semaphore permits = new Semaphore(CONCURRENCY);
   private final Set<Replica> runningRepairs = ConcurrentHashMap.newKeySet();
   private final Map<Replica, Long> retryNanos = new MapMaker().weakKeys().makeMap();
@@ -90,7 +86,6 @@ public final class ReplicaRepairer {
     this.namespaces = namespaces;
     this.group = group;
     this.replicas = replicas;
-    handover = new RepairHandover(group);
     replicas.setTermSuppliers(
         this::getCurrentTerm,
         () -> group.getLog().getApplyingTerm(),
@@ -201,7 +196,6 @@ public final class ReplicaRepairer {
   private void repairReplica(Replica replica) {
     try {
       if (!confirmBeforeSeal(replica)) {
-        handover.transferLeadershipIfUnavailable(replica);
         return;
       }
       long nowNanos = System.nanoTime();
@@ -235,7 +229,6 @@ public final class ReplicaRepairer {
           replica.abandonRepair();
         }
       }
-      handover.transferLeadershipIfUnavailable(replica);
     } finally {
       runningRepairs.remove(replica);
       permits.release();
@@ -371,7 +364,7 @@ public final class ReplicaRepairer {
       List<NodeAddress> members,
       CopyId sourceCopy,
       Consumer<IOException> failureListener) {
-    TransferObserver observer = new RestoreObserver(replica);
+    TransferObserver observer = diskSpace::checkSpaceForReplication;
     NodeAddress previousSource = lastSource;
     for (NodeAddress member :
         members.contains(previousSource) ? preferMember(previousSource, members) : members) {
@@ -426,25 +419,5 @@ public final class ReplicaRepairer {
     InspectRequest.Builder inspection =
         InspectRequest.newBuilder().setCopy(sourceCopy).setDepth(InspectRequest.Depth.CONTENT);
     return group.inspectReplica(member, inspection.build(), NamespaceGroup.BULK_CALL_TIMEOUT);
-  }
-
-  private final class RestoreObserver implements TransferObserver {
-    private final Replica replica;
-    private final AtomicLong lastAttemptNanos = new AtomicLong(System.nanoTime());
-
-    RestoreObserver(Replica replica) {
-      this.replica = replica;
-    }
-
-    @Override
-    public void recordReceivedBytes(int byteCount) throws IOException {
-      diskSpace.checkSpaceForReplication(byteCount);
-      long previousNanos = lastAttemptNanos.get();
-      long nowNanos = System.nanoTime();
-      if (nowNanos - previousNanos > LEADERSHIP_TRANSFER_DELAY.toNanos()
-          && lastAttemptNanos.compareAndSet(previousNanos, nowNanos)) {
-        handover.transferLeadership(replica);
-      }
-    }
   }
 }

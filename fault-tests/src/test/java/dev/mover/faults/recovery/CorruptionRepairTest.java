@@ -59,6 +59,32 @@ final class CorruptionRepairTest extends RecoveryTestBase {
     sweepOldCopy(movePath, "COMPLETED");
   }
 
+  /** The check reads the damage before the repair, and ends after it. */
+  @Test
+  void damageThatIsRepairedDuringTheSweepsCheckIsNoDivergence() throws IOException {
+    TestResource volume = createResource(Kind.VOLUME, source, RESOURCE_BYTES);
+    String nodeId = source.awaitFollower();
+    Path replica = corruptReplica(volume, nodeId);
+    cluster.getFailpoints(nodeId).setAction("storage.beforePatch", Action.BLOCK);
+    String movePath = moveFromCorruptReplica(volume, nodeId, replica);
+    awaitCompleteReplicas(volume, destination);
+    cluster.getFailpoints(nodeId).setAction("storage.afterFailedCheck", Action.BLOCK);
+    FutureTask<Boolean> sweeps =
+        new FutureTask<>(
+            () -> {
+              sweepOldCopy(movePath, "COMPLETED");
+              return true;
+            });
+    Thread.startVirtualThread(sweeps);
+    awaitFailpoint(nodeId, "storage.afterFailedCheck");
+
+    source.clearFailpoint("storage.beforePatch");
+    awaitLogMessage(nodeId, replica.getFileName() + " from ");
+    source.clearFailpoint("storage.afterFailedCheck");
+
+    assertThat(sweeps).succeedsWithin(Duration.ofMinutes(2));
+  }
+
   @ParameterizedTest
   @EnumSource
   void corruptSourceLeaderIsBypassedUnderWrites(Kind kind) throws IOException {

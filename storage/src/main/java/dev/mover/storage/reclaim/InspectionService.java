@@ -159,13 +159,18 @@ public final class InspectionService {
   private ReplicaReport createReport(Replica replica, InspectRequest.Depth depth, Check check)
       throws IOException {
     ReplicaReport.Builder report = ReplicaReport.newBuilder().setNodeId(nodeId);
+    // A repair can end during the check, whose finding would then count as a modification.
+    boolean awaitsRepair = replica.getRecord().hasSuccessor() && replica.needsRepair();
     try {
       replicas.relocateReplica(replica);
-      check.fillReport(report);
+      runCheck(replica, check, report, awaitsRepair);
       report.setCondition(ReplicaReport.Condition.INTACT);
     } catch (CorruptCopyException | ReplicaUnavailableException e) {
       report
-          .setCondition(replica.getState().classifyFailedInspection(replica.hasDirectory()))
+          .setCondition(
+              awaitsRepair
+                  ? ReplicaReport.Condition.UNREACHABLE
+                  : replica.getState().classifyFailedInspection(replica.hasDirectory()))
           .setDetail(String.valueOf(e.getMessage()));
     }
     if (replica.getRecord().getState() == CopyState.DIVERGED
@@ -174,6 +179,17 @@ public final class InspectionService {
       report.setFingerprint(DivergenceService.computeFingerprint(replica));
     }
     return report.setPath(replica.getPath().toAbsolutePath().toString()).build();
+  }
+
+  private static void runCheck(
+      Replica replica, Check check, ReplicaReport.Builder report, boolean awaitsRepair)
+      throws IOException {
+    try {
+      check.fillReport(report);
+    } catch (IOException e) {
+      Failpoints.reach("storage.afterFailedCheck");
+      throw awaitsRepair ? e : replica.reportReadFailure(e);
+    }
   }
 
   /** Checks a replica whose deletion does not follow from this report. */
@@ -212,8 +228,6 @@ public final class InspectionService {
           replica.getVolumeStamp().finishCheck(stamp, report.getVersion());
         }
       }
-    } catch (IOException e) {
-      throw replica.reportReadFailure(e);
     }
   }
 
@@ -240,8 +254,6 @@ public final class InspectionService {
         // Reclaim is repeated after a change of leader, or while the current copy is incomplete.
         replica.getVolumeStamp().finishCheck(stamp, report.getVersion());
       }
-    } catch (IOException e) {
-      throw replica.reportReadFailure(e);
     }
   }
 

@@ -140,6 +140,7 @@ public final class ReplicaRewriter {
 
   /** Runs {@code patch} while the store serves requests, and clears the damage if none remains. */
   public void patchStore(Patch patch) throws IOException {
+    Failpoints.reach("storage.beforePatch");
     try (ReplicaHandle handle = replica.acquireHandle()) {
       patch.run(handle.getStore());
       files.flushStore(handle.getStore());

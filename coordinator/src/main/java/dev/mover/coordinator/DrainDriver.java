@@ -14,6 +14,7 @@ import dev.mover.protocol.ListCopiesRequest;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.ReconcileRequest;
+import dev.mover.protocol.SentPieces;
 import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.directory.Drains;
 import dev.mover.protocol.plan.DrainScheduler;
@@ -23,6 +24,7 @@ import dev.mover.protocol.plan.Reply;
 import dev.mover.protocol.plan.Step;
 import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.RandomIds;
+import dev.mover.runtime.time.Deadline;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,6 +48,7 @@ final class DrainDriver implements MoveObserver {
   private static final Duration LISTING_INTERVAL = Duration.ofMillis(250);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration LOAD_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration TRANSFER_INTERVAL = Duration.ofMillis(250);
 
   private final DrainScheduler scheduler = new DrainScheduler();
   private final ClusterAccess cluster;
@@ -66,6 +69,7 @@ final class DrainDriver implements MoveObserver {
   /** Returns after {@link #requestStop}. */
   void runDrain() {
     Thread.startVirtualThread(this::followLoad);
+    Thread.startVirtualThread(this::followTransfers);
     boolean failing = false;
     while (!stopRequested) {
       try {
@@ -150,7 +154,7 @@ final class DrainDriver implements MoveObserver {
       return;
     }
     if (!sizesBytes.keySet().containsAll(epochs.keySet())) {
-      cluster.storage().listCandidates(drain.getNamespace(), this::recordSizes);
+      cluster.storage().listCandidates(drain.getNamespace(), Deadline.NONE, this::recordSizes);
     }
     // An operator may have opened a destination just before starting or resuming the drain.
     cluster.topology().refresh();
@@ -168,16 +172,10 @@ final class DrainDriver implements MoveObserver {
     cluster.topology().refresh();
     long movedBytes = drain.getMovedBytes();
     queueBusyCopies();
+    // The sizes that need the source's disk follow the known ones.
     boolean isComplete =
-        cluster
-            .storage()
-            .listCandidates(
-                drain.getNamespace(),
-                page -> {
-                  addCandidates(page);
-                  beginMoves();
-                  return !stopRequested;
-                });
+        queueListing(Deadline.after(Duration.ZERO))
+            || (!stopRequested && queueListing(Deadline.NONE));
     if (isComplete && cluster.isDirectoryUpgraded()) {
       DirectoryCommand.Builder command = DirectoryCommand.newBuilder();
       command
@@ -188,6 +186,19 @@ final class DrainDriver implements MoveObserver {
               movedBytes + sizesBytes.values().stream().mapToLong(Long::longValue).sum());
       cluster.directory().execute(command.build());
     }
+  }
+
+  private boolean queueListing(Deadline sizeDeadline) throws IOException {
+    return cluster
+        .storage()
+        .listCandidates(
+            drain.getNamespace(),
+            sizeDeadline,
+            page -> {
+              addCandidates(page);
+              beginMoves();
+              return !stopRequested;
+            });
   }
 
   /** Adds the copies that no earlier listing has had. The directory lists the others again. */
@@ -210,6 +221,26 @@ final class DrainDriver implements MoveObserver {
         queueBusyCopies();
       }
     }
+  }
+
+  private void followTransfers() {
+    SourceLoadMonitor source = new SourceLoadMonitor(cluster, drain.getNamespace());
+    for (; !stopRequested; sleepUninterruptibly(TRANSFER_INTERVAL)) {
+      if (drain.getState() == DrainRecord.State.RUNNING) {
+        source.startPoll();
+        adjustTransfers(source.takeIncrease());
+      }
+    }
+  }
+
+  private synchronized void adjustTransfers(SentPieces sentPieces) {
+    scheduler.recordSentPieces(sentPieces);
+    if (cluster.isDirectoryUpgraded()) {
+      scheduler
+          .planRelocation(drain, cluster.topology().getNamespaces(), sinceStart.elapsed())
+          .ifPresent(moves::requestRelocation);
+    }
+    beginMoves();
   }
 
   private void queueBusyCopies() {
@@ -250,12 +281,11 @@ final class DrainDriver implements MoveObserver {
   private synchronized void beginMoves() {
     List<NamespaceStatus> namespaces = cluster.topology().getNamespaces();
     while (!stopRequested) {
-      Optional<DirectoryCommand> command =
-          scheduler.planNext(drain, namespaces, RandomIds::generateId);
-      if (command.isEmpty()) {
+      List<DirectoryCommand> run = scheduler.planRun(drain, namespaces, RandomIds::generateId);
+      if (run.isEmpty()) {
         return;
       }
-      Thread.startVirtualThread(() -> sendCommand(command.get()));
+      run.forEach(command -> Thread.startVirtualThread(() -> sendCommand(command)));
     }
   }
 

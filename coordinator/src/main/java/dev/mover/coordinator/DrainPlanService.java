@@ -1,12 +1,12 @@
 package dev.mover.coordinator;
 
-import com.google.common.base.Stopwatch;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.PlanDrainRequest;
 import dev.mover.protocol.PlanDrainResponse;
 import dev.mover.protocol.plan.DrainEstimator;
 import dev.mover.rpc.RpcException;
+import dev.mover.runtime.time.Deadline;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +18,9 @@ import java.util.Set;
 final class DrainPlanService {
   /** The start of a drain waits for its plan. */
   private static final Duration SAMPLING_TIME = Duration.ofMillis(300);
+
+  /** Replaces that time if the sizes decide whether the drain fits. Each move checks again. */
+  private static final Duration SIZE_TIMEOUT = Duration.ofSeconds(2);
 
   private final ClusterAccess cluster;
 
@@ -37,24 +40,27 @@ final class DrainPlanService {
       }
     }
     Set<String> resourceIds = new HashSet<>(request.getResourceIdsList());
+    boolean allowsEstimate =
+        request.getAllowsEstimate() && resourceIds.isEmpty() && cluster.isDirectoryUpgraded();
     boolean isSampleSufficient =
-        request.getAllowsEstimate()
-            && resourceIds.isEmpty()
-            && cluster.isDirectoryUpgraded()
-            && DrainEstimator.fitsWholeDisk(request, namespaces);
-    Stopwatch listingTime = Stopwatch.createStarted();
+        allowsEstimate && DrainEstimator.fitsWholeDisk(request, namespaces);
+    Deadline deadline =
+        allowsEstimate
+            ? Deadline.after(isSampleSufficient ? SAMPLING_TIME : SIZE_TIMEOUT)
+            : Deadline.NONE;
     List<Long> sizesBytes = new ArrayList<>();
     boolean isComplete =
         cluster
             .storage()
             .listCandidates(
                 request.getNamespace(),
+                deadline,
                 page -> {
                   page.stream()
                       .filter(
                           copy -> resourceIds.isEmpty() || resourceIds.contains(copy.resourceId()))
                       .forEach(copy -> sizesBytes.add(copy.sizeBytes()));
-                  return !isSampleSufficient || listingTime.elapsed().compareTo(SAMPLING_TIME) < 0;
+                  return !isSampleSufficient || !deadline.isExpired();
                 });
     PlanDrainResponse plan = DrainEstimator.planDrain(request, sizesBytes, namespaces);
     return isComplete

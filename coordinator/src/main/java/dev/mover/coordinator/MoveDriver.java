@@ -91,6 +91,11 @@ final class MoveDriver {
     }
   }
 
+  synchronized void requestRelocation() {
+    procedure.requestRelocation();
+    wakeup.sendSignal();
+  }
+
   /** A cutover that is making progress finishes first, since writers are waiting for it. */
   void requestStop() {
     stopRequested = true;

@@ -86,6 +86,13 @@ final class MoveRegistry implements Closeable {
     }
   }
 
+  void requestRelocation(String moveId) {
+    RunningMove running = movesById.get(moveId);
+    if (running != null) {
+      running.driver().requestRelocation();
+    }
+  }
+
   List<MoveDriver> getDrivers() {
     return movesById.values().stream().map(RunningMove::driver).toList();
   }

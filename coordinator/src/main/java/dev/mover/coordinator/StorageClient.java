@@ -17,6 +17,7 @@ import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcMethod;
 import dev.mover.rpc.client.GroupClient;
 import dev.mover.rpc.service.StorageMethods;
+import dev.mover.runtime.time.Deadline;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -93,18 +94,23 @@ final class StorageClient {
 
   /**
    * Passes pages of the current copies, in the order of their random ids, to {@code consumer} until
-   * it returns false. The first pages are small, because a size may need reads from the disk.
+   * it returns false. It omits the copies whose size needs the disk after {@code sizeDeadline}.
+   * Until then the first pages are small.
    *
-   * @return whether every page was passed
+   * @return whether every copy was passed
    */
   @CanIgnoreReturnValue
-  boolean listCandidates(String namespace, Predicate<List<Candidate>> consumer) throws IOException {
+  boolean listCandidates(
+      String namespace, Deadline sizeDeadline, Predicate<List<Candidate>> consumer)
+      throws IOException {
+    boolean isComplete = true;
     ListCopiesRequest.Builder request =
         ListCopiesRequest.newBuilder()
             .setIncludeSizes(true)
-            .setIsBackground(true)
+            .setIsBackground(sizeDeadline.equals(Deadline.NONE))
             .setLimit(FIRST_PAGE_SIZE);
     while (true) {
+      request.setSizeTimeoutMillis(Math.max(0, sizeDeadline.getRemainingNanos() / 1_000_000));
       ListCopiesResponse page =
           callBulkMethod(namespace, StorageMethods.LIST_COPIES, request.build());
       List<Candidate> candidates = new ArrayList<>();
@@ -112,14 +118,18 @@ final class StorageClient {
         CopyId id = page.getRecords(index).getId();
         request.setAfter(id);
         if (Copies.isCurrent(page.getRecords(index))) {
-          candidates.add(
-              new Candidate(id.getResourceId(), id.getEpoch(), page.getSizeBytes(index)));
+          long sizeBytes = page.getSizeBytes(index);
+          if (sizeBytes >= 0) {
+            candidates.add(new Candidate(id.getResourceId(), id.getEpoch(), sizeBytes));
+          }
+          isComplete &= sizeBytes >= 0;
         }
       }
       if (!consumer.test(candidates) || !page.getHasMore()) {
-        return !page.getHasMore();
+        return isComplete && !page.getHasMore();
       }
-      request.setLimit(Math.min(2 * request.getLimit(), PAGE_SIZE));
+      request.setLimit(
+          sizeDeadline.isExpired() ? PAGE_SIZE : Math.min(2 * request.getLimit(), PAGE_SIZE));
     }
   }
 

@@ -191,6 +191,23 @@ final class CoordinatorNodeTest {
   }
 
   @Test
+  void drainIsPlannedAndMovesWhileSomeSizesNeedTheDisk() throws Exception {
+    source.coldResourceIds.addAll(createResources(20).subList(0, 10));
+
+    PlanDrainResponse plan =
+        callCoordinator(
+            CoordinatorMethods.PLAN_DRAIN,
+            PlanDrainRequest.newBuilder().setNamespace("ns-1").setAllowsEstimate(true).build());
+    assertThat(plan.getTotalBytes()).isEqualTo(20 * FakeNamespace.COPY_SIZE_BYTES);
+    startDrain(0, 0);
+    waitUntil(() -> readDrain().getMovedCount() == 10);
+
+    source.coldResourceIds.clear();
+    waitUntil(() -> readDrain().getMovedCount() == 20);
+    waitUntil(() -> readDrain().getPlannedBytes() == 20 * FakeNamespace.COPY_SIZE_BYTES);
+  }
+
+  @Test
   void planOfAStartIsExtrapolatedFromTheFirstPagesOfASlowListing() throws Exception {
     createResources(100);
     source.pageDelay = Duration.ofSeconds(1);

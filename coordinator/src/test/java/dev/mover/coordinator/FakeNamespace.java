@@ -3,6 +3,7 @@ package dev.mover.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import dev.mover.directory.DirectoryClient;
@@ -48,6 +49,9 @@ final class FakeNamespace implements Closeable {
 
   /** The time between Retire and each Quarantine. */
   final List<Duration> quarantineAges = new CopyOnWriteArrayList<>();
+
+  /** A listing that needs the size of one of these waits until it has left the set. */
+  final Set<String> coldResourceIds = ConcurrentHashMap.newKeySet();
 
   volatile boolean transfersBlocked;
   volatile boolean laterPagesBlocked;
@@ -174,9 +178,17 @@ final class FakeNamespace implements Closeable {
             .toList();
     ListCopiesResponse.Builder page =
         ListCopiesResponse.newBuilder().setHasMore(records.size() > request.getLimit());
-    records.stream()
-        .limit(request.getLimit())
-        .forEach(record -> page.addRecords(record).addSizeBytes(COPY_SIZE_BYTES));
+    long timeoutMillis =
+        request.hasSizeTimeoutMillis() ? request.getSizeTimeoutMillis() : Long.MAX_VALUE;
+    for (CopyRecord record : Iterables.limit(records, request.getLimit())) {
+      String id = record.getId().getResourceId();
+      for (;
+          request.getIncludeSizes() && coldResourceIds.contains(id) && timeoutMillis > 0;
+          timeoutMillis -= 20) {
+        Thread.sleep(20);
+      }
+      page.addRecords(record).addSizeBytes(coldResourceIds.contains(id) ? -1 : COPY_SIZE_BYTES);
+    }
     return page.build();
   }
 

@@ -25,7 +25,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -162,14 +161,15 @@ final class SimulatedCoordinator {
     List<NamespaceStatus> namespaces =
         records.stream().map(record -> status.setRecord(record).build()).toList();
     while (true) {
-      Optional<DirectoryCommand> next = scheduler.planNext(drain, namespaces, loop::generateId);
-      if (next.isEmpty()) {
+      List<DirectoryCommand> run = scheduler.planRun(drain, namespaces, loop::generateId);
+      if (run.isEmpty()) {
         return;
       }
-      DirectoryCommand command = next.get();
-      sendStep(
-          new Step.UpdateDirectory(command),
-          reply -> scheduler.acceptReply(command, reply).ifPresent(this::driveMove));
+      for (DirectoryCommand command : run) {
+        sendStep(
+            new Step.UpdateDirectory(command),
+            reply -> scheduler.acceptReply(command, reply).ifPresent(this::driveMove));
+      }
     }
   }
 

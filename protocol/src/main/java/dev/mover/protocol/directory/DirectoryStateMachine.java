@@ -10,6 +10,7 @@ import dev.mover.protocol.DirectoryConfiguration;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResult;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.IncarnationVerdict;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.Reconciliation;
@@ -238,6 +239,9 @@ public final class DirectoryStateMachine {
 
   private void abortMove(DirectoryCommand command) throws GuardException {
     DirectoryCommand.AbortMove abort = command.getAbortMove();
+    if (command.getFeatureLevel() < FeatureLevel.RELEASE_0_4) {
+      abort = abort.toBuilder().clearIsRelocation().build();
+    }
     moves.abortMove(abort, command.getTimeMillis());
     if (abort.getDestinationDiscarded()) {
       resources.recordDiscarded(command, tables.moves.get(abort.getMoveId()));

@@ -108,11 +108,14 @@ final class DrainProgress {
         drain -> {
           if (drain.getId().equals(move.getDrainId())) {
             drain.setActiveCount(drain.getActiveCount() - 1);
-            addFailure(
-                drain,
-                tables.resources.get(move.getResourceId()),
-                abort.getReason(),
-                abort.getPermanent() || move.getCancelRequested());
+            boolean isPermanent = abort.getPermanent() || move.getCancelRequested();
+            if (isPermanent || !abort.getIsRelocation()) {
+              addFailure(
+                  drain,
+                  tables.resources.get(move.getResourceId()),
+                  abort.getReason(),
+                  isPermanent);
+            }
           }
         });
   }

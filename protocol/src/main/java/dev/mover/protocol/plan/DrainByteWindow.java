@@ -1,11 +1,12 @@
 package dev.mover.protocol.plan;
 
+import dev.mover.protocol.SentPieces;
 import java.time.Duration;
 
 /**
- * The bytes that a drain's large moves may have outstanding: what the drain has recently copied in
- * {@link #HORIZON}. While each move is limited by its own path, more moves raise that rate and with
- * it the window. Once the source is the limit, the window stays. Not thread-safe.
+ * The bytes that a drain's large moves may have outstanding: at least what the drain has recently
+ * copied in {@link #HORIZON}. While most pieces leave the source without a queue, the destinations
+ * are the limit, and the window grows to use more of them. Not thread-safe.
  */
 final class DrainByteWindow {
   /** A move counts at most this, since it transfers only a part of a large resource at a time. */
@@ -19,6 +20,15 @@ final class DrainByteWindow {
   /** A move reports its progress about once a second. */
   private static final Duration RATE_PERIOD = Duration.ofSeconds(2);
 
+  /** With more, a destination would only divide its rate among its moves. */
+  private static final long MAX_BYTES_PER_DESTINATION = 2 * MAX_BYTES_PER_MOVE;
+
+  // For each report of the source, which come four times a second.
+  private static final double GROWTH_FACTOR = 1.25;
+  private static final double REDUCTION_FACTOR = 0.9;
+
+  private double probedSizeBytes = MIN_SIZE_BYTES;
+  private boolean isSourceSaturated;
   private double copiedBytesInPeriod;
   private Duration lastUpdateAge = Duration.ZERO;
   private long outstandingBytes;
@@ -36,12 +46,35 @@ final class DrainByteWindow {
 
   private long getSizeBytes(long maxBytesPerSecond) {
     double sizeBytes =
-        Math.max(MIN_SIZE_BYTES, copiedBytesInPeriod * HORIZON.toMillis() / RATE_PERIOD.toMillis());
+        Math.max(
+            probedSizeBytes, copiedBytesInPeriod * HORIZON.toMillis() / RATE_PERIOD.toMillis());
     if (maxBytesPerSecond > 0) {
       // With few moves, each has enough of the limit to outrun its writers.
       sizeBytes = Math.min(sizeBytes, (double) maxBytesPerSecond * HORIZON.toSeconds());
     }
     return (long) sizeBytes;
+  }
+
+  /** Takes the pieces that the source has sent since the previous call. */
+  void recordSentPieces(SentPieces pieces, int destinationCount) {
+    if (pieces.getPromptCount() + pieces.getDelayedCount() == 0) {
+      return;
+    }
+    isSourceSaturated = pieces.getDelayedCount() > pieces.getPromptCount();
+    double sizeBytes =
+        isSourceSaturated
+            ? REDUCTION_FACTOR * probedSizeBytes
+            : Math.max(
+                probedSizeBytes,
+                GROWTH_FACTOR * Math.min(probedSizeBytes, (double) outstandingBytes));
+    probedSizeBytes =
+        Math.max(
+            MIN_SIZE_BYTES,
+            Math.min(sizeBytes, (double) destinationCount * MAX_BYTES_PER_DESTINATION));
+  }
+
+  boolean isSourceSaturated() {
+    return isSourceSaturated;
   }
 
   void addMove(long remainingBytes) {

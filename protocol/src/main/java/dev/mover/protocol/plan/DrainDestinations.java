@@ -10,8 +10,8 @@ import java.util.Map;
 
 /**
  * The backlog of each destination of a drain: its inbound moves, those of other drains and of
- * operators included, multiplied by how much longer its moves have taken than equal ones elsewhere.
- * Not thread-safe.
+ * operators included, multiplied by how much slower it is than the others and by the requests that
+ * the drain has sent it. Not thread-safe.
  */
 final class DrainDestinations {
   /** A move occupies several threads of its destination's leader. */
@@ -23,13 +23,24 @@ final class DrainDestinations {
   /**
    * One move that waits for another reason, such as its writers, must not exclude a destination.
    */
-  private static final double MAX_LOG_RATIO = Math.log(16);
+  private static final double MAX_RATIO = 16;
+
+  private static final double MAX_LOG_RATIO = Math.log(MAX_RATIO);
 
   private static final double SAMPLE_WEIGHT = 0.3;
   private static final double REFERENCE_SAMPLE_WEIGHT = 0.05;
 
   /** A destination that gets no move yields no sample, so its slowness must expire. */
   private static final double SLOWNESS_DECAY_PER_REFRESH = 0.97;
+
+  /** The size class of the samples from transfers in progress. */
+  private static final int PROGRESS_SIZE_CLASS = -1;
+
+  /** A member's latency counts beyond twice that of the typical slowest member, plus this. */
+  private static final long LATENCY_MARGIN_MICROS = 5_000;
+
+  /** Request rates far below this one have little effect on the backlog. */
+  private static final double BASE_REQUESTS_PER_SECOND = 20;
 
   private static final class Load {
     long moveCount;
@@ -50,12 +61,69 @@ final class DrainDestinations {
     // Moving averages of the logarithm of a duration relative to the reference.
     double smallLogRatio;
     double largeLogRatio;
+
+    /** The moving average of whether a member was left out of a move's verification. */
+    double leftOutFraction;
+
+    int memberCount;
+    double latencyRatio = 1;
+
+    /** Those of the resources that the drain has assigned. Reports show them only much later. */
+    double requestsPerSecond;
   }
 
   private final Map<String, Destination> destinations = new HashMap<>();
 
-  /** The moving average of the logarithm of nanoseconds per byte, by the size's power of two. */
-  private final Map<Integer, Double> referencesBySizeClass = new HashMap<>();
+  /** The moving average of the logarithm of nanoseconds per byte. */
+  private static final class Reference {
+    double value;
+    long sampleCount;
+
+    /** Returns how far {@code sample} is above the average. */
+    double addSample(double sample) {
+      value = sampleCount++ == 0 ? sample : value;
+      double logRatio = Math.clamp(sample - value, -MAX_LOG_RATIO, MAX_LOG_RATIO);
+      value += Math.max(REFERENCE_SAMPLE_WEIGHT, 1.0 / (double) sampleCount) * logRatio;
+      return logRatio;
+    }
+  }
+
+  /** A class is a power of two of the size. */
+  private final Map<Integer, Reference> referencesBySizeClass = new HashMap<>();
+
+  private double totalRequestsPerSecond;
+  private int permittedCount = 1;
+
+  /** Takes the latencies of the members, which are known before the first move. */
+  void refreshStatuses(List<NamespaceStatus> permitted) {
+    permittedCount = Math.max(1, permitted.size());
+    long[] latenciesMicros =
+        permitted.stream()
+            .mapToLong(DrainDestinations::findMaxLatencyMicros)
+            .filter(micros -> micros > 0)
+            .sorted()
+            .toArray();
+    long typicalMicros =
+        latenciesMicros.length == 0 ? 0 : latenciesMicros[(latenciesMicros.length - 1) / 2];
+    for (NamespaceStatus status : permitted) {
+      Destination destination = getDestination(status.getRecord().getName());
+      destination.memberCount = status.getRecord().getMembersCount();
+      destination.latencyRatio =
+          Math.clamp(
+              findMaxLatencyMicros(status) / (2.0 * typicalMicros + LATENCY_MARGIN_MICROS),
+              1,
+              MAX_RATIO);
+    }
+  }
+
+  int getPermittedCount() {
+    return permittedCount;
+  }
+
+  void addRequests(String namespace, double requestsPerSecond) {
+    getDestination(namespace).requestsPerSecond += requestsPerSecond;
+    totalRequestsPerSecond += requestsPerSecond;
+  }
 
   void addMove(String namespace, long sizeBytes, long remainingBytes) {
     getDestination(namespace).own.addMove(1, sizeBytes, remainingBytes);
@@ -71,6 +139,7 @@ final class DrainDestinations {
       destination.other = new Load();
       destination.smallLogRatio *= SLOWNESS_DECAY_PER_REFRESH;
       destination.largeLogRatio *= SLOWNESS_DECAY_PER_REFRESH;
+      destination.leftOutFraction *= SLOWNESS_DECAY_PER_REFRESH;
     }
     for (MoveRecord move : moves) {
       MoveProgress progress = move.getProgress();
@@ -82,15 +151,33 @@ final class DrainDestinations {
   }
 
   void recordDuration(String namespace, long sizeBytes, Duration duration) {
-    long costBytes = Math.max(sizeBytes, DrainQueue.MOVE_COST_BYTES);
-    double sample = Math.log((double) Math.max(1, duration.toNanos()) / (double) costBytes);
-    boolean isSmall = DrainQueue.isSmall(sizeBytes);
-    int sizeClass = isSmall ? 0 : Long.SIZE - Long.numberOfLeadingZeros(sizeBytes);
-    double reference = referencesBySizeClass.getOrDefault(sizeClass, sample);
-    double logRatio = Math.clamp(sample - reference, -MAX_LOG_RATIO, MAX_LOG_RATIO);
-    referencesBySizeClass.put(sizeClass, reference + REFERENCE_SAMPLE_WEIGHT * logRatio);
+    addSample(
+        namespace,
+        DrainQueue.isSmall(sizeBytes) ? 0 : Long.SIZE - Long.numberOfLeadingZeros(sizeBytes),
+        Math.max(sizeBytes, DrainQueue.MOVE_COST_BYTES),
+        duration);
+  }
+
+  /** Takes the recent rate of an unfinished transfer. */
+  void recordProgress(String namespace, double bytesPerSecond) {
+    addSample(
+        namespace, PROGRESS_SIZE_CLASS, Math.max(1, (long) bytesPerSecond), Duration.ofSeconds(1));
+  }
+
+  /** The old copy of a move waits for a member that is left out. */
+  void recordVerification(String namespace, int verifiedCount) {
     Destination destination = getDestination(namespace);
-    if (isSmall) {
+    boolean isMemberLeftOut = verifiedCount < destination.memberCount;
+    destination.leftOutFraction +=
+        SAMPLE_WEIGHT * ((isMemberLeftOut ? 1 : 0) - destination.leftOutFraction);
+  }
+
+  private void addSample(String namespace, int sizeClass, long costBytes, Duration duration) {
+    double sample = Math.log((double) Math.max(1, duration.toNanos()) / (double) costBytes);
+    double logRatio =
+        referencesBySizeClass.computeIfAbsent(sizeClass, _ -> new Reference()).addSample(sample);
+    Destination destination = getDestination(namespace);
+    if (sizeClass == 0) {
       destination.smallLogRatio += SAMPLE_WEIGHT * (logRatio - destination.smallLogRatio);
     } else {
       destination.largeLogRatio += SAMPLE_WEIGHT * (logRatio - destination.largeLogRatio);
@@ -107,12 +194,14 @@ final class DrainDestinations {
     if (destination.own.moveCount >= MAX_MOVE_COUNT) {
       return Double.POSITIVE_INFINITY;
     }
-    if (DrainQueue.isSmall(sizeBytes)) {
-      return (destination.own.moveCount + destination.other.moveCount + 1)
-          * computeSlowness(destination.smallLogRatio);
-    }
-    return (destination.own.remainingBytes + destination.other.remainingBytes + sizeBytes)
-        * computeSlowness(Math.max(destination.smallLogRatio, destination.largeLogRatio));
+    long backlog =
+        DrainQueue.isSmall(sizeBytes)
+            ? destination.own.moveCount + destination.other.moveCount + 1
+            : destination.own.remainingBytes + destination.other.remainingBytes + sizeBytes;
+    double requestLoad =
+        destination.requestsPerSecond
+            / (BASE_REQUESTS_PER_SECOND + totalRequestsPerSecond / permittedCount);
+    return backlog * computeSlowness(destination) * (1 + requestLoad);
   }
 
   /** A status is seconds old and most moves take milliseconds, so its move count is replaced. */
@@ -127,8 +216,20 @@ final class DrainDestinations {
         .build();
   }
 
-  private static double computeSlowness(double logRatio) {
-    return logRatio <= 0 ? 1 : Math.max(1, Math.exp(logRatio) / SLOWNESS_TOLERANCE);
+  /** Small moves also avoid a destination whose large ones lag, since those may be the tail. */
+  private static double computeSlowness(Destination destination) {
+    double durationRatio =
+        Math.exp(Math.max(destination.smallLogRatio, destination.largeLogRatio))
+            / SLOWNESS_TOLERANCE;
+    double leftOutRatio = Math.pow(MAX_RATIO, destination.leftOutFraction) / SLOWNESS_TOLERANCE;
+    return Math.max(destination.latencyRatio, Math.max(durationRatio, leftOutRatio));
+  }
+
+  private static long findMaxLatencyMicros(NamespaceStatus status) {
+    return status.getReportsList().stream()
+        .mapToLong(report -> report.getLeadership().getLatencyMicros())
+        .max()
+        .orElse(0);
   }
 
   private Destination getDestination(String namespace) {

@@ -6,9 +6,11 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -21,13 +23,23 @@ final class DrainQueue {
   /** The fixed work of a move costs the nodes about as much as copying this. */
   static final long MOVE_COST_BYTES = 1 << 20;
 
+  /** A larger copy does not fit the first answer of its snapshot, which a run shares. */
+  private static final long MAX_RUN_RESOURCE_BYTES = 448 << 10;
+
   /** A resource with more than this fraction of the remaining bytes risks being the tail. */
   private static final double CRITICAL_SIZE_FRACTION = 1.0 / 128;
 
   private final Map<String, Candidate> candidatesById = new HashMap<>();
-  private final NavigableSet<Candidate> candidatesBySize =
+  private final NavigableSet<Candidate> largeCandidates =
       new TreeSet<>(
           Comparator.comparingLong(Candidate::sizeBytes).thenComparing(Candidate::resourceId));
+
+  /** In the order of the listing, which is random, so that every run has about the same size. */
+  private final SequencedSet<Candidate> runCandidates = new LinkedHashSet<>();
+
+  private final SequencedSet<Candidate> otherSmallCandidates = new LinkedHashSet<>();
+
+  private Map<String, Double> requestRatesById = Map.of();
 
   // These may name resources that have left the queue.
   private final Deque<String> busySmallIds = new ArrayDeque<>();
@@ -41,20 +53,22 @@ final class DrainQueue {
 
   void add(Candidate candidate) {
     if (candidatesById.putIfAbsent(candidate.resourceId(), candidate) == null) {
-      candidatesBySize.add(candidate);
+      selectSet(candidate).add(candidate);
       queuedBytes += candidate.sizeBytes();
     }
   }
 
   void remove(Candidate candidate) {
     candidatesById.remove(candidate.resourceId());
-    candidatesBySize.remove(candidate);
+    selectSet(candidate).remove(candidate);
     queuedBytes -= candidate.sizeBytes();
   }
 
   void clear() {
     candidatesById.clear();
-    candidatesBySize.clear();
+    runCandidates.clear();
+    otherSmallCandidates.clear();
+    largeCandidates.clear();
     queuedBytes = 0;
   }
 
@@ -62,8 +76,21 @@ final class DrainQueue {
     return candidatesById.isEmpty();
   }
 
+  int getSmallCount() {
+    return runCandidates.size() + otherSmallCandidates.size();
+  }
+
+  long getQueuedBytes() {
+    return queuedBytes;
+  }
+
+  double getRequestsPerSecond(Candidate candidate) {
+    return requestRatesById.getOrDefault(candidate.resourceId(), 0.0);
+  }
+
   /** Replaces the ranking of the busy resources. Those that are not queued are ignored. */
   void setRequestRates(Map<String, Double> requestRatesById) {
+    this.requestRatesById = requestRatesById;
     busySmallIds.clear();
     busyLargeIds.clear();
     requestRatesById.keySet().stream()
@@ -81,11 +108,20 @@ final class DrainQueue {
                     .add(candidate.resourceId()));
   }
 
-  @Nullable Candidate peekSmall() {
-    if (isEmpty() || !isSmall(candidatesBySize.first().sizeBytes())) {
-      return null;
-    }
-    return Objects.requireNonNullElse(peekBusy(busySmallIds), candidatesBySize.first());
+  /** Returns a small resource that is busy, or too large for a run. */
+  @Nullable Candidate peekSingleSmall() {
+    Candidate busiest = peekBusy(busySmallIds);
+    return busiest != null || otherSmallCandidates.isEmpty()
+        ? busiest
+        : otherSmallCandidates.getFirst();
+  }
+
+  @Nullable Candidate peekRunMember() {
+    return runCandidates.isEmpty() ? null : runCandidates.getFirst();
+  }
+
+  @Nullable Candidate peekLargest() {
+    return largeCandidates.isEmpty() ? null : largeCandidates.last();
   }
 
   /**
@@ -93,10 +129,10 @@ final class DrainQueue {
    * maxCriticalCount} moves of at least its size are in progress.
    */
   @Nullable Candidate peekLarge(Collection<Candidate> largeMoving, long maxCriticalCount) {
-    if (isEmpty() || isSmall(candidatesBySize.last().sizeBytes())) {
+    Candidate largest = peekLargest();
+    if (largest == null) {
       return null;
     }
-    Candidate largest = candidatesBySize.last();
     Candidate busiest = peekBusy(busyLargeIds);
     if (busiest == null) {
       return largest;
@@ -109,6 +145,13 @@ final class DrainQueue {
                     .count()
                 < maxCriticalCount;
     return isCritical ? largest : busiest;
+  }
+
+  private SequencedSet<Candidate> selectSet(Candidate candidate) {
+    if (candidate.sizeBytes() <= MAX_RUN_RESOURCE_BYTES) {
+      return runCandidates;
+    }
+    return isSmall(candidate.sizeBytes()) ? otherSmallCandidates : largeCandidates;
   }
 
   private @Nullable Candidate peekBusy(Deque<String> busyIds) {

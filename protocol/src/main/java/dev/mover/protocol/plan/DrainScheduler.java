@@ -9,11 +9,14 @@ import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.SentPieces;
 import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.directory.Moves;
 import dev.mover.protocol.directory.Placement;
 import dev.mover.protocol.directory.Redundancy;
+import dev.mover.protocol.namespace.Copies;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,13 +24,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which resource of the {@link DrainQueue} a drain moves next, when, and where. Every move
- * needs room in the {@link DrainWindow}, and a large one also in the {@link DrainByteWindow}. The
+ * Decides which resource of the {@link DrainQueue} a drain moves next, when, and where. A large
+ * move needs room in the {@link DrainByteWindow}, and all but a {@linkplain DrainMove#isBulk bulk}
+ * one in the {@link DrainWindow}, so that bytes and small moves never wait for each other. Idle
+ * small resources leave in runs to one destination, which share their calls, entries and syncs. The
  * directory enforces the concurrency when it applies BeginMove, so concurrent schedulers cannot
  * exceed it. The cost of a decision does not depend on the number of small moves. Not thread-safe.
  */
@@ -35,18 +41,17 @@ public final class DrainScheduler {
   /** A resource whose current copy, with {@code epoch}, is in the drained namespace. */
   public record Candidate(String resourceId, long epoch, long sizeBytes) {}
 
-  private record Assignment(Candidate candidate, String destination, long transferredBytes) {
-    long getRemainingBytes() {
-      return Math.max(0, candidate.sizeBytes() - transferredBytes);
-    }
-  }
-
   /** The placement among the {@code permitted} ones of {@code namespaces}. */
   private record Targets(
       List<NamespaceStatus> namespaces,
       List<String> requestedNames,
       List<NamespaceStatus> permitted,
-      Placement placement) {}
+      Placement placement) {
+    /** Returns at least 1. */
+    int countAvailable() {
+      return (int) Math.max(1, permitted.stream().filter(NamespaceStatus::getAvailable).count());
+    }
+  }
 
   /**
    * Free space and availability are reported seconds late, so a resource fails only when this many
@@ -54,14 +59,23 @@ public final class DrainScheduler {
    */
   static final int MAX_PLACEMENT_ATTEMPTS = 40;
 
+  private static final int MAX_RUN_LENGTH = 64;
+  private static final long MAX_RUN_BYTES = 4 << 20;
+
   private final Map<String, Integer> placementAttemptsById = new HashMap<>();
   private final DrainQueue queue = new DrainQueue();
   private final DrainWindow window = new DrainWindow();
   private final DrainByteWindow byteWindow = new DrainByteWindow();
   private final DrainDestinations destinations = new DrainDestinations();
-  private final Map<String, Assignment> assignmentsByMoveId = new HashMap<>();
+  private final DrainRelocations relocations = new DrainRelocations();
+  private final Map<String, DrainMove> movesById = new HashMap<>();
   private final Set<String> assignedResourceIds = new HashSet<>();
   private final Map<String, Candidate> largeCandidatesByMoveId = new HashMap<>();
+  private int bulkMoveCount;
+
+  /** Set when a whole run fits, and cleared when no further move does. */
+  private boolean isFillingWindow;
+
   private Set<String> otherDrainsDestinations = Set.of();
   private @Nullable Targets targets;
 
@@ -101,7 +115,7 @@ public final class DrainScheduler {
 
   /** Returns the number of moves that count toward the concurrency. */
   public int getMoveCount() {
-    return assignmentsByMoveId.size();
+    return movesById.size();
   }
 
   public int getWindowSize() {
@@ -113,53 +127,81 @@ public final class DrainScheduler {
   }
 
   /**
-   * Returns BeginMove or FailDrainResource for the next resource, or empty if the drain has to
-   * wait. A move counts toward the concurrency until it is rejected or {@link #finishMove}.
+   * Returns the commands to send together: one BeginMove, those of a run, or a FailDrainResource.
+   * The list is empty if the drain has to wait. A move counts toward the concurrency until it is
+   * rejected or {@link #finishMove}.
    */
-  public Optional<DirectoryCommand> planNext(
+  public List<DirectoryCommand> planRun(
       DrainRecord drain, List<NamespaceStatus> namespaces, Supplier<String> moveIds) {
-    if (!hasCapacity(drain, getMoveCount())
-        || getMoveCount() >= window.getSize()
-        || namespaces.isEmpty()) {
-      return Optional.empty();
+    if (!hasCapacity(drain, getMoveCount()) || namespaces.isEmpty()) {
+      return List.of();
     }
     Targets current = getTargets(drain, namespaces);
     if (!current.permitted().isEmpty()
         && current.permitted().stream()
             .noneMatch(status -> status.getAvailable() && hasCapacity(status))) {
-      return Optional.empty();
+      return List.of();
     }
-    for (Candidate next = peekNext(drain); next != null; next = peekNext(drain)) {
-      long sizeBytes = next.sizeBytes();
-      Optional<String> destination =
-          current
-              .placement()
-              .chooseByBacklog(sizeBytes, name -> destinations.computeBacklog(name, sizeBytes));
+    for (Candidate next = peekNext(drain, current); next != null; next = peekNext(drain, current)) {
+      Optional<String> destination = chooseDestination(current, next);
       if (destination.isEmpty() && !current.permitted().stream().allMatch(this::hasCapacity)) {
         // Only a destination that is at its limit of moves may have the space.
         break;
       }
-      queue.remove(next);
       if (destination.isPresent()) {
-        return Optional.of(assignMove(drain, next, destination.get(), moveIds.get()));
+        return assignRun(drain, current, next, destination.get(), moveIds);
       }
+      queue.remove(next);
       if (recordFailedPlacement(next, current.permitted())) {
-        return Optional.of(createFailure(drain, next, current.permitted()));
+        return List.of(createFailure(drain, next, current.permitted()));
       }
     }
-    return Optional.empty();
+    return List.of();
+  }
+
+  /** Takes the pieces that the source has sent. Call this four times a second. */
+  public void recordSentPieces(SentPieces pieces) {
+    byteWindow.recordSentPieces(pieces, destinations.getPermittedCount());
+  }
+
+  /**
+   * Returns the id of a move to abort, whose resource {@link #finishMove} then queues for another
+   * destination.
+   */
+  public Optional<String> planRelocation(
+      DrainRecord drain, List<NamespaceStatus> namespaces, Duration drainAge) {
+    if (drain.getState() != DrainRecord.State.RUNNING
+        || drain.getMaxBytesPerSecond() > 0
+        || byteWindow.isSourceSaturated()) {
+      return Optional.empty();
+    }
+    Map<String, Long> usableBytesByName = new HashMap<>();
+    for (NamespaceStatus status : getTargets(drain, namespaces).permitted()) {
+      usableBytesByName.put(
+          status.getRecord().getName(),
+          status.getAvailable()
+              ? Placement.getUsableBytes(destinations.addPendingLoad(status))
+              : 0);
+    }
+    return relocations
+        .selectMove(
+            largeCandidatesByMoveId.keySet().stream().map(movesById::get).toList(),
+            queue.getQueuedBytes(),
+            drainAge,
+            (move, name) ->
+                usableBytesByName.getOrDefault(name, 0L) > move.getCandidate().sizeBytes())
+        .map(DrainMove::getId);
   }
 
   /** Counts a move of this drain that another scheduler began. */
   public void adoptMove(MoveRecord move) {
-    if (!assignmentsByMoveId.containsKey(move.getId())) {
+    if (!movesById.containsKey(move.getId())) {
       Candidate candidate =
           new Candidate(
               move.getResourceId(),
               move.getSource().getEpoch(),
               move.getProgress().getTotalBytes());
-      addAssignment(
-          move.getId(), new Assignment(candidate, move.getDestination().getNamespace(), 0));
+      addMove(new DrainMove(move.getId(), candidate, move.getDestination().getNamespace()));
       targets = null;
     }
   }
@@ -171,8 +213,9 @@ public final class DrainScheduler {
    */
   public void recordStep(
       String moveId, Step step, Reply reply, Duration latency, Duration drainAge) {
-    if (reply instanceof Reply.TransferReply(TransferRoundResponse response)) {
-      recordTransferredBytes(moveId, response.getTransferredBytes(), drainAge);
+    DrainMove move = movesById.get(moveId);
+    if (reply instanceof Reply.TransferReply(TransferRoundResponse response) && move != null) {
+      recordRound(move, response, latency, drainAge);
     } else if (step instanceof Step.Execute(_, NamespaceCommand command)
         && reply instanceof Reply.CopyReply) {
       if (command.hasPin()) {
@@ -185,33 +228,29 @@ public final class DrainScheduler {
 
   /** Takes the duration of a move that has ended, before {@link #finishMove}. */
   public void recordDuration(String moveId, Duration duration) {
-    Assignment assignment = assignmentsByMoveId.get(moveId);
-    if (assignment != null) {
-      long sizeBytes = assignment.candidate().sizeBytes();
-      window.recordMove(sizeBytes, duration, getMoveCount());
-      destinations.recordDuration(assignment.destination(), sizeBytes, duration);
+    DrainMove move = movesById.get(moveId);
+    if (move != null && !relocations.isRelocated(move)) {
+      long sizeBytes = move.getCandidate().sizeBytes();
+      window.recordMove(sizeBytes, duration, countWindowedMoves());
+      destinations.recordDuration(move.getDestination(), sizeBytes, duration);
     }
   }
 
   public void finishMove(String moveId) {
-    Assignment assignment = assignmentsByMoveId.remove(moveId);
-    if (assignment == null) {
-      return;
-    }
-    Candidate candidate = assignment.candidate();
-    assignedResourceIds.remove(candidate.resourceId());
-    destinations.removeMove(
-        assignment.destination(), candidate.sizeBytes(), assignment.getRemainingBytes());
-    if (largeCandidatesByMoveId.remove(moveId) != null) {
-      byteWindow.removeMove(assignment.getRemainingBytes());
+    DrainMove move = movesById.get(moveId);
+    if (move != null) {
+      removeMove(move);
+      if (relocations.isRelocated(move)) {
+        queue.add(move.getCandidate());
+      }
     }
   }
 
-  /** Takes the reply to a command from {@link #planNext}, and returns the move that it began. */
+  /** Takes the reply to a command from {@link #planRun}, and returns the move that it began. */
   public Optional<MoveRecord> acceptReply(DirectoryCommand command, Reply reply) {
     String moveId = command.getBeginMove().getMoveId();
-    Assignment assignment = assignmentsByMoveId.get(moveId);
-    if (assignment == null) {
+    DrainMove move = movesById.get(moveId);
+    if (move == null) {
       return Optional.empty();
     }
     if (reply instanceof Reply.DirectoryReply(DirectoryResult result)) {
@@ -221,31 +260,112 @@ public final class DrainScheduler {
       // A resource that is rejected for any other reason returns with the next listing.
       if (result.hasDrain()
           && !hasCapacity(result.getDrain(), result.getDrain().getActiveCount())) {
-        queue.add(assignment.candidate());
+        queue.add(move.getCandidate());
       }
     } else {
-      queue.add(assignment.candidate());
+      queue.add(move.getCandidate());
     }
     finishMove(moveId);
     targets = null;
     return Optional.empty();
   }
 
-  /**
-   * While both kinds wait, large moves get at most half of the concurrency, so that both overlap.
-   */
-  private @Nullable Candidate peekNext(DrainRecord drain) {
-    Candidate small = queue.peekSmall();
-    int concurrency = Math.min(drain.getConcurrency(), window.getSize());
-    if (!byteWindow.hasCapacity(drain.getMaxBytesPerSecond())
-        || (small != null && 2 * largeCandidatesByMoveId.size() >= concurrency)) {
-      return small;
+  private @Nullable Candidate peekNext(DrainRecord drain, Targets current) {
+    Candidate large = peekLarge(drain);
+    if (large != null) {
+      return large;
     }
-    Candidate large =
-        queue.peekLarge(
-            largeCandidatesByMoveId.values(),
-            byteWindow.getHalfMoveCount(drain.getMaxBytesPerSecond()));
-    return large != null ? large : small;
+    int freeCount = countFreeSlots(drain, current);
+    isFillingWindow =
+        freeCount >= computeRunLength(drain, current) || (isFillingWindow && freeCount > 0);
+    Candidate single = freeCount > 0 ? queue.peekSingleSmall() : null;
+    return single != null || !isFillingWindow ? single : queue.peekRunMember();
+  }
+
+  /** While both kinds wait, large moves get at most half of each limit, so that both overlap. */
+  private @Nullable Candidate peekLarge(DrainRecord drain) {
+    boolean hasSmall = queue.getSmallCount() > 0;
+    int largeCount = largeCandidatesByMoveId.size();
+    if (!byteWindow.hasCapacity(drain.getMaxBytesPerSecond())
+        || (hasSmall && 2 * largeCount >= drain.getConcurrency())) {
+      return null;
+    }
+    if (countWindowedMoves() < window.getSize()
+        && !(hasSmall && 2 * (largeCount - bulkMoveCount) >= window.getSize())) {
+      return queue.peekLarge(
+          largeCandidatesByMoveId.values(),
+          byteWindow.getHalfMoveCount(drain.getMaxBytesPerSecond()));
+    }
+    Candidate largest = queue.peekLargest();
+    return largest != null && DrainMove.isBulk(largest) ? largest : null;
+  }
+
+  private int countWindowedMoves() {
+    return getMoveCount() - bulkMoveCount;
+  }
+
+  private int countFreeSlots(DrainRecord drain, Targets current) {
+    return Math.min(
+        window.getSize() - countWindowedMoves(), getMaxMoveCount(drain, current) - getMoveCount());
+  }
+
+  private static int getMaxMoveCount(DrainRecord drain, Targets current) {
+    return Math.min(
+        drain.getConcurrency(), current.countAvailable() * DrainDestinations.MAX_MOVE_COUNT);
+  }
+
+  /** A run waits for a quarter of the slots at most, and leaves one to every other destination. */
+  private int computeRunLength(DrainRecord drain, Targets current) {
+    int slotCount = Math.min(window.getSize(), getMaxMoveCount(drain, current) - bulkMoveCount);
+    int sharedCount = Math.min(drain.getConcurrency(), queue.getSmallCount());
+    return Math.clamp(
+        Math.min(slotCount / 4, sharedCount / current.countAvailable()), 1, MAX_RUN_LENGTH);
+  }
+
+  private Optional<String> chooseDestination(Targets current, Candidate candidate) {
+    String slowName = relocations.getSlowDestination(candidate.resourceId());
+    Optional<String> destination = chooseAmong(current, candidate, name -> !name.equals(slowName));
+    return destination.isPresent() || slowName.isEmpty()
+        ? destination
+        : chooseAmong(current, candidate, _ -> true);
+  }
+
+  private Optional<String> chooseAmong(
+      Targets current, Candidate candidate, Predicate<String> isEligible) {
+    return current
+        .placement()
+        .chooseByBacklog(
+            candidate.sizeBytes(),
+            name ->
+                isEligible.test(name)
+                    ? destinations.computeBacklog(name, candidate.sizeBytes())
+                    : Double.POSITIVE_INFINITY);
+  }
+
+  private List<DirectoryCommand> assignRun(
+      DrainRecord drain,
+      Targets current,
+      Candidate first,
+      String destination,
+      Supplier<String> moveIds) {
+    boolean isSingle =
+        !DrainQueue.isSmall(first.sizeBytes()) || first.equals(queue.peekSingleSmall());
+    int runLength =
+        isSingle ? 1 : Math.min(computeRunLength(drain, current), countFreeSlots(drain, current));
+    List<DirectoryCommand> run = new ArrayList<>();
+    long runBytes = 0;
+    for (Candidate next = first; next != null; next = queue.peekRunMember()) {
+      runBytes += next.sizeBytes();
+      if (!run.isEmpty()
+          && (run.size() == runLength
+              || runBytes > MAX_RUN_BYTES
+              || chooseAmong(current, next, destination::equals).isEmpty())) {
+        break;
+      }
+      run.add(assignMove(drain, next, destination, moveIds.get()));
+    }
+    isFillingWindow &= countFreeSlots(drain, current) > 0;
+    return run;
   }
 
   private Targets getTargets(DrainRecord drain, List<NamespaceStatus> namespaces) {
@@ -254,6 +374,7 @@ public final class DrainScheduler {
         || !targets.requestedNames().equals(drain.getDestinationsList())) {
       List<NamespaceStatus> permitted =
           listPermitted(namespaces, drain.getNamespace(), drain.getDestinationsList());
+      destinations.refreshStatuses(permitted);
       targets =
           new Targets(
               namespaces,
@@ -267,7 +388,7 @@ public final class DrainScheduler {
   /** Returns whether {@code candidate} has failed. Otherwise it returns with the next listing. */
   private boolean recordFailedPlacement(Candidate candidate, List<NamespaceStatus> permitted) {
     // The bytes that a move in progress has written count as both used and assigned.
-    if (!assignmentsByMoveId.isEmpty()
+    if (!movesById.isEmpty()
         || permitted.stream()
             .anyMatch(status -> otherDrainsDestinations.contains(status.getRecord().getName()))
         || placementAttemptsById.merge(candidate.resourceId(), 1, Integer::sum)
@@ -280,7 +401,9 @@ public final class DrainScheduler {
 
   private DirectoryCommand assignMove(
       DrainRecord drain, Candidate candidate, String destination, String moveId) {
-    addAssignment(moveId, new Assignment(candidate, destination, 0));
+    queue.remove(candidate);
+    addMove(new DrainMove(moveId, candidate, destination));
+    destinations.addRequests(destination, queue.getRequestsPerSecond(candidate));
     BeginMove.Builder begin =
         BeginMove.newBuilder()
             .setMoveId(moveId)
@@ -292,29 +415,53 @@ public final class DrainScheduler {
     return DirectoryCommand.newBuilder().setBeginMove(begin).build();
   }
 
-  private void addAssignment(String moveId, Assignment assignment) {
-    Candidate candidate = assignment.candidate();
-    assignmentsByMoveId.put(moveId, assignment);
+  private void addMove(DrainMove move) {
+    Candidate candidate = move.getCandidate();
+    movesById.put(move.getId(), move);
     assignedResourceIds.add(candidate.resourceId());
-    destinations.addMove(
-        assignment.destination(), candidate.sizeBytes(), assignment.getRemainingBytes());
+    destinations.addMove(move.getDestination(), candidate.sizeBytes(), move.getRemainingBytes());
+    bulkMoveCount += DrainMove.isBulk(candidate) ? 1 : 0;
     if (!DrainQueue.isSmall(candidate.sizeBytes())) {
-      largeCandidatesByMoveId.put(moveId, candidate);
-      byteWindow.addMove(assignment.getRemainingBytes());
+      largeCandidatesByMoveId.put(move.getId(), candidate);
+      byteWindow.addMove(move.getRemainingBytes());
     }
   }
 
-  private void recordTransferredBytes(String moveId, long transferredBytes, Duration drainAge) {
-    Assignment assignment = assignmentsByMoveId.get(moveId);
-    if (assignment == null || !largeCandidatesByMoveId.containsKey(moveId)) {
+  private void removeMove(DrainMove move) {
+    Candidate candidate = move.getCandidate();
+    movesById.remove(move.getId());
+    assignedResourceIds.remove(candidate.resourceId());
+    destinations.removeMove(move.getDestination(), candidate.sizeBytes(), move.getRemainingBytes());
+    bulkMoveCount -= DrainMove.isBulk(candidate) ? 1 : 0;
+    if (largeCandidatesByMoveId.remove(move.getId()) != null) {
+      byteWindow.removeMove(move.getRemainingBytes());
+    }
+  }
+
+  private void recordRound(
+      DrainMove move, TransferRoundResponse response, Duration latency, Duration drainAge) {
+    boolean isVerified = Copies.isVerified(response.getRecord());
+    boolean wasCopying = move.getRemainingBytes() > 0;
+    if (isVerified && !move.isVerified()) {
+      destinations.recordVerification(
+          move.getDestination(), response.getRecord().getVerifiedMembersCount());
+    }
+    removeMove(move);
+    long addedBytes = move.recordRound(response.getTransferredBytes(), isVerified, latency);
+    addMove(move);
+    if (DrainQueue.isSmall(move.getCandidate().sizeBytes())) {
       return;
     }
-    // A new leader of the destination counts from 0.
-    long addedBytes = Math.max(0, transferredBytes - assignment.transferredBytes());
     byteWindow.recordCopiedBytes(addedBytes, drainAge);
-    finishMove(moveId);
-    addAssignment(
-        moveId, new Assignment(assignment.candidate(), assignment.destination(), transferredBytes));
+    if (wasCopying) {
+      relocations.recordProgress(move, addedBytes);
+    }
+    // The first round includes the start of the move, and the last its end.
+    if (DrainMove.isBulk(move.getCandidate())
+        && move.getRemainingBytes() > 0
+        && move.getTransferTime().compareTo(latency) > 0) {
+      destinations.recordProgress(move.getDestination(), move.getBytesPerSecond());
+    }
   }
 
   private boolean hasCapacity(NamespaceStatus destination) {

@@ -40,6 +40,8 @@ import java.util.List;
  * aborted (Discard, AbortMove).
  */
 final class MovePlanner {
+  static final String RELOCATION_REASON = "another destination is several times as fast";
+
   private final MoveView view;
   private final MoveRecord move;
   private final long epoch;
@@ -300,6 +302,7 @@ final class MovePlanner {
                     .setReason(reason.isEmpty() ? "aborted by a previous coordinator" : reason)
                     .setDestinationFenced(move.getSourceLost() && isDiscarded())
                     .setPermanent(view.permanentFailure())
+                    .setIsRelocation(reason.equals(RELOCATION_REASON))
                     .setProgress(view.progress())));
   }
 

@@ -135,6 +135,13 @@ public final class MoveProcedure {
     return !move.equals(previous);
   }
 
+  /** Aborts the move unless it is sealed first. Its drain counts that as no attempt. */
+  public void requestRelocation() {
+    if (abortReason.isEmpty()) {
+      abortReason = MovePlanner.RELOCATION_REASON;
+    }
+  }
+
   /** Returns why the latest plan made no progress, or an empty string. */
   public String getFailure() {
     return failure;

@@ -74,6 +74,21 @@ class DrainTransitionsTest {
         .returns(expectedBytes, DrainRecord::getPlannedBytes);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 1", "4, 0"})
+  void relocationsCountAsAttemptsOnlyBelowFeatureLevel4(int featureLevel, int expectedFailedCount) {
+    startDrainOfTwoResources();
+    for (String moveId : List.of("first", "second", "third")) {
+      directory.assertAccepted(beginDrainMove("drain", moveId, FIRST, "ns-2"));
+      DirectoryCommand.Builder abort = DirectoryCommand.newBuilder().setFeatureLevel(featureLevel);
+      abort.getAbortMoveBuilder().setMoveId(moveId).setIsRelocation(true);
+      directory.assertAccepted(abort);
+    }
+
+    assertThat(directory.assertAccepted(updateDrain("ns-1", Action.NONE)).getDrain())
+        .returns((long) expectedFailedCount, DrainRecord::getFailedCount);
+  }
+
   @Test
   void concurrencyIsEnforcedAndCanChange() {
     startDrainOfTwoResources();

@@ -1,16 +1,23 @@
 package dev.mover.protocol.plan;
 
+import static java.util.Collections.nCopies;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.protocol.CopyId;
+import dev.mover.protocol.CopyState;
+import dev.mover.protocol.Digest;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryCommand.BeginMove;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.PlanDrainRequest;
 import dev.mover.protocol.PlanDrainResponse;
+import dev.mover.protocol.SentPieces;
 import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.directory.Moves;
 import dev.mover.protocol.plan.DrainScheduler.Candidate;
@@ -167,6 +174,169 @@ final class DrainSchedulerTest {
   }
 
   @Test
+  void idleSmallResourcesLeaveInWholeRunsToOneDestination() {
+    setConcurrency(256);
+    setCandidates(LongStream.range(1, 1_000).toArray());
+    NamespaceStatus[] namespaces = createDestinations(2);
+    int runLength = DrainWindow.MIN_SIZE / 4;
+    List<List<DirectoryCommand>> runs = planRuns(namespaces);
+    assertThat(runs).hasSize(4);
+    for (List<DirectoryCommand> run : runs) {
+      assertThat(run).hasSize(runLength);
+      assertThat(run.stream().map(command -> command.getBeginMove().getDestination()).distinct())
+          .hasSize(1);
+    }
+
+    for (DirectoryCommand command : runs.getFirst()) {
+      assertThat(planRuns(namespaces)).isEmpty();
+      scheduler.finishMove(command.getBeginMove().getMoveId());
+    }
+
+    assertThat(planRuns(namespaces)).extracting(List::size).containsExactly(runLength);
+  }
+
+  @Test
+  void bulkMovesStartWhileBusyOnesFillTheWindow() {
+    setConcurrency(256);
+    long[] busySizes = LongStream.range(MIB, MIB + 200).toArray();
+    setCandidates(busySizes);
+    scheduler.setRequestRates(
+        LongStream.of(busySizes).boxed().collect(Collectors.toMap(String::valueOf, _ -> 1.0)));
+    assertThat(beginMoves(DESTINATION)).hasSize(DrainWindow.MIN_SIZE);
+
+    scheduler.addCandidates(List.of(new Candidate("bulk", 1, GIB)));
+
+    assertThat(beginMoves(DESTINATION))
+        .extracting(BeginMove::getResourceId)
+        .containsExactly("bulk");
+  }
+
+  @Test
+  void largeMovesSpreadOverMoreDestinationsUntilPiecesWaitAtTheSource() {
+    setConcurrency(256);
+    setCandidates(LongStream.range(GIB, GIB + 500).toArray());
+    NamespaceStatus[] namespaces = createDestinations(59);
+    List<BeginMove> moves = new ArrayList<>(beginMoves(namespaces));
+    for (int index = 0; index < 20; index++) {
+      scheduler.recordSentPieces(SentPieces.newBuilder().setDelayedCount(10).build());
+      moves.addAll(beginMoves(namespaces));
+    }
+    assertThat(moves).hasSize(8);
+
+    for (int index = 0; index < 20; index++) {
+      scheduler.recordSentPieces(SentPieces.newBuilder().setPromptCount(10).build());
+      moves.addAll(beginMoves(namespaces));
+    }
+
+    assertThat(moves.stream().collect(groupingBy(BeginMove::getDestination, counting())).values())
+        .hasSize(59)
+        .containsOnly(2L);
+  }
+
+  @Test
+  void destinationWithASlowTransferReceivesNoFurtherMoveBeforeThatEnds() {
+    NamespaceStatus[] namespaces = createDestinations(2);
+    setConcurrency(256);
+    transferAtUnequalRates(namespaces, /* slowBytesPerSecond= */ MIB);
+
+    setCandidates(1, 2, 3, 4);
+
+    assertThat(beginMoves(namespaces)).extracting(BeginMove::getDestination).containsOnly("ns-3");
+  }
+
+  @Test
+  void moveThatWouldBeTheTailIsRelocatedOnce() {
+    NamespaceStatus[] namespaces = createDestinations(2);
+    BeginMove slow = transferAtUnequalRates(namespaces, /* slowBytesPerSecond= */ MIB);
+
+    assertThat(planRelocation(namespaces)).contains(slow.getMoveId());
+    assertThat(planRelocation(namespaces)).isEmpty();
+    scheduler.finishMove(slow.getMoveId());
+
+    BeginMove repetition = beginMoves(namespaces).getFirst();
+    assertThat(repetition.getResourceId()).isEqualTo(slow.getResourceId());
+    assertThat(repetition.getDestination()).isEqualTo("ns-3");
+    transferForSeconds(List.of(repetition), /* totalBytesPerSecond= */ 1, /* startSeconds= */ 10);
+    assertThat(planRelocation(namespaces)).isEmpty();
+  }
+
+  @Test
+  void slowMoveStaysIfItsRepetitionWouldGainLittle() {
+    NamespaceStatus[] namespaces = createDestinations(2);
+    transferAtUnequalRates(namespaces, /* slowBytesPerSecond= */ 19 * MIB);
+    scheduler.addCandidates(List.of(new Candidate("queued", 1, 10 * GIB)));
+
+    assertThat(planRelocation(namespaces)).isEmpty();
+  }
+
+  @Test
+  void slowMoveStaysIfTheSourceIsTheLimitOrNoOtherDestinationHasSpace() {
+    NamespaceStatus[] namespaces = createDestinations(2);
+    transferAtUnequalRates(namespaces, /* slowBytesPerSecond= */ MIB);
+
+    assertThat(planRelocation(namespaces[0], createStatus("ns-3", GIB, 0))).isEmpty();
+    scheduler.recordSentPieces(SentPieces.newBuilder().setDelayedCount(10).build());
+    assertThat(planRelocation(namespaces)).isEmpty();
+  }
+
+  @Test
+  void avoidsADestinationWhoseMemberHasAHighLatency() {
+    NamespaceStatus[] namespaces = createDestinations(3);
+    for (int index = 0; index < namespaces.length; index++) {
+      NamespaceStatus.Builder status = namespaces[index].toBuilder();
+      status.addReportsBuilder().getLeadershipBuilder().setLatencyMicros(index == 0 ? 90_000 : 900);
+      namespaces[index] = status.build();
+    }
+    setCandidates(GIB, GIB + 1, GIB + 2, GIB + 3);
+
+    assertThat(beginMoves(namespaces))
+        .extracting(BeginMove::getDestination)
+        .containsOnly("ns-3", "ns-4");
+  }
+
+  @Test
+  void avoidsADestinationWhoseMemberIsLeftOut() {
+    NamespaceStatus[] namespaces = createDestinations(2);
+    for (int index = 0; index < namespaces.length; index++) {
+      NamespaceStatus.Builder status = namespaces[index].toBuilder();
+      status.getRecordBuilder().addAllMembers(nCopies(3, NodeAddress.getDefaultInstance()));
+      namespaces[index] = status.build();
+    }
+    setCandidates(LongStream.range(1, 100).toArray());
+    while (scheduler.hasCandidates()) {
+      for (BeginMove move : beginMoves(namespaces)) {
+        TransferRoundResponse.Builder response = TransferRoundResponse.newBuilder();
+        response
+            .getRecordBuilder()
+            .setState(CopyState.STAGING)
+            .setDigest(Digest.EMPTY.toBytes())
+            .addAllVerifiedMembers(nCopies(move.getDestination().equals("ns-2") ? 2 : 3, "node"));
+        recordRound(move, response.build(), Duration.ZERO);
+        finishMove(move, MOVE_DURATION);
+      }
+    }
+
+    setCandidates(GIB, GIB + 1);
+
+    assertThat(beginMoves(namespaces)).extracting(BeginMove::getDestination).containsOnly("ns-3");
+  }
+
+  @Test
+  void destinationOfABusyResourceReceivesFewerMoves() {
+    NamespaceStatus[] namespaces = createDestinations(10);
+    setConcurrency(20);
+    setCandidates(LongStream.range(1, 21).toArray());
+    scheduler.setRequestRates(Map.of("1", 125.0));
+
+    List<BeginMove> moves = beginMoves(namespaces);
+
+    assertThat(moves.getFirst().getResourceId()).isEqualTo("1");
+    assertThat(moves.subList(1, 20))
+        .extracting(BeginMove::getDestination)
+        .doesNotContain(moves.getFirst().getDestination());
+  }
+
+  @Test
   void avoidsTheDestinationOfAnotherDrainsLargeMove() {
     scheduler.refreshClusterMoves(drain, List.of(createOtherMove(10 * GIB)));
     setCandidates(GIB, GIB + 1);
@@ -315,12 +485,34 @@ final class DrainSchedulerTest {
     }
   }
 
+  /** Moves 1 GiB to each of two destinations for 10 s, and returns the move to the slow one. */
+  private BeginMove transferAtUnequalRates(NamespaceStatus[] namespaces, long slowBytesPerSecond) {
+    setCandidates(GIB, GIB + 1);
+    List<BeginMove> moves = beginMoves(namespaces);
+    assertThat(moves).extracting(BeginMove::getDestination).containsExactly("ns-2", "ns-3");
+    for (int second = 1; second <= 10; second++) {
+      recordTransfer(moves.getFirst(), second * slowBytesPerSecond, Duration.ofSeconds(second));
+      recordTransfer(moves.getLast(), 100 * MIB * second, Duration.ofSeconds(second));
+    }
+    return moves.getFirst();
+  }
+
+  private Optional<String> planRelocation(NamespaceStatus... namespaces) {
+    return scheduler.planRelocation(drain, List.of(namespaces), Duration.ofSeconds(10));
+  }
+
   private void recordTransfer(BeginMove move, long transferredBytes, Duration drainAge) {
+    recordRound(
+        move,
+        TransferRoundResponse.newBuilder().setTransferredBytes(transferredBytes).build(),
+        drainAge);
+  }
+
+  private void recordRound(BeginMove move, TransferRoundResponse response, Duration drainAge) {
     scheduler.recordStep(
         move.getMoveId(),
         new Step.TransferRound(move.getDestination(), CopyId.getDefaultInstance(), 0),
-        new Reply.TransferReply(
-            TransferRoundResponse.newBuilder().setTransferredBytes(transferredBytes).build()),
+        new Reply.TransferReply(response),
         Duration.ofSeconds(1),
         drainAge);
   }
@@ -351,10 +543,13 @@ final class DrainSchedulerTest {
   }
 
   private List<DirectoryCommand> planCommands(NamespaceStatus... namespaces) {
+    return planRuns(namespaces).stream().flatMap(List::stream).toList();
+  }
+
+  private List<List<DirectoryCommand>> planRuns(NamespaceStatus... namespaces) {
     return Stream.generate(
-            () -> scheduler.planNext(drain, List.of(namespaces), () -> "move-" + moveCount++))
-        .takeWhile(Optional::isPresent)
-        .map(Optional::orElseThrow)
+            () -> scheduler.planRun(drain, List.of(namespaces), () -> "move-" + moveCount++))
+        .takeWhile(run -> !run.isEmpty())
         .toList();
   }
 

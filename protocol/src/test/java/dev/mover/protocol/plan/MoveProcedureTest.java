@@ -34,6 +34,21 @@ final class MoveProcedureTest {
   }
 
   @Test
+  void relocationAbortsAnUnsealedMove() {
+    cluster.runMove(procedure, 2);
+    procedure.requestRelocation();
+    assertThat(cluster.runMove(procedure)).containsExactly("ABORT", "DISCARD", "ABORT_MOVE");
+  }
+
+  @Test
+  void relocationLeavesASealedMoveToFinish() {
+    assertThat(cluster.runMove(procedure, 3)).endsWith("SEAL");
+    procedure.requestRelocation();
+    cluster.runMove(procedure);
+    assertThat(cluster.readMove(move).getState()).isEqualTo(MoveRecord.State.SWITCHED);
+  }
+
+  @Test
   void sendsNothingToTheDirectoryInsideThePause() {
     pauseSource();
     assertThat(cluster.runMove(procedure)).startsWith("APPEND", "SEAL", "ACTIVATE", "COMMIT_MOVE");

@@ -21,6 +21,7 @@ import dev.mover.protocol.ReadBackupResponse;
 import dev.mover.protocol.ReadRequest;
 import dev.mover.protocol.ReconcileRequest;
 import dev.mover.protocol.ReconcileResponse;
+import dev.mover.protocol.SentPieces;
 import dev.mover.protocol.StorageReport;
 import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.TransferRoundResponse;
@@ -53,6 +54,10 @@ public final class StorageMethods {
   /** Needs feature level 4. */
   public static final RpcMethod<Empty, BusyCopies> LIST_BUSY_COPIES =
       new RpcMethod<>("storage.listBusyCopies", Empty.parser(), BusyCopies.parser());
+
+  /** Served by any member. Needs feature level 4. */
+  public static final RpcMethod<Empty, SentPieces> COUNT_SENT_PIECES =
+      new RpcMethod<>("storage.countSentPieces", Empty.parser(), SentPieces.parser());
 
   /** Served by any member: the DELETED old and purged copies whose replica it still has. */
   public static final RpcMethod<ListCopiesRequest, ListCopiesResponse> LIST_PENDING_DELETIONS =

@@ -15,13 +15,17 @@ import dev.mover.protocol.namespace.Copies;
 import dev.mover.replication.HistoryPosition;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.concurrent.ParallelTasks;
+import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 
@@ -60,12 +64,7 @@ public final class RecordQueries {
                     && !(request.getExcludeIdle() && isIdle(record)));
     List<CopyRecord> page = response.getRecordsList();
     if (request.getIncludeSizes()) {
-      Map<CopyId, Long> sizes = new ConcurrentHashMap<>();
-      ParallelTasks.runAll(
-          page,
-          SIZE_CONCURRENCY,
-          record -> sizes.put(record.getId(), readSize(record.getId(), request.getIsBackground())));
-      page.forEach(record -> response.addSizeBytes(sizes.getOrDefault(record.getId(), 0L)));
+      response.addAllSizeBytes(readSizes(page, request));
     }
     return response.build();
   }
@@ -114,15 +113,32 @@ public final class RecordQueries {
         .setHasMore(matches.size() > limit);
   }
 
-  private long readSize(CopyId id, boolean isBackground) throws IOException {
-    Replica replica = replicas.findReplica(id).orElse(null);
-    if (replica == null) {
-      return 0;
+  private List<Long> readSizes(List<CopyRecord> page, ListCopiesRequest request)
+      throws IOException {
+    Deadline deadline =
+        request.hasSizeTimeoutMillis()
+            ? Deadline.after(Duration.ofMillis(request.getSizeTimeoutMillis()))
+            : Deadline.NONE;
+    Map<CopyId, Long> sizes = new ConcurrentHashMap<>();
+    List<Replica> unknownReplicas = new ArrayList<>();
+    for (CopyRecord record : page) {
+      Replica replica = replicas.findReplica(record.getId()).orElse(null);
+      OptionalLong size = replica == null ? OptionalLong.of(0) : replica.findKnownSizeBytes();
+      size.ifPresentOrElse(
+          sizeBytes -> sizes.put(record.getId(), sizeBytes), () -> unknownReplicas.add(replica));
     }
-    if (isBackground && !replica.hasKnownSize()) {
-      BackgroundScheduler.PROCESS.awaitMetadataRead();
-    }
-    return replica.getSizeBytes();
+    ParallelTasks.runAll(
+        unknownReplicas,
+        SIZE_CONCURRENCY,
+        replica -> {
+          if (!deadline.isExpired()) {
+            if (request.getIsBackground()) {
+              BackgroundScheduler.PROCESS.awaitMetadataRead();
+            }
+            sizes.put(replica.getId(), replica.getSizeBytes());
+          }
+        });
+    return page.stream().map(record -> sizes.getOrDefault(record.getId(), -1L)).toList();
   }
 
   private static boolean isIdle(CopyRecord record) {

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -218,14 +219,28 @@ public final class Replica {
 
   /** Returns whether {@link #getSizeBytes} need not open the store. */
   public boolean hasKnownSize() {
-    return files.isOpen() || files.getClosedSizeBytes() >= 0 || getRecord().getVersion() == 0;
+    return findKnownSizeBytes().isPresent();
+  }
+
+  /** Returns the approximate size, unless that needs the disk. */
+  public OptionalLong findKnownSizeBytes() {
+    CopyStore store = files.findOpenStore();
+    long sizeBytes = store != null ? store.getSizeBytes() : files.getClosedSizeBytes();
+    return sizeBytes >= 0 || getRecord().getVersion() == 0
+        ? OptionalLong.of(Math.max(sizeBytes, 0))
+        : OptionalLong.empty();
+  }
+
+  /** Takes the size that a checkpoint has recorded. */
+  public void setKnownSizeBytes(long sizeBytes) {
+    files.setClosedSizeBytes(sizeBytes);
   }
 
   /** Returns the approximate size, or 0 if it is unknown. */
   public long getSizeBytes() {
-    long closedSizeBytes = files.getClosedSizeBytes();
-    if (!files.isOpen() && (closedSizeBytes >= 0 || getRecord().getVersion() == 0)) {
-      return Math.max(closedSizeBytes, 0);
+    OptionalLong closedSizeBytes = files.isOpen() ? OptionalLong.empty() : findKnownSizeBytes();
+    if (closedSizeBytes.isPresent()) {
+      return closedSizeBytes.getAsLong();
     }
     try (ReplicaHandle handle = acquireHandle()) {
       return handle.getStore().getSizeBytes();

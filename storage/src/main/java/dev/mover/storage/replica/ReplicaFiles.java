@@ -91,6 +91,11 @@ final class ReplicaFiles {
     return closedSizeBytes;
   }
 
+  /** Takes the size that a checkpoint has recorded. */
+  void setClosedSizeBytes(long sizeBytes) {
+    closedSizeBytes = sizeBytes;
+  }
+
   DivergedReplica openDiverged() {
     return getFormat().openDiverged(getPath(), replica.getRecord().getSpec());
   }

@@ -291,7 +291,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
         writeCheckpoint(
             index,
             capturedTerm,
-            changeIndex.addIndexes(copies.get()),
+            ReplicaSizes.addSizes(changeIndex.addIndexes(copies.get()), replicas),
             backup,
             sealCheck,
             List.of());
@@ -405,6 +405,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     durableIndex = checkpoint.index();
     term = checkpoint.term();
     records.getRecords().forEach(record -> publishRecord(record, List.of()));
+    ReplicaSizes.restoreSizes(checkpoint.copies(), replicas);
     repairer.scheduleChecks(checkpoint.faultyReplicas());
   }
 

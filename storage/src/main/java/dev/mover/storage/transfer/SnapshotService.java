@@ -9,6 +9,7 @@ import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.Digest;
 import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.SentPieces;
 import dev.mover.protocol.replica.ReplicaFault;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.bulk.BulkBody;
@@ -16,6 +17,7 @@ import dev.mover.rpc.bulk.BulkExchange;
 import dev.mover.rpc.server.HandlerPool;
 import dev.mover.rpc.server.RpcExchange;
 import dev.mover.rpc.server.RpcServer;
+import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.memory.MemoryBudget;
@@ -59,6 +61,9 @@ public final class SnapshotService {
   /** Other answers, which are mostly short, overtake the pieces that have waited less than this. */
   private static final long PIECE_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** A piece that takes longer has waited for the disk, the uplink or a processor. */
+  private static final long MAX_PROMPT_PIECE_NANOS = Duration.ofMillis(50).toNanos();
+
   private static final int PIECE_ADMISSION_BYTES = 16 << 10;
 
   /** A longer first answer is streamed to each receiver. */
@@ -71,6 +76,8 @@ public final class SnapshotService {
   private final ReplicaSet replicas;
   private final DelayProbes probes;
   private final Map<String, Session> sessions = new ConcurrentHashMap<>();
+  private final AtomicLong promptPieceCount = new AtomicLong();
+  private final AtomicLong delayedPieceCount = new AtomicLong();
   private final Striped<Lock> openLocks = Striped.lazyWeakLock(4096);
 
   /** A late request must not open a session that nobody would close. */
@@ -102,6 +109,13 @@ public final class SnapshotService {
         PeerMethods.OPEN_SNAPSHOT, _ -> pool, OpenSnapshotRequest::getSessionId, this::handleOpen);
     server.registerStreaming(PeerMethods.FETCH_SNAPSHOT, this::serveFetch);
     server.registerBulk(PeerMethods.FETCH_SNAPSHOT, this::servePiece);
+    server.register(
+        StorageMethods.COUNT_SENT_PIECES,
+        _ ->
+            SentPieces.newBuilder()
+                .setPromptCount(promptPieceCount.get())
+                .setDelayedCount(delayedPieceCount.get())
+                .build());
     server.register(
         PeerMethods.CLOSE_SNAPSHOT,
         request -> {
@@ -297,7 +311,8 @@ public final class SnapshotService {
   private void servePiece(FetchSnapshotRequest request, BulkExchange<PieceHeader> exchange)
       throws IOException, InterruptedException {
     Session session = prepareFetch(request);
-    long priority = System.nanoTime() + PIECE_DELAY_NANOS;
+    long startNanos = System.nanoTime();
+    long priority = startNanos + PIECE_DELAY_NANOS;
     // A piece is read only when its turn has come, so a long queue takes no memory.
     BackgroundScheduler.PROCESS.awaitUplink(PIECE_ADMISSION_BYTES, priority);
     try (var _ =
@@ -312,6 +327,8 @@ public final class SnapshotService {
             PieceHeader.newBuilder().setVersion(getStoreVersion(session)).build(), body, priority);
       }
     }
+    boolean isPrompt = System.nanoTime() - startNanos <= MAX_PROMPT_PIECE_NANOS;
+    (isPrompt ? promptPieceCount : delayedPieceCount).incrementAndGet();
   }
 
   private Session prepareFetch(FetchSnapshotRequest request)

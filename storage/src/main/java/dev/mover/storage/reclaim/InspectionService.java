@@ -63,9 +63,7 @@ public final class InspectionService {
       return ReplicaReport.newBuilder()
           .setNodeId(nodeId)
           .setCondition(ReplicaReport.Condition.MISSING)
-          .setHasNoFiles(
-              Files.notExists(
-                  replicas.getLayout().locateReplica(request.getCopy()), LinkOption.NOFOLLOW_LINKS))
+          .setHasNoFiles(!replicas.getLayout().hasEntry(request.getCopy()))
           .build();
     }
     CopyState state = replica.getRecord().getState();

@@ -412,6 +412,16 @@ public final class Replica {
     }
   }
 
+  boolean hasUnflushedChanges() {
+    return files.hasUnflushedChanges();
+  }
+
+  /** Returns whether a move has pinned the copy or replaced it. */
+  public boolean isMovingOut() {
+    CopyRecord record = getRecord();
+    return record.getPinEpoch() != 0 || record.hasSuccessor();
+  }
+
   /** In a drain, the sweep or a checkpoint reaches most old copies before this does. */
   boolean isUnflushedOldCopy() {
     return getRecord().getState() == CopyState.RETIRED && files.hasUnflushedChanges();

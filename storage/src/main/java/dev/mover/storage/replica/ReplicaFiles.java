@@ -402,8 +402,8 @@ final class ReplicaFiles {
     CopyRecord record = replica.getRecord();
     Path path = getPath();
     Path expectedPath = context.layout().getExpectedPath(record);
-    boolean keepsStore =
-        record.getState() == CopyState.QUARANTINED && canDeferFlush() && DurableFiles.exists(path);
+    boolean exists = DurableFiles.exists(path);
+ boolean keepsStore = record.getState() == CopyState.QUARANTINED && canDeferFlush() && exists;
     if (!keepsStore) {
       flushIfUsable();
       if (needsFlush()) {
@@ -412,8 +412,9 @@ final class ReplicaFiles {
       }
       closeStore();
     }
-    if (!path.equals(expectedPath) && DurableFiles.exists(path)) {
-      Files.move(path, expectedPath, StandardCopyOption.ATOMIC_MOVE);
+    // The flush may have created the directory.
+ if (!path.equals(expectedPath) && (exists || DurableFiles.exists(path))) {
+      context.layout().moveReplica(path, record);
     }
     if (record.getState() == CopyState.DELETED) {
       context.incompleteMarkers().removeMarker(record.getId());

@@ -1,5 +1,6 @@
 package dev.mover.storage.replica;
 
+import dev.mover.protocol.CopyState;
 import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import dev.mover.protocol.CopyId;
@@ -62,6 +63,12 @@ public final class ReplicaLayout {
   /** The replicas that a failed rename has left under the name of their last check. */
   private final Set<CopyId> unrenamedIds = ConcurrentHashMap.newKeySet();
 
+  /**
+   * Includes every replica in quarantine, so that locating any other needs no lookup of an absent
+   * name in a large directory.
+   */
+  private final Set<CopyId> quarantinedIds = ConcurrentHashMap.newKeySet();
+
   public ReplicaLayout(Path dataDirectory) throws IOException {
     copiesDirectory = dataDirectory.resolve("copies");
     quarantineDirectory = dataDirectory.resolve("quarantine");
@@ -70,6 +77,9 @@ public final class ReplicaLayout {
       DurableFiles.createDirectories(directory);
     }
     recoverInterruptedDeletions();
+    for (Path entry : MoreFiles.listFiles(quarantineDirectory)) {
+      parseEntry(entry).ifPresent(quarantinedIds::add);
+    }
   }
 
   /** Returns the copy that a replica's directory name identifies, or empty for any other name. */
@@ -93,14 +103,31 @@ public final class ReplicaLayout {
       }
       unrenamedIds.remove(id);
     }
-    Path quarantined = quarantineDirectory.resolve(Copies.formatId(id));
-    return Files.notExists(quarantined, LinkOption.NOFOLLOW_LINKS)
-        ? copiesDirectory.resolve(Copies.formatId(id))
-        : quarantined;
+    Path parent =
+        quarantinedIds.contains(id) && isQuarantined(id) ? quarantineDirectory : copiesDirectory;
+    return parent.resolve(Copies.formatId(id));
   }
 
+  /** Returns true if the file system cannot tell. */
   public boolean isQuarantined(CopyId id) {
-    return locateReplica(id).startsWith(quarantineDirectory);
+    return !Files.notExists(
+        quarantineDirectory.resolve(Copies.formatId(id)), LinkOption.NOFOLLOW_LINKS);
+  }
+
+  /** Returns false only if neither directory of replicas has an entry for {@code id}. */
+  public boolean hasEntry(CopyId id) {
+    return isQuarantined(id) || !Files.notExists(locateReplica(id), LinkOption.NOFOLLOW_LINKS);
+  }
+
+  /** Renames the directory {@code path} of a replica to the expected path of {@code record}. */
+  void moveReplica(Path path, CopyRecord record) throws IOException {
+    if (record.getState() == CopyState.QUARANTINED) {
+      quarantinedIds.add(record.getId());
+    }
+    Files.move(path, getExpectedPath(record), StandardCopyOption.ATOMIC_MOVE);
+    if (record.getState() != CopyState.QUARANTINED) {
+      quarantinedIds.remove(record.getId());
+    }
   }
 
   /** Returns where the replica belongs in the state of {@code record}. */
@@ -175,6 +202,7 @@ public final class ReplicaLayout {
         checkedFiles.put(getTrashPath(id), files.withDirectory(getTrashPath(id)));
         Files.move(recheckedPath, getTrashPath(id), StandardCopyOption.ATOMIC_MOVE);
         isTrashed = true;
+ quarantinedIds.remove(id);
       }
       return isTrashed;
     } finally {

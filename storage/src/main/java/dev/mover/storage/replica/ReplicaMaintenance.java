@@ -1,5 +1,7 @@
 package dev.mover.storage.replica;
 
+import com.google.common.collect.Iterables;
+import java.util.HashSet;
 import com.google.common.annotations.VisibleForTesting;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.namespace.Copies;
@@ -41,6 +43,11 @@ public final class ReplicaMaintenance {
   /** The most that a store writes before it deletes the files that the output replaces. */
   private static final long MAX_COMPACTION_BYTES = 512 << 20;
 
+  /** The part of each limit on open stores that dirty ones keep against more recently used ones. */
+  private static final double DIRTY_FRACTION = 0.75;
+
+  private record Usage(Replica replica, long idleNanos, long heapBytes) {}
+
   private final AtomicLong compactionBytes = new AtomicLong();
   private final ReplicaSet replicas;
   private final int maxOpenReplicas;
@@ -57,6 +64,11 @@ public final class ReplicaMaintenance {
 
   public void flushIdleReplicas() throws IOException {
     Failpoints.reach("storage.optionalFlush");
+    if (replicas.isDeletingInBulk()) {
+      // The replicas are likely to follow, and each syncfs would also write the metadata of the
+      // deletions in place. A checkpoint still flushes them.
+      return;
+    }
     flushOldCopies();
     long nowNanos = System.nanoTime();
     List<Replica> dirtyReplicas =
@@ -87,38 +99,61 @@ public final class ReplicaMaintenance {
         });
   }
 
-  /** Closes the stores that are idle, and the least recently used ones past either limit. */
+  /**
+   * Closes the stores that are idle, and the least recently used ones past either limit. Closing a
+   * dirty store costs a flush, so those have first claim on most of each limit: a scan of all
+   * replicas, as by a drain, then evicts only clean ones.
+   */
   public void closeIdleReplicas() throws IOException {
-    record Usage(Replica replica, long idleNanos) {}
     long nowNanos = System.nanoTime();
     List<Usage> usages =
         replicas.getOpenReplicas().stream()
-            .map(replica -> new Usage(replica, nowNanos - replica.getLastUseNanos()))
+            .map(
+                replica ->
+                    new Usage(
+                        replica, nowNanos - replica.getLastUseNanos(), replica.getHeapBytes()))
             .sorted(Comparator.comparingLong(Usage::idleNanos))
             .toList();
     long maxBytes = heapUsage.getLimitBytes();
-    long totalBytes = 0;
-    int keptCount = 0;
-    for (Usage usage : usages) {
-      totalBytes += usage.replica().getHeapBytes();
-      if (usage.idleNanos() < IDLE_TIMEOUT_NANOS
-          && keptCount < maxOpenReplicas
-          && totalBytes <= maxBytes) {
-        keptCount++;
-      }
-    }
-    heapUsage.setBytes(totalBytes);
+    Set<Usage> keptUsages = new HashSet<>();
+    addWithinLimits(
+        keptUsages,
+        Iterables.filter(usages, usage -> usage.replica().hasUnflushedChanges()),
+        (long) (DIRTY_FRACTION * maxOpenReplicas),
+        (long) (DIRTY_FRACTION * maxBytes));
+    addWithinLimits(keptUsages, usages, maxOpenReplicas, maxBytes);
+    heapUsage.setBytes(usages.stream().mapToLong(Usage::heapBytes).sum());
     ParallelTasks.runAll(
-        usages.subList(keptCount, usages.size()),
+        usages.stream().filter(usage -> !keptUsages.contains(usage)).toList(),
         CLOSE_CONCURRENCY,
         usage -> usage.replica().closeIfIdle(nowNanos - usage.idleNanos()));
+  }
+
+  /** Adds {@code candidates} in order, until one is idle or would exceed a limit. */
+  private static void addWithinLimits(
+      Set<Usage> keptUsages, Iterable<Usage> candidates, long maxCount, long maxBytes) {
+    long totalBytes = keptUsages.stream().mapToLong(Usage::heapBytes).sum();
+    for (Usage usage : candidates) {
+      if (keptUsages.contains(usage)) {
+        continue;
+      }
+      totalBytes += usage.heapBytes();
+      if (usage.idleNanos() >= IDLE_TIMEOUT_NANOS
+          || keptUsages.size() >= maxCount
+          || totalBytes > maxBytes) {
+        return;
+      }
+      keptUsages.add(usage);
+    }
   }
 
   /** Lets each current replica that was flushed since its last compaction compact its files. */
   public void compactReplicas() {
     for (Replica replica : replicas.getOpenReplicas()) {
       long version = replica.getFlushedVersion();
-      if (compactedVersions.getOrDefault(replica, 0L) < version
+      // A move opens its source only to copy it, unless clients also write to it.
+      boolean isOnlyCopied = replica.isMovingOut() && replica.getLastChangeNanos() == 0;
+      if (!isOnlyCopied && compactedVersions.getOrDefault(replica, 0L) < version
           && compactingReplicas.add(replica)) {
         compactedVersions.put(replica, version);
         compactionPermits.acquireUninterruptibly();

@@ -1,5 +1,6 @@
 package dev.mover.storage.replica;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.protocol.Change;
@@ -27,6 +28,11 @@ import java.util.stream.Stream;
 /** The replicas of one storage node: one for each copy that is not yet deleted and in the trash. */
 public final class ReplicaSet {
   private static final Duration RECENT_PERIOD = Duration.ofSeconds(3);
+
+  private static final int MIN_BULK_DELETION_COUNT = 64;
+
+  /** Counts the deletions since the last {@link #RECENT_PERIOD} without one. */
+  private final AtomicLong consecutiveDeletionCount = new AtomicLong();
 
   private volatile long lastDeletionNanos = System.nanoTime() - RECENT_PERIOD.toNanos();
   private final ReplicaContext context;
@@ -124,6 +130,8 @@ public final class ReplicaSet {
     if (isDeleted) {
       restoreMarkers.removeMarkerIf(replica.getId(), () -> true);
       replicas.remove(replica.getId(), replica);
+      boolean isConsecutive = hasRecentDeletion();
+      consecutiveDeletionCount.updateAndGet(count -> isConsecutive ? count + 1 : 1);
       lastDeletionNanos = System.nanoTime();
     }
   }
@@ -147,6 +155,11 @@ public final class ReplicaSet {
 
   boolean hasRecentDeletion() {
     return System.nanoTime() - lastDeletionNanos < RECENT_PERIOD.toNanos();
+  }
+
+  /** Returns whether many copies are being deleted, as in a drain. */
+  boolean isDeletingInBulk() {
+    return hasRecentDeletion() && consecutiveDeletionCount.get() >= MIN_BULK_DELETION_COUNT;
   }
 
   public ReplicaLayout getLayout() {

@@ -1,5 +1,7 @@
 package dev.mover.storage.state;
 
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.NodeAddress;
@@ -83,8 +85,12 @@ final class UnflushedReplicas {
   boolean flushReplicas(Map<Replica, Long> versions) throws IOException {
     AtomicInteger failureCount = new AtomicInteger();
     try {
+      // Those that are moving out go last, since their deletion may spare the flush.
+      Map<Boolean, List<Map.Entry<Replica, Long>>> entriesByMovingOut =
+          versions.entrySet().stream()
+              .collect(Collectors.partitioningBy(entry -> entry.getKey().isMovingOut()));
       ParallelTasks.runAll(
-          versions.entrySet(),
+          Stream.of(false, true).map(entriesByMovingOut::get).flatMap(List::stream).toList(),
           computeFlushConcurrency(versions.size()),
           entry -> {
             if (flushReplica(entry.getKey(), entry.getValue())) {

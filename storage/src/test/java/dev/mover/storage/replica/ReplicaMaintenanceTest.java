@@ -1,5 +1,7 @@
 package dev.mover.storage.replica;
 
+import dev.mover.protocol.Receipt;
+import dev.mover.protocol.Change;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.protocol.CopyRecord;
@@ -68,5 +70,39 @@ final class ReplicaMaintenanceTest {
 
     assertThat(replicas.getOpenReplicas()).hasSameElementsAs(opened.subList(2, 5));
     assertThat(budget.getUsedBytes(MemoryPool.OPEN_REPLICAS)).isEqualTo(3 * format.heapBytes);
+  }
+
+  @Test
+  void scanOfCleanReplicasEvictsOnlyTheDirtyOnesBeyondTheirShare() throws IOException {
+    FakeResourceStore format = new FakeResourceStore();
+    ReplicaSet replicas = TestReplicas.createReplicaSet(directory, format);
+    List<Replica> opened = new ArrayList<>();
+    for (int epoch = 1; epoch <= 10; epoch++) {
+      opened.add(openReplica(replicas, epoch, /* isDirty= */ epoch <= 4));
+    }
+
+    new ReplicaMaintenance(replicas, 4, new MemoryBudget(1 << 30)).closeIdleReplicas();
+
+    assertThat(replicas.getOpenReplicas())
+        .containsExactlyInAnyOrder(opened.get(1), opened.get(2), opened.get(3), opened.getLast());
+    assertThat(opened.getFirst().getFlushedVersion()).isEqualTo(1);
+  }
+
+  private static Replica openReplica(ReplicaSet replicas, int epoch, boolean isDirty)
+      throws IOException {
+    CopyRecord record =
+        CopyRecord.newBuilder()
+            .setId(Copies.createId("0".repeat(32), epoch))
+            .setSpec(ResourceSpec.newBuilder().setKind(ResourceKind.VOLUME))
+            .setState(CopyState.ACTIVE)
+            .build();
+    Replica replica = replicas.advanceReplica(record, List.of());
+    replica.flush();
+    if (isDirty) {
+      Change change = Change.newBuilder().setReceipt(Receipt.newBuilder().setVersion(1)).build();
+      replicas.advanceReplica(record.toBuilder().setVersion(1).build(), List.of(change));
+    }
+    replica.acquireHandle().close();
+    return replica;
   }
 }

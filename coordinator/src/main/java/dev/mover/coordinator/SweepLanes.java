@@ -22,7 +22,7 @@ final class SweepLanes {
   /** The procedures of small copies mostly wait for commits, which they share. */
   @VisibleForTesting
   enum SizeClass {
-    SMALL(1_024),
+    SMALL(4_096),
     MEDIUM(128),
     LARGE(32);
 

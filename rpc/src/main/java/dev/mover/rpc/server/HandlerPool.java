@@ -1,5 +1,6 @@
 package dev.mover.rpc.server;
 
+import java.util.concurrent.Executor;
 import dev.mover.runtime.concurrent.WorkerThreads;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
@@ -21,6 +22,7 @@ public final class HandlerPool {
 
   private final Limits limits;
   private final MemoryBudget budget;
+  private final Executor threadStarter;
 
   /** Guarded by the monitor. */
   private final FairQueue<Task> tasks;
@@ -30,9 +32,19 @@ public final class HandlerPool {
   }
 
   HandlerPool(Limits limits, MemoryBudget budget) {
+    this(limits, budget, WorkerThreads::startTask);
+  }
+
+  private HandlerPool(Limits limits, MemoryBudget budget, Executor threadStarter) {
+    this.threadStarter = threadStarter;
     this.budget = budget;
     this.limits = limits;
     tasks = new FairQueue<>(limits.threadCountPerKey());
+  }
+
+  /** Returns a pool of virtual threads, for tasks that only wait for other nodes or threads. */
+  public static HandlerPool createVirtualPool(Limits limits) {
+    return new HandlerPool(limits, MemoryBudget.PROCESS, Thread::startVirtualThread);
   }
 
   /** Returns false if the queue, or the share of {@code key} in it, is full. */
@@ -59,7 +71,7 @@ public final class HandlerPool {
 
   private void startThread(@Nullable Task firstTask) {
     if (firstTask != null) {
-      WorkerThreads.startTask(() -> runTasks(firstTask));
+      threadStarter.execute(() -> runTasks(firstTask));
     }
   }
 

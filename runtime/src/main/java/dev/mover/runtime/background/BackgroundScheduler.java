@@ -1,5 +1,6 @@
 package dev.mover.runtime.background;
 
+import dev.mover.runtime.concurrent.ProgressMonitor;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
@@ -30,6 +31,14 @@ public final class BackgroundScheduler {
   private static final long TRANSFER_CPU_NANOS_PER_BYTE = 2;
   private static final long METADATA_CPU_NANOS = 500_000;
 
+  // The nested operations that the admission of a small replica's check or unlink covers.
+  private static final long RECLAIM_ALLOWANCE_BYTES = 512 << 10;
+  private static final long METADATA_ALLOWANCE_BYTES = 128 << 10;
+  private static final long MIN_TRANSFER_ALLOWANCE_BYTES = 16 << 10;
+
+  /** Reclaiming passes the work that has waited for less than this. */
+  private static final long RECLAIM_PRIORITY_NANOS = Duration.ofSeconds(1).toNanos();
+
   /** One write to a socket occupies the link for about this long. */
   private static final double QUANTUM_SECONDS = 0.0005;
 
@@ -45,7 +54,20 @@ public final class BackgroundScheduler {
     T runOperation() throws IOException;
   }
 
-  private record RunningWork(PacedQueue queue, Work work) {}
+  /** The admitted work of a thread. */
+  private static final class RunningWork {
+    final PacedQueue queue;
+    final Work work;
+
+    /** What nested operations may still use without an admission of their own. */
+    long allowanceBytes;
+
+    RunningWork(PacedQueue queue, Work work, long allowanceBytes) {
+      this.queue = queue;
+      this.work = work;
+      this.allowanceBytes = allowanceBytes;
+    }
+  }
 
   private static final ThreadLocal<@Nullable RunningWork> RUNNING_WORK = new ThreadLocal<>();
 
@@ -144,6 +166,19 @@ public final class BackgroundScheduler {
   /** Runs the creation, renaming, truncation or unlinking of a few files. */
   public <T> T runMetadataWrite(DiskOperation<T> operation) throws IOException {
     return runDiskWork(writes, Work.createMetadataWork(/* entersWindow= */ true), operation);
+  }
+
+  /**
+   * Runs the check of one replica before a deletion. It passes the work of moves, whose many
+   * threads would otherwise starve it, and its first few nested operations need no admission.
+   */
+  public <T> T runReclaimRead(DiskOperation<T> operation) throws IOException {
+    return runReclaimWork(reads, operation);
+  }
+
+  /** Like {@link #runReclaimRead}, for the unlink of one replica. */
+  public <T> T runReclaimWrite(DiskOperation<T> operation) throws IOException {
+    return runReclaimWork(writes, operation);
   }
 
   /** Like {@link #runMetadataRead}, before work that may also wait for something else. */
@@ -280,34 +315,68 @@ public final class BackgroundScheduler {
 
   private <T> T runDiskWork(PacedQueue queue, Work work, DiskOperation<T> operation)
       throws IOException {
-    awaitDisk(queue, work);
-    RUNNING_WORK.set(new RunningWork(queue, work));
+    if (tryUseAllowance(work)) {
+      return operation.runOperation();
+    }
+    admitDiskWork(queue, work, System.nanoTime());
+    return runAdmittedWork(new RunningWork(queue, work, 0), operation);
+  }
+
+  private <T> T runReclaimWork(PacedQueue queue, DiskOperation<T> operation) throws IOException {
+    Work work = Work.createMetadataWork(/* entersWindow= */ true);
+    admitDiskWork(queue, work, System.nanoTime() - RECLAIM_PRIORITY_NANOS);
+    return runAdmittedWork(new RunningWork(queue, work, RECLAIM_ALLOWANCE_BYTES), operation);
+  }
+
+  private static <T> T runAdmittedWork(RunningWork running, DiskOperation<T> operation)
+      throws IOException {
+    RUNNING_WORK.set(running);
     try {
       return operation.runOperation();
     } finally {
       RUNNING_WORK.remove();
-      queue.finishWork(work);
+      running.queue.finishWork(running.work);
     }
   }
 
+  /** Returns whether the admission of the enclosing work covers {@code work}. */
+  private static boolean tryUseAllowance(Work work) {
+    RunningWork outer = RUNNING_WORK.get();
+    if (outer == null) {
+      return false;
+    }
+    outer.allowanceBytes -=
+        work.isMetadata()
+            ? METADATA_ALLOWANCE_BYTES
+            : Math.max(work.amount(), MIN_TRANSFER_ALLOWANCE_BYTES);
+    ProgressMonitor.recordProgress();
+    return outer.allowanceBytes >= 0;
+  }
+
   private void awaitDisk(PacedQueue queue, Work work) {
+    if (!tryUseAllowance(work)) {
+      admitDiskWork(queue, work, System.nanoTime());
+    }
+  }
+
+  private void admitDiskWork(PacedQueue queue, Work work, long basePriority) {
     RunningWork outer = RUNNING_WORK.get();
     if (outer != null) {
-      outer.queue().finishWork(outer.work());
+      outer.queue.finishWork(outer.work);
     }
     // A cheap operation passes an expensive one that has waited for less than a second. Otherwise
     // each of the dozens of operations on a small replica would wait for the whole queue.
-    long nowNanos = System.nanoTime();
     long priority =
-        nowNanos
+        basePriority
             + Duration.ofSeconds(1).toNanos()
                 * Math.min(work.amount(), MAX_OPERATION_BYTES)
                 / MAX_OPERATION_BYTES;
-    runQueueDelay.sampleCurrentThread(nowNanos);
+    runQueueDelay.sampleCurrentThread(System.nanoTime());
     awaitProcessor(
         work.isMetadata()
             ? METADATA_CPU_NANOS
-            : TRANSFER_CPU_NANOS + TRANSFER_CPU_NANOS_PER_BYTE * work.amount());
+            : TRANSFER_CPU_NANOS + TRANSFER_CPU_NANOS_PER_BYTE * work.amount(),
+        basePriority);
     queue.awaitAdmission(work, priority);
   }
 

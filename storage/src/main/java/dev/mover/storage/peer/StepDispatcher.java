@@ -21,13 +21,15 @@ public final class StepDispatcher {
   private static final HandlerPool.Limits COMMIT_LIMITS = new HandlerPool.Limits(256, 64, 32_768);
   private static final HandlerPool.Limits BULK_LIMITS = new HandlerPool.Limits(1_024, 64, 32_768);
 
+  private static final HandlerPool.Limits SWEEP_LIMITS = new HandlerPool.Limits(8_192, 64, 32_768);
+
   private final RpcServer server;
   private final HandlerPool commitPool = new HandlerPool(COMMIT_LIMITS);
   private final HandlerPool transferPool = new HandlerPool(BULK_LIMITS);
-  private final HandlerPool inspectionPool = new HandlerPool(BULK_LIMITS);
+  private final HandlerPool inspectionPool = HandlerPool.createVirtualPool(SWEEP_LIMITS);
 
   /** A Reclaim waits for another namespace's inspection, and that namespace's for this one's. */
-  private final HandlerPool reclaimPool = new HandlerPool(BULK_LIMITS);
+  private final HandlerPool reclaimPool = HandlerPool.createVirtualPool(SWEEP_LIMITS);
 
   public StepDispatcher(RpcServer server) {
     this.server = server;
@@ -36,7 +38,7 @@ public final class StepDispatcher {
   public void registerExecute(RpcServer.Handler<NamespaceCommand, CommandResult> handler) {
     server.registerPooled(
         StorageMethods.EXECUTE,
-        command -> command.hasReclaim() || command.hasRecover() ? reclaimPool : commitPool,
+        command -> command.hasQuarantine() || command.hasReclaim() || command.hasRecover() ? reclaimPool : commitPool,
         command -> command.getCopy().getResourceId(),
         handler);
   }

@@ -57,6 +57,13 @@ public final class InspectionService {
     this.replicas = replicas;
   }
 
+  /** Returns whether {@link #inspectReplica} would verify files. */
+  boolean readsFiles(InspectRequest request, Walk walk) {
+    return request.getDepth() != InspectRequest.Depth.LOCATION
+        && walk != Walk.NO_CHECK
+        && replicas.findReplica(request.getCopy()).isPresent();
+  }
+
   ReplicaReport inspectReplica(InspectRequest request, Walk walk) throws IOException {
     Replica replica = replicas.findReplica(request.getCopy()).orElse(null);
     if (replica == null) {

@@ -1,5 +1,6 @@
 package dev.mover.storage.reclaim;
 
+import dev.mover.protocol.CopyState;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.InspectRequest;
@@ -29,16 +30,23 @@ import java.util.List;
  */
 public final class ReportCollector {
   private static final long MAX_BATCHED_BYTES = 4 << 20;
-  private static final Duration BATCH_INTERVAL = Duration.ofMillis(50);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(25);
+
+  /** Each batch costs a member two commits of its file system's journal. */
+  private static final Duration DELETION_INTERVAL = Duration.ofMillis(100);
+
   private static final int MAX_BATCH_SIZE = 256;
 
   private final NamespaceGroup group;
   private final NamespaceState state;
   private final ReplicaSet replicas;
   private final DiskTasks diskTasks;
-  private final RequestBatcher<InspectRequest, InspectResponse> batcher =
-      new RequestBatcher<>(
-          requests -> inspectCopies(requests, Walk.IF_NEEDED), BATCH_INTERVAL, MAX_BATCH_SIZE);
+  private final RequestBatcher<InspectRequest, InspectResponse> checkBatcher =
+      createBatcher(CHECK_INTERVAL);
+
+  /** A member answers these after its unlinks and their fsyncs, which no check should await. */
+  private final RequestBatcher<InspectRequest, InspectResponse> deletionBatcher =
+      createBatcher(DELETION_INTERVAL);
 
   public ReportCollector(
       NamespaceGroup group, NamespaceState state, ReplicaSet replicas, DiskTasks diskTasks) {
@@ -53,7 +61,9 @@ public final class ReportCollector {
     group.checkLeader();
     if (request.getDepth() != InspectRequest.Depth.LOCATION && isSmall(request.getCopy())) {
       // A second call would cost more than each member's own walk.
-      return batcher.sendRequest(request);
+      boolean isDeleted =
+          state.getRecords().getRecord(request.getCopy()).getState() == CopyState.DELETED;
+      return (isDeleted ? deletionBatcher : checkBatcher).sendRequest(request);
     }
     if (request.getAcceptsWalkResults()
         && Copies.isCurrent(state.getRecords().getRecord(request.getCopy()))
@@ -70,6 +80,11 @@ public final class ReportCollector {
         SharedWalks.completeReports(
             response.getReportsList(), nodeId -> requestWalk(nodeId, request));
     return response.toBuilder().clearReports().addAllReports(reports).build();
+  }
+
+  private RequestBatcher<InspectRequest, InspectResponse> createBatcher(Duration interval) {
+    return new RequestBatcher<>(
+        requests -> inspectCopies(requests, Walk.IF_NEEDED), interval, MAX_BATCH_SIZE);
   }
 
   private boolean isSmall(CopyId id) {

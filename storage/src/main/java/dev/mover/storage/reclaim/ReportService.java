@@ -1,5 +1,7 @@
 package dev.mover.storage.reclaim;
 
+import dev.mover.storage.peer.InspectReplicaRequest.Walk;
+import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.ReplicaReport;
@@ -73,8 +75,12 @@ public final class ReportService {
   private ReplicaReport createReport(InspectReplicaRequest memberRequest) throws IOException {
     InspectRequest request = memberRequest.getRequest();
     Optional<ReplicaReport> pending = reclaimer.reportPendingDeletion(request.getCopy());
-    return pending.isPresent()
-        ? pending.get()
-        : inspector.inspectReplica(request, memberRequest.getWalk());
+    if (pending.isPresent()) {
+      return pending.get();
+    }
+    Walk walk = memberRequest.getWalk();
+    return inspector.readsFiles(request, walk)
+        ? BackgroundScheduler.PROCESS.runReclaimRead(() -> inspector.inspectReplica(request, walk))
+        : inspector.inspectReplica(request, walk);
   }
 }

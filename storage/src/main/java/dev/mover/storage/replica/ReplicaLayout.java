@@ -1,5 +1,6 @@
 package dev.mover.storage.replica;
 
+import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.protocol.CopyState;
 import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
@@ -39,7 +40,9 @@ public final class ReplicaLayout {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaLayout.class);
   private static final Pattern DIRECTORY_NAME =
       Pattern.compile("([0-9a-f]{32})-([1-9][0-9]{0,17})");
-  private static final int UNLINK_CONCURRENCY = 4;
+  
+  /** For each batch. Without a journal, an unlink waits for the discard of its blocks. */
+  private static final int UNLINK_CONCURRENCY = 8;
 
   /** Marks a quarantined directory whose files are being compared for the last time. */
   private static final String RECHECK_SUFFIX = ".recheck";
@@ -246,9 +249,9 @@ public final class ReplicaLayout {
   private void unlinkEntries(List<Path> entries) throws IOException {
     if (!entries.isEmpty()) {
       // A shared syncfs would also write the bitmaps and inode tables in place for every batch.
-      for (Path directory : List.of(copiesDirectory, quarantineDirectory, trashDirectory)) {
-        DurableFiles.syncDirectory(directory);
-      }
+      // Concurrent fsyncs share a commit of the journal.
+      List<Path> directories = List.of(copiesDirectory, quarantineDirectory, trashDirectory);
+      ParallelTasks.runAll(directories, directories.size(), DurableFiles::syncDirectory);
       ParallelTasks.runAll(entries, UNLINK_CONCURRENCY, this::tryUnlinkEntry);
     }
   }
@@ -262,7 +265,7 @@ public final class ReplicaLayout {
         DurableFiles.deleteGradually(entry);
         return;
       }
-      DurableFiles.deleteGradually(files);
+      var _ = BackgroundScheduler.PROCESS.runReclaimWrite(() -> { DurableFiles.deleteGradually(files); return files; });
       if (DurableFiles.exists(entry, LinkOption.NOFOLLOW_LINKS)) {
         SavedReplicas.saveRemainder(entry, copiesDirectory);
       }

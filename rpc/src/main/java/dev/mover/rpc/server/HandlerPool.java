@@ -1,10 +1,10 @@
 package dev.mover.rpc.server;
 
-import java.util.concurrent.Executor;
 import dev.mover.runtime.concurrent.WorkerThreads;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.runtime.memory.MemoryReservation;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**

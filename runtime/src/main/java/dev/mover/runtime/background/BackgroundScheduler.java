@@ -1,8 +1,8 @@
 package dev.mover.runtime.background;
 
-import dev.mover.runtime.concurrent.ProgressMonitor;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.mover.runtime.concurrent.ProgressMonitor;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;

@@ -38,7 +38,10 @@ public final class StepDispatcher {
   public void registerExecute(RpcServer.Handler<NamespaceCommand, CommandResult> handler) {
     server.registerPooled(
         StorageMethods.EXECUTE,
-        command -> command.hasQuarantine() || command.hasReclaim() || command.hasRecover() ? reclaimPool : commitPool,
+        command ->
+            command.hasQuarantine() || command.hasReclaim() || command.hasRecover()
+                ? reclaimPool
+                : commitPool,
         command -> command.getCopy().getResourceId(),
         handler);
   }

@@ -28,7 +28,6 @@ import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.VersionedDigest;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;

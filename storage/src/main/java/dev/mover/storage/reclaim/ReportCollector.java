@@ -1,7 +1,7 @@
 package dev.mover.storage.reclaim;
 
-import dev.mover.protocol.CopyState;
 import dev.mover.protocol.CopyId;
+import dev.mover.protocol.CopyState;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;

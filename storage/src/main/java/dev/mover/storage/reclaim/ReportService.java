@@ -1,11 +1,11 @@
 package dev.mover.storage.reclaim;
 
-import dev.mover.storage.peer.InspectReplicaRequest.Walk;
-import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.ReplicaReport;
+import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.storage.peer.InspectReplicaRequest;
+import dev.mover.storage.peer.InspectReplicaRequest.Walk;
 import dev.mover.storage.peer.InspectReplicasRequest;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.ReplicaReports;

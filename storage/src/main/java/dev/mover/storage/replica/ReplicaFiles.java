@@ -25,10 +25,8 @@ import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SavedReplicas;
 import dev.mover.storage.spi.SnapshotSource;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
@@ -403,7 +401,7 @@ final class ReplicaFiles {
     Path path = getPath();
     Path expectedPath = context.layout().getExpectedPath(record);
     boolean exists = DurableFiles.exists(path);
- boolean keepsStore = record.getState() == CopyState.QUARANTINED && canDeferFlush() && exists;
+    boolean keepsStore = record.getState() == CopyState.QUARANTINED && canDeferFlush() && exists;
     if (!keepsStore) {
       flushIfUsable();
       if (needsFlush()) {
@@ -413,7 +411,7 @@ final class ReplicaFiles {
       closeStore();
     }
     // The flush may have created the directory.
- if (!path.equals(expectedPath) && (exists || DurableFiles.exists(path))) {
+    if (!path.equals(expectedPath) && (exists || DurableFiles.exists(path))) {
       context.layout().moveReplica(path, record);
     }
     if (record.getState() == CopyState.DELETED) {

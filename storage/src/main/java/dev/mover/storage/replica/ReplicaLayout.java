@@ -1,12 +1,12 @@
 package dev.mover.storage.replica;
 
-import dev.mover.runtime.background.BackgroundScheduler;
-import dev.mover.protocol.CopyState;
 import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.CopyState;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.file.DurableFiles;
@@ -40,7 +40,7 @@ public final class ReplicaLayout {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaLayout.class);
   private static final Pattern DIRECTORY_NAME =
       Pattern.compile("([0-9a-f]{32})-([1-9][0-9]{0,17})");
-  
+
   /** For each batch. Without a journal, an unlink waits for the discard of its blocks. */
   private static final int UNLINK_CONCURRENCY = 8;
 
@@ -205,7 +205,7 @@ public final class ReplicaLayout {
         checkedFiles.put(getTrashPath(id), files.withDirectory(getTrashPath(id)));
         Files.move(recheckedPath, getTrashPath(id), StandardCopyOption.ATOMIC_MOVE);
         isTrashed = true;
- quarantinedIds.remove(id);
+        quarantinedIds.remove(id);
       }
       return isTrashed;
     } finally {
@@ -265,7 +265,12 @@ public final class ReplicaLayout {
         DurableFiles.deleteGradually(entry);
         return;
       }
-      var _ = BackgroundScheduler.PROCESS.runReclaimWrite(() -> { DurableFiles.deleteGradually(files); return files; });
+      var _ =
+          BackgroundScheduler.PROCESS.runReclaimWrite(
+              () -> {
+                DurableFiles.deleteGradually(files);
+                return files;
+              });
       if (DurableFiles.exists(entry, LinkOption.NOFOLLOW_LINKS)) {
         SavedReplicas.saveRemainder(entry, copiesDirectory);
       }

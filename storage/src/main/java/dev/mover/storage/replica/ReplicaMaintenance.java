@@ -1,8 +1,7 @@
 package dev.mover.storage.replica;
 
-import com.google.common.collect.Iterables;
-import java.util.HashSet;
 import com.google.common.annotations.VisibleForTesting;
+import com.google.common.collect.Iterables;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.runtime.background.BackgroundScheduler;
@@ -17,6 +16,7 @@ import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -153,7 +153,8 @@ public final class ReplicaMaintenance {
       long version = replica.getFlushedVersion();
       // A move opens its source only to copy it, unless clients also write to it.
       boolean isOnlyCopied = replica.isMovingOut() && replica.getLastChangeNanos() == 0;
-      if (!isOnlyCopied && compactedVersions.getOrDefault(replica, 0L) < version
+      if (!isOnlyCopied
+          && compactedVersions.getOrDefault(replica, 0L) < version
           && compactingReplicas.add(replica)) {
         compactedVersions.put(replica, version);
         compactionPermits.acquireUninterruptibly();

@@ -1,11 +1,11 @@
 package dev.mover.storage.replica;
 
-import dev.mover.protocol.Receipt;
-import dev.mover.protocol.Change;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.Receipt;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.namespace.Copies;
@@ -51,6 +51,7 @@ final class ReplicaMaintenanceTest {
     MemoryBudget budget = new MemoryBudget(1 << 30);
     FakeResourceStore format = new FakeResourceStore();
     format.heapBytes = budget.getMaxBytes(MemoryPool.OPEN_REPLICAS) / 3;
+    format.storeVersion(0).close();
     ReplicaSet replicas = TestReplicas.createReplicaSet(directory, format);
     List<Replica> opened = new ArrayList<>();
     for (int epoch = 1; epoch <= 5; epoch++) {

@@ -53,6 +53,7 @@ public final class GatewayNode implements Closeable {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration SUSPENSION_INTERVAL = Duration.ofMillis(500);
   private static final Duration AUDIT_INTERVAL = Duration.ofMillis(250);
+  private static final Duration CACHE_TRIM_INTERVAL = Duration.ofSeconds(1);
   private static final Duration RENAME_INTERVAL = Duration.ofSeconds(5);
 
   private final NodeConfig config;
@@ -213,13 +214,18 @@ public final class GatewayNode implements Closeable {
         components.register(
             new PushHandler(
                 router, authorizer, spools, settings.get(Settings.GATEWAY_MAX_PUSH_SIZE)));
-    return new GitService(
-        authenticator,
-        authorizer,
-        router,
-        spools,
-        pushes,
-        settings.get(Settings.GATEWAY_MAX_REQUESTS));
+    GitService service =
+        new GitService(
+            authenticator,
+            authorizer,
+            router,
+            spools,
+            pushes,
+            settings.get(Settings.GATEWAY_MAX_REQUESTS));
+    metrics.registerRepositoryReader(service.getReader());
+    components.register(
+        PeriodicTask.start("response-cache", CACHE_TRIM_INTERVAL, spools::trimResponseCache));
+    return service;
   }
 
   private void startHeartbeats(

@@ -17,6 +17,7 @@ import dev.mover.rpc.client.RpcClient;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
@@ -234,7 +235,7 @@ class GitServiceTest extends GitServiceFixture {
   }
 
   @Test
-  void abortsTheConnectionIfStorageFailsWithinAResponse() {
+  void abortsTheConnectionIfStorageFailsWithinAResponse() throws Exception {
     cluster.source.readResponse =
         output -> {
           output.write(new byte[RpcClient.MAX_MULTIPLEXED_BODY_BYTES + 100_000]);
@@ -242,7 +243,14 @@ class GitServiceTest extends GitServiceFixture {
           throw new IOException("scripted failure");
         };
 
-    assertThatThrownBy(() -> sendRequest(createRequest(NAME + ADVERTISEMENT)))
+    // A pack without a side band is passed on as it arrives, and an advertisement is withheld.
+    assertThatThrownBy(
+            () ->
+                sendRequest(
+                    createRequest(NAME + "/git-upload-pack")
+                        .header("Content-Type", "application/x-git-upload-pack-request")
+                        .POST(BodyPublishers.ofString("0000"))))
         .isInstanceOf(IOException.class);
+    assertThat(sendRequest(createRequest(NAME + ADVERTISEMENT)).statusCode()).isBetween(500, 599);
   }
 }

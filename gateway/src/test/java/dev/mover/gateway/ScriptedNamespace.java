@@ -7,6 +7,7 @@ import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.ReadRequest;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.routing.ReplayProcedure;
 import dev.mover.rpc.ClusterSecret;
@@ -34,6 +35,8 @@ final class ScriptedNamespace implements AutoCloseable {
   final List<ByteString> bodies = new CopyOnWriteArrayList<>();
   final List<NamespaceCommand> commands = new CopyOnWriteArrayList<>();
   volatile Reply versionReply = replyWith(AccessResponse.Status.RECEIPT_EVICTED, 0);
+  final List<ReadRequest> reads = new CopyOnWriteArrayList<>();
+  volatile Reply admissionReply = replyWith(AccessResponse.Status.OK, 1);
   volatile ResourceAccess.RequestBody readResponse = output -> {};
 
   private final Deque<Reply> replies = new ArrayDeque<>();
@@ -66,6 +69,11 @@ final class ScriptedNamespace implements AutoCloseable {
     registerHandler(
         StorageMethods.READ,
         (request, exchange) -> {
+          if (request.getNeedsGrant()) {
+            exchange.respond(admissionReply.produceResponse());
+            return;
+          }
+          reads.add(request);
           bodies.add(ByteString.readFrom(exchange.getRequestBody()));
           exchange.respond(takeReply().produceResponse());
           readResponse.writeTo(exchange.getResponseBody());

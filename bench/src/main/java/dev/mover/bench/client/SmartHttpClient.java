@@ -140,6 +140,19 @@ public final class SmartHttpClient implements Closeable {
         new BasicClassicHttpRequest("GET", host, path), body -> parseAdvertisement(body, filter));
   }
 
+  /** Lists every ref with protocol version 2, in a chunked request, which a gateway streams. */
+  public Map<String, ObjectId> listRefsStreamed(String repository) throws IOException {
+    ClassicHttpRequest request =
+        createPost(
+            repository,
+            Service.UPLOAD_PACK,
+            /* chunked= */ true,
+            body -> body.write("0014command=ls-refs\n0000".getBytes(UTF_8)));
+    request.addHeader("Git-Protocol", "version=2");
+    return sendRequest(
+        request, body -> parseRefs(new PacketLineIn(body), name -> name.startsWith("refs/")));
+  }
+
   /**
    * Returns the reason for each rejected ref; an empty map acknowledges all commands.
    *
@@ -335,6 +348,11 @@ public final class SmartHttpClient implements Closeable {
     if (!lines.readString().startsWith("# service=") || !PacketLineIn.isEnd(lines.readString())) {
       throw new IOException("the ref advertisement has no service header");
     }
+    return parseRefs(lines, filter);
+  }
+
+  private static Map<String, ObjectId> parseRefs(PacketLineIn lines, Predicate<String> filter)
+      throws IOException {
     Map<String, ObjectId> refs = new HashMap<>();
     int idLength = Constants.OBJECT_ID_STRING_LENGTH;
     for (String line = lines.readString(); !PacketLineIn.isEnd(line); line = lines.readString()) {

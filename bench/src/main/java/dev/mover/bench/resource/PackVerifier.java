@@ -18,7 +18,7 @@ import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.treewalk.CanonicalTreeParser;
 
 /** Checks a fetched pack in memory. */
-final class PackVerifier {
+public final class PackVerifier {
   private PackVerifier() {}
 
   /**
@@ -27,6 +27,19 @@ final class PackVerifier {
    */
   static Optional<String> findDefect(
       ByteString pack, Collection<ObjectId> tips, Collection<ObjectId> boundary) {
+    return findDefect(pack, tips, boundary, /* followsParents= */ true);
+  }
+
+  /** Like {@link #findDefect}, for a clone of {@code tip} with a depth of 1. */
+  public static Optional<String> findShallowDefect(ByteString pack, ObjectId tip) {
+    return findDefect(pack, Set.of(tip), Set.of(), /* followsParents= */ false);
+  }
+
+  private static Optional<String> findDefect(
+      ByteString pack,
+      Collection<ObjectId> tips,
+      Collection<ObjectId> boundary,
+      boolean followsParents) {
     try {
       Map<ObjectId, GitObject> objects = PackDecoder.decodePack(pack);
       Set<ObjectId> visited = new HashSet<>(boundary);
@@ -38,7 +51,7 @@ final class PackVerifier {
           if (object == null) {
             return Optional.of("the fetched pack lacks the object " + id.name());
           }
-          addLinks(object, pending);
+          addLinks(object, followsParents, pending);
         }
       }
       return Optional.empty();
@@ -47,11 +60,13 @@ final class PackVerifier {
     }
   }
 
-  private static void addLinks(GitObject object, Deque<ObjectId> links) {
+  private static void addLinks(GitObject object, boolean followsParents, Deque<ObjectId> links) {
     if (object.type() == Constants.OBJ_COMMIT) {
       RevCommit commit = RevCommit.parse(object.content().toByteArray());
       links.add(commit.getTree());
-      Collections.addAll(links, commit.getParents());
+      if (followsParents) {
+        Collections.addAll(links, commit.getParents());
+      }
     } else if (object.type() == Constants.OBJ_TREE) {
       CanonicalTreeParser entries = new CanonicalTreeParser();
       for (entries.reset(object.content().toByteArray()); !entries.eof(); entries.next(1)) {

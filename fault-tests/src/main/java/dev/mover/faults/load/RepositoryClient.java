@@ -216,12 +216,7 @@ final class RepositoryClient implements ResourceClient {
     try {
       gateway.git().fetch(resource.name(), wantId, haveId);
     } catch (IOException e) {
-      recordCall(
-          startMicros,
-          gateway,
-          fetch,
-          e.toString().contains("not our ref") ? Outcome.REFUSED : classifyFailure(e),
-          e.toString());
+      recordCall(startMicros, gateway, fetch, classifyFetchFailure(e), e.toString());
       throw e;
     }
     recordCall(startMicros, gateway, fetch, Outcome.OK, "");
@@ -332,7 +327,11 @@ final class RepositoryClient implements ResourceClient {
     return reason.contains("does not exist") ? Outcome.NOT_FOUND : Outcome.REFUSED;
   }
 
-  private static Outcome classifyFailure(IOException failure) {
+  static Outcome classifyFetchFailure(IOException failure) {
+    return failure.toString().contains("not our ref") ? Outcome.REFUSED : classifyFailure(failure);
+  }
+
+  static Outcome classifyFailure(IOException failure) {
     return failure.toString().contains("returned HTTP 404") ? Outcome.NOT_FOUND : Outcome.UNKNOWN;
   }
 

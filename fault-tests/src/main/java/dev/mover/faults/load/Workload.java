@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class Workload implements Closeable {
   private static final int REPOSITORY_COUNT = 8;
   private static final int CONTENDED_REPOSITORY_COUNT = 2;
+  private static final int CLONED_REPOSITORY_COUNT = 3;
   private static final int VOLUME_COUNT = 4;
   private static final int LIFECYCLE_NAME_COUNT = 6;
   private static final int MOVE_CLIENT_COUNT = 4;
@@ -124,6 +125,14 @@ public final class Workload implements Closeable {
           new ClientContext(List.of(gateway), context.history(), context.forkContext().random());
       startLoop(OPERATOR_THINK_TIME, () -> sweeper.postRequest("/sweeps", Map.of()));
     }
+    listPermanentResources().stream()
+        .filter(resource -> resource.name().startsWith(prefix + "/repository-"))
+        .limit(CLONED_REPOSITORY_COUNT)
+        .forEach(
+            resource ->
+                startLoop(
+                    load.thinkTime().multipliedBy(4),
+                    new CloneBurstClient(context.forkContext(), resource, violations)::runBurst));
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.mover.gateway.auth;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /**
  * A limit on something other than memory, with the shares of a memory pool: an owner holds at most
@@ -11,12 +12,19 @@ import java.util.Map;
  */
 public final class SharedLimit {
   private final long limit;
+  private final BooleanSupplier evictor;
 
   /** By each prefix of an owner path. The empty prefix has the total. */
   private final Map<List<String>, Long> amountsByOwner = new HashMap<>();
 
   public SharedLimit(long limit) {
+    this(limit, () -> false);
+  }
+
+  /** {@code evictor} closes one dispensable usage, and returns false if there is none. */
+  public SharedLimit(long limit, BooleanSupplier evictor) {
     this.limit = limit;
+    this.evictor = evictor;
   }
 
   /** {@code ownerPath} lists the owners whose shares apply, outermost first. */
@@ -38,6 +46,15 @@ public final class SharedLimit {
     }
 
     public boolean tryAdd(long amount) {
+      while (!tryAddWithoutEviction(amount)) {
+        if (!evictor.getAsBoolean()) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    private boolean tryAddWithoutEviction(long amount) {
       synchronized (amountsByOwner) {
         long share = limit;
         long parentAmount = getAmount(List.of());

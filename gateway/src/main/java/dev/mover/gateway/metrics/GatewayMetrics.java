@@ -3,6 +3,7 @@ package dev.mover.gateway.metrics;
 import com.google.common.base.Ascii;
 import dev.mover.gateway.http.HttpService;
 import dev.mover.gateway.routing.WriteObserver;
+import dev.mover.gateway.smarthttp.RepositoryReader;
 import dev.mover.volume.nbd.NbdServer;
 import dev.mover.volume.nbd.RefusalReason;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -73,6 +74,16 @@ public final class GatewayMetrics {
               "mover.nbd.refusals", server, source -> source.getRefusalCount(reason))
           .description("NBD handshakes that the gateway refused, and connections that it closed")
           .tag("reason", Ascii.toLowerCase(reason.name()))
+          .register(registry);
+    }
+  }
+
+  public void registerRepositoryReader(RepositoryReader reader) {
+    for (RepositoryReader.Origin origin : RepositoryReader.Origin.values()) {
+      FunctionCounter.builder(
+              "mover.git.streamed.reads", reader, source -> source.getReadCount(origin))
+          .description("Clones, large fetches and long ref listings, by what supplied the response")
+          .tag("origin", Ascii.toLowerCase(origin.name()))
           .register(registry);
     }
   }

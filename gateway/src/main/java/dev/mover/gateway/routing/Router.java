@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +50,7 @@ public final class Router implements ResourceAccess {
   private static final String AFTER_WRITE_FAILPOINT = "gateway.after-write";
 
   /** Storage may compute a large pack without output. Keepalives detect a failed node earlier. */
-  private static final Duration READ_INACTIVITY_TIMEOUT = Duration.ofMinutes(30);
+  static final Duration READ_INACTIVITY_TIMEOUT = Duration.ofMinutes(30);
 
   /** Keeps the first 2^27 attachment numbers of a volume exact as JSON numbers, below 2^53. */
   private static final int FENCE_SKIP_COUNT_BOUND = 1 << 26;
@@ -62,6 +63,7 @@ public final class Router implements ResourceAccess {
   private final WriteObserver writeObserver;
   private final Deadline deadline;
   private final KnownVersions knownVersions;
+  private final MemberLoads memberLoads;
   private final long requestIdPrefix;
   private final AtomicLong requestIdSuffix;
 
@@ -77,6 +79,7 @@ public final class Router implements ResourceAccess {
     this.writeObserver = writeObserver;
     deadline = Deadline.NONE;
     knownVersions = new KnownVersions();
+    memberLoads = new MemberLoads();
     requestIdPrefix = RANDOM.nextLong();
     requestIdSuffix = new AtomicLong(RANDOM.nextLong());
   }
@@ -87,6 +90,7 @@ public final class Router implements ResourceAccess {
     holdTimeout = original.holdTimeout;
     writeObserver = original.writeObserver;
     knownVersions = original.knownVersions;
+    memberLoads = original.memberLoads;
     requestIdPrefix = original.requestIdPrefix;
     requestIdSuffix = original.requestIdSuffix;
     this.deadline = deadline;
@@ -292,6 +296,35 @@ public final class Router implements ResourceAccess {
     ReadRequest.Builder request = ReadRequest.newBuilder().setExpectedName(resource.getName());
     return openStream(
         RequestClass.STREAMED_READ, resource.getId(), createReadSender(request, body));
+  }
+
+  /** Has the leader admit a read. Only storage before version 0.3.0 serves {@code smallRead}. */
+  public AdmittedRead admitRead(ResourceRoute resource, RequestBody smallRead) throws IOException {
+    ByteString.Output body = ByteString.newOutput();
+    smallRead.writeTo(body);
+    ReadRequest.Builder request =
+        ReadRequest.newBuilder()
+            .setExpectedName(resource.getName())
+            .setOmitsContent(true)
+            .setNeedsGrant(true);
+    HoldTimer timer = createTimer(Duration.ZERO);
+    AttemptSender sender = createMultiplexedReadSender(request, body.toByteString(), timer);
+    RoutedRequest routed = createRead(RequestClass.READ, resource.getId(), timer);
+    AtomicReference<Attempt> lastAttempt = new AtomicReference<>();
+    try (Answer answer =
+        routed.sendUntilAnswered(
+            attempt -> {
+              lastAttempt.set(attempt);
+              return sender.sendAttempt(attempt);
+            })) {
+      recordVersion(routed.getCopyId(), answer.response());
+      return new AdmittedRead(
+          resource,
+          routed,
+          Objects.requireNonNull(lastAttempt.get()),
+          answer.response(),
+          memberLoads);
+    }
   }
 
   private static AttemptSender createReadSender(ReadRequest.Builder request, RequestBody body) {

@@ -17,16 +17,12 @@ import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceRoute;
 import dev.mover.storage.spi.AccessException;
 import dev.mover.storage.spi.ResourceAccess;
-import java.io.ByteArrayInputStream;
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.eclipse.jetty.http.HttpHeader;
-import org.jspecify.annotations.Nullable;
 
 /** Git's smart HTTP protocol at /NAME.git and /NAME. Storage produces the response bodies. */
 public final class GitService implements HttpService {
@@ -36,11 +32,6 @@ public final class GitService implements HttpService {
 
   /** Space for a want and a have line for each of a million refs. */
   private static final long MAX_FETCH_REQUEST_BYTES = 128 << 20;
-
-  /** About 20,000 wants. A larger request is not retained while a slow client reads its pack. */
-  private static final long MAX_RESUMABLE_REQUEST_BYTES = 1 << 20;
-
-  private static final int SMALL_ADVERTISEMENT_BYTES = 8192;
 
   /** Git compresses a longer request. */
   private static final int MAX_SMALL_FETCH_REQUEST_BYTES = 1024;
@@ -61,6 +52,7 @@ public final class GitService implements HttpService {
   private final Authorizer authorizer;
   private final Router router;
   private final SpoolFactory spools;
+  private final RepositoryReader reader;
   private final PushHandler pushes;
   private final ImportHandler imports;
   private final RequestLimiter limiter;
@@ -76,9 +68,14 @@ public final class GitService implements HttpService {
     this.authorizer = authorizer;
     this.router = router;
     this.spools = spools;
+    this.reader = new RepositoryReader(router, spools);
     this.pushes = pushes;
     this.imports = new ImportHandler(router, spools, pushes);
     this.limiter = new RequestLimiter(maxRequestCount);
+  }
+
+  public RepositoryReader getReader() {
+    return reader;
   }
 
   @Override
@@ -108,8 +105,8 @@ public final class GitService implements HttpService {
                         ? RequestClass.PUSH_ADVERTISEMENT
                         : RequestClass.READ,
                     repository,
-                    prepareAdvertisement(exchange, request.service()));
-            case UPLOAD_PACK -> serveFetchAsync(exchange, repository);
+                    prepareAdvertisement(exchange, request));
+            case UPLOAD_PACK -> serveFetchAsync(exchange, repository, request.claims());
             case RECEIVE_PACK -> pushes.servePushAsync(exchange, repository, request.claims());
             case IMPORT_RECORD, IMPORT -> HttpService.declineAsync();
           };
@@ -197,7 +194,7 @@ public final class GitService implements HttpService {
   }
 
   private CompletableFuture<Optional<ByteString>> serveFetchAsync(
-      Exchange exchange, ResourceRoute repository) {
+      Exchange exchange, ResourceRoute repository, Claims claims) {
     long sizeBytes = exchange.getRequestBodyLength();
     if (sizeBytes < 0 || sizeBytes > MAX_SMALL_FETCH_REQUEST_BYTES) {
       return HttpService.declineAsync();
@@ -212,7 +209,8 @@ public final class GitService implements HttpService {
                         exchange,
                         RequestClass.READ,
                         repository,
-                        GitRequests.encodeUploadPack(getProtocolVersion(exchange), body::writeTo))
+                        GitRequests.encodeUploadPack(
+                            getProtocolVersion(exchange), claims.isAdmin(), body::writeTo))
                     : HttpService.declineAsync());
   }
 
@@ -236,36 +234,22 @@ public final class GitService implements HttpService {
     }
   }
 
-  /** Has only the remainder of the hold that {@link #readAsync} has begun, if it has. */
-  private InputStream openFirstResponse(
-      Exchange exchange, ResourceRoute repository, ResourceAccess.RequestBody request)
-      throws IOException {
-    return router.withDeadline(exchange.getHoldDeadline()).readRepository(repository, request);
-  }
-
   private static ResourceAccess.RequestBody prepareAdvertisement(
-      Exchange exchange, String service) {
-    exchange.setContentType("application/x-" + service + "-advertisement");
-    return service.equals(RECEIVE_PACK)
-        ? GitRequests.encodeReceivePackAdvertisement()
-        : GitRequests.encodeUploadPackAdvertisement(getProtocolVersion(exchange));
+      Exchange exchange, GitRequest request) {
+    exchange.setContentType("application/x-" + request.service() + "-advertisement");
+    boolean showsHiddenRefs = request.claims().isAdmin();
+    return request.service().equals(RECEIVE_PACK)
+        ? GitRequests.encodeReceivePackAdvertisement(showsHiddenRefs)
+        : GitRequests.encodeUploadPackAdvertisement(getProtocolVersion(exchange), showsHiddenRefs);
   }
 
-  private void serveAdvertisement(
-      Exchange exchange, GitRequest gitRequest, ResourceRoute repository) throws IOException {
-    ResourceAccess.RequestBody request = prepareAdvertisement(exchange, gitRequest.service());
-    ResumableRead.Source source = () -> router.readRepository(repository, request);
-    try (InputStream response = openFirstResponse(exchange, repository, request)) {
-      byte[] head = response.readNBytes(SMALL_ADVERTISEMENT_BYTES);
-      if (head.length < SMALL_ADVERTISEMENT_BYTES) {
-        exchange.finishResponse(head);
-      } else {
-        createRead(exchange, repository, gitRequest.claims(), /* largeRequest= */ null)
-            .sendResponse(
-                new SequenceInputStream(new ByteArrayInputStream(head), response), source);
-        exchange.finishResponse(new byte[0]);
-      }
-    }
+  private void serveAdvertisement(Exchange exchange, GitRequest request, ResourceRoute repository)
+      throws IOException {
+    reader.sendAdvertisement(
+        repository,
+        prepareAdvertisement(exchange, request),
+        createClient(exchange, repository, request.claims()));
+    exchange.finishResponse(new byte[0]);
   }
 
   private void serveFetch(Exchange exchange, ResourceRoute repository, Claims claims)
@@ -275,29 +259,24 @@ public final class GitService implements HttpService {
       try (InputStream body = exchange.openRequestBody()) {
         spool.readFrom(body, exchange.getRequestBodyLength(), MAX_FETCH_REQUEST_BYTES);
       }
-      ResourceAccess.RequestBody request =
-          GitRequests.encodeUploadPack(getProtocolVersion(exchange), spool);
-      ResumableRead.Source source = () -> router.readRepository(repository, request);
-      try (InputStream response = openFirstResponse(exchange, repository, request)) {
-        boolean isLarge = spool.getSizeBytes() > MAX_RESUMABLE_REQUEST_BYTES;
-        createRead(exchange, repository, claims, isLarge ? spool::discardContent : null)
-            .sendResponse(response, source);
-      }
+      reader.sendUploadPack(
+          repository,
+          getProtocolVersion(exchange),
+          spool,
+          createClient(exchange, repository, claims));
     }
     exchange.finishResponse(new byte[0]);
   }
 
-  private ResumableRead createRead(
-      Exchange exchange,
-      ResourceRoute repository,
-      Claims claims,
-      @Nullable Closeable largeRequest) {
-    return new ResumableRead(
+  /** The client has only the remainder of the hold that {@link #readAsync} has begun, if it has. */
+  private static RepositoryReader.Client createClient(
+      Exchange exchange, ResourceRoute repository, Claims claims) {
+    return new RepositoryReader.Client(
+        claims,
         exchange.getResponseBody(),
         exchange.describeForLog(),
-        () -> exchange.admitLongResponse(repository.getId()),
-        client -> spools.createResponseSpool(repository, claims, client),
-        largeRequest);
+        exchange.getHoldDeadline(),
+        () -> exchange.admitLongResponse(repository.getId()));
   }
 
   private static String parseService(Exchange exchange, GitPath.Endpoint endpoint)

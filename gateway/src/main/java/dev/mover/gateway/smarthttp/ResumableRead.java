@@ -1,12 +1,14 @@
 package dev.mover.gateway.smarthttp;
 
 import com.google.common.io.ByteStreams;
+import com.google.protobuf.ByteString;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.BulkOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,6 +26,8 @@ final class ResumableRead {
 
   /** A rolling restart can interrupt a read on each of three members. */
   private static final int MAX_RESUME_COUNT = 4;
+
+  private static final Duration KEEPALIVE_DELAY = Duration.ofSeconds(1);
 
   private static final int BUFFER_BYTES = 64 << 10;
 
@@ -48,6 +52,7 @@ final class ResumableRead {
   private final Admission admission;
   private final ResponseSpool spool;
   private final @Nullable Closeable largeRequest;
+  private @Nullable SharedResponse produced;
 
   /**
    * @param spoolFactory creates a spool that writes to the given stream
@@ -70,14 +75,61 @@ final class ResumableRead {
   void sendResponse(InputStream firstResponse, Source source) throws IOException {
     try (spool) {
       readResponse(firstResponse, source);
-      spool.sendContent();
+      if (largeRequest != null) {
+        largeRequest.close();
+      }
+      // A complete response is not resumed, so its bytes need no checksum.
+      try (ResponseBuffer content = spool.finishContent()) {
+        if (content != null) {
+          content.writeTo(client);
+        } else if (produced != null && produced.isComplete()) {
+          produced.writeContent(client);
+        }
+      }
     }
+  }
+
+  /** Makes {@link #sendResponse} produce {@code response} for equal requests. */
+  void shareAs(SharedResponse response) {
+    produced = response;
+    spool.shareAs(response);
+  }
+
+  /**
+   * Waits for another request's response, and returns whether {@link #sendSharedResponse} can
+   * follow. During a long wait the client receives the lines before the pack, and keepalives. Any
+   * response that it is sent afterwards must start with the same lines.
+   */
+  boolean awaitSharedResponse(SharedResponse response) throws IOException {
+    while (!response.awaitEnd(KEEPALIVE_DELAY)) {
+      ByteString lines = response.getLines();
+      if (lines != null && spool.getSentLines() == null) {
+        lines.writeTo(spool);
+      }
+      if (lines != null || spool.getSentLines() != null) {
+        ResponseProgress.KEEPALIVE.writeTo(spool);
+        spool.discardContent();
+      }
+    }
+    ByteString sentLines = spool.getSentLines();
+    return response.isComplete() && (sentLines == null || sentLines.equals(response.getLines()));
+  }
+
+  void sendSharedResponse(SharedResponse response) throws IOException {
+    if (response.getSizeBytes() >= LONG_RESPONSE_BYTES) {
+      admission.admitLongResponse();
+    }
+    ByteString lines = response.getLines();
+    if (lines != null && spool.getSentLines() == null) {
+      client.write(lines.toByteArray());
+    }
+    response.writeContent(client);
   }
 
   private void readResponse(InputStream firstResponse, Source source) throws IOException {
     for (int resumeCount = 0; ; resumeCount++) {
       try (InputStream response = resumeCount == 0 ? firstResponse : source.openResponse()) {
-        if (resumeCount > 0) {
+        if (sent.getPosition() > 0) {
           skipSentBytes(response);
         }
         if (ByteStreams.limit(response, LONG_RESPONSE_BYTES).transferTo(spool)

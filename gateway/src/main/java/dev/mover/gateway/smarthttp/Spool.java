@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A request or response body that can be replayed. Its start is in memory, and the rest in a file
  * that is unlinked when it is opened, so a crash leaves nothing behind. One thread uses a spool,
- * and one of its streams at a time.
+ * and one of its streams at a time. Once it is complete, {@link #writeTo} is thread-safe.
  */
 class Spool implements ResourceAccess.RequestBody, Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Spool.class);

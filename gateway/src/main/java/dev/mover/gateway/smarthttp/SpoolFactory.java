@@ -1,12 +1,14 @@
 package dev.mover.gateway.smarthttp;
 
 import com.google.common.annotations.VisibleForTesting;
+import com.google.common.base.Ticker;
 import dev.mover.gateway.auth.Claims;
 import dev.mover.gateway.auth.SharedLimit;
 import dev.mover.protocol.ResourceRoute;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.volume.nbd.UploadSpool;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -16,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,7 +26,11 @@ import org.slf4j.LoggerFactory;
 public final class SpoolFactory implements UploadSpool {
   private static final Logger logger = LoggerFactory.getLogger(SpoolFactory.class);
   private static final String OPTIONAL_OWNER = "optional";
-  private static final int RESPONSE_BUFFER_BYTES = 32 << 10;
+  private static final int RESPONSE_BLOCK_BYTES = 64 << 10;
+
+  /** A larger response is on the disk. */
+  private static final int MAX_RESPONSE_MEMORY_BYTES = 16 << 20;
+
   private static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(1);
 
   private final Path directory;
@@ -31,6 +38,7 @@ public final class SpoolFactory implements UploadSpool {
   private final MemoryBudget budget;
   private final SharedLimit diskBytes;
   private final LongSupplier usableBytes;
+  private final ResponseCache responseCache = new ResponseCache(Ticker.systemTicker());
   private final AtomicLong uploadBytes = new AtomicLong();
 
   public SpoolFactory(Path directory, MemoryBudget budget, long maxDiskBytes) {
@@ -43,7 +51,7 @@ public final class SpoolFactory implements UploadSpool {
     this.directory = directory;
     this.maxDiskBytes = maxDiskBytes;
     this.budget = budget;
-    this.diskBytes = new SharedLimit(maxDiskBytes);
+    this.diskBytes = new SharedLimit(maxDiskBytes, responseCache::evictFromDisk);
   }
 
   MemoryAccount getMemoryAccount(ResourceRoute repository) {
@@ -59,17 +67,25 @@ public final class SpoolFactory implements UploadSpool {
         _ -> true);
   }
 
-  ResponseSpool createResponseSpool(ResourceRoute repository, Claims claims, OutputStream client) {
+  ResponseSpool createResponseSpool(
+      ResourceRoute repository, Claims claims, boolean isRefListing, OutputStream client) {
     return new ResponseSpool(
         client,
-        () ->
-            new Spool(
-                directory,
-                getMemoryAccount(repository),
-                createOptionalUsage(createOwnerPath(repository, claims)),
-                createResponseSizeCheck()),
-        RESPONSE_BUFFER_BYTES,
+        () -> new ResponseBuffer(new ResponseSpace(repository, claims), RESPONSE_BLOCK_BYTES),
+        isRefListing,
         KEEPALIVE_INTERVAL);
+  }
+
+  ResponseCache getResponseCache() {
+    return responseCache;
+  }
+
+  /** Drops the cached responses that have expired, or whose space something else needs. */
+  public void trimResponseCache() {
+    responseCache.evictExpired();
+    while (budget.isOverLimit(MemoryPool.GIT_RESPONSES) && responseCache.evictFromMemory()) {}
+    while (responseCache.getDiskBytes() > maxDiskBytes / 4 && responseCache.evictFromDisk()) {}
+    var _ = freeDiskForResponses(getMinFreeBytes());
   }
 
   @Override
@@ -124,8 +140,22 @@ public final class SpoolFactory implements UploadSpool {
 
   /** Responses leave a quarter of {@link #maxDiskBytes}, or of a smaller disk, free. */
   private LongPredicate createResponseSizeCheck() {
-    long minFreeBytes = Math.min(maxDiskBytes, directory.toFile().getTotalSpace()) / 4;
-    return sizeBytes -> isWithinOptionalLimit(sizeBytes) && usableBytes.getAsLong() > minFreeBytes;
+    long minFreeBytes = getMinFreeBytes();
+    return sizeBytes -> isWithinOptionalLimit(sizeBytes) && freeDiskForResponses(minFreeBytes);
+  }
+
+  private long getMinFreeBytes() {
+    return Math.min(maxDiskBytes, directory.toFile().getTotalSpace()) / 4;
+  }
+
+  /** Evicts cached responses until more than {@code minFreeBytes} are free, or returns false. */
+  private boolean freeDiskForResponses(long minFreeBytes) {
+    while (usableBytes.getAsLong() <= minFreeBytes) {
+      if (!responseCache.evictFromDisk()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**
@@ -145,5 +175,47 @@ public final class SpoolFactory implements UploadSpool {
     return claims.coversNames()
         ? List.of(claims.tokenId(), repository.getId())
         : List.of(repository.getId(), claims.tokenId());
+  }
+
+  private final class ResponseSpace implements ResponseBuffer.Space {
+    private final ResourceRoute repository;
+    private final Claims claims;
+    private @Nullable MemoryReservation memory;
+
+    ResponseSpace(ResourceRoute repository, Claims claims) {
+      this.repository = repository;
+      this.claims = claims;
+    }
+
+    @Override
+    public boolean tryReserveMemory(long sizeBytes) {
+      if (sizeBytes > MAX_RESPONSE_MEMORY_BYTES) {
+        return false;
+      }
+      while (!tryResizeMemory(sizeBytes)) {
+        if (!responseCache.evictFromMemory()) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    @Override
+    public Spool createSpool() {
+      return new Spool(
+          directory,
+          getMemoryAccount(repository),
+          createOptionalUsage(createOwnerPath(repository, claims)),
+          createResponseSizeCheck());
+    }
+
+    private boolean tryResizeMemory(long sizeBytes) {
+      if (memory != null) {
+        return memory.tryResize(sizeBytes);
+      }
+      memory =
+          budget.getAccount(MemoryPool.GIT_RESPONSES, repository.getId()).tryReserve(sizeBytes);
+      return memory != null;
+    }
   }
 }

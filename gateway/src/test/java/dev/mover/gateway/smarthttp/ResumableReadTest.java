@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.mover.gateway.auth.SharedLimit;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.runtime.time.Conditions;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
@@ -19,8 +21,8 @@ import java.io.SequenceInputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,8 @@ final class ResumableReadTest {
   private static final int SPOOL_BYTES = 1024;
   private static final Duration LONG_INTERVAL = Duration.ofDays(1);
 
+  private int memoryBytes;
+  private int blockBytes = 1;
   private ResumableRead.Admission admission = () -> {};
   private final ByteArrayOutputStream client = new ByteArrayOutputStream();
   @TempDir Path directory;
@@ -151,7 +155,7 @@ final class ResumableReadTest {
       assertThat(client.size() - sentBytes).isLessThanOrEqualTo(8);
     }
     assertThat(client.size()).isEqualTo(listing.length - 1000);
-    spool.sendContent();
+    Objects.requireNonNull(spool.finishContent()).writeTo(client);
 
     assertThat(client.toByteArray()).isEqualTo(listing);
   }
@@ -175,6 +179,45 @@ final class ResumableReadTest {
         assertThat(resumeRead(read, response.substring(0, offset), response)).isEqualTo(response);
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,0,7", "3,0,7", "3,9,0", "3,9,4", "3,9,12", "4,100,0"})
+  void resumesAtEveryOffsetWithBlocksInMemory(int blockBytes, int memoryBytes, int spoolBytes)
+      throws IOException {
+    this.blockBytes = blockBytes;
+    this.memoryBytes = memoryBytes;
+    String response = PREAMBLE + FRAMED_PACK;
+    for (int offset = 0; offset <= response.length(); offset++) {
+      ResumableRead read = createRead(spoolBytes, LONG_INTERVAL, /* largeRequest= */ null);
+
+      assertThat(resumeRead(read, response.substring(0, offset), response)).isEqualTo(response);
+    }
+  }
+
+  @Test
+  void waitingRequestContinuesAloneIfTheSharedResponseIsAbandoned() throws Exception {
+    SharedResponse shared = new SharedResponse();
+    shared.publishLines(ByteString.copyFrom(PREAMBLE, ISO_8859_1));
+    ResumableRead read = createRead(SPOOL_BYTES, Duration.ofNanos(-1), /* largeRequest= */ null);
+    Thread.startVirtualThread(
+        () -> {
+          Conditions.waitUntil(() -> client.size() > PREAMBLE.length(), Duration.ofMinutes(1));
+          shared.abandon();
+        });
+
+    assertThat(read.awaitSharedResponse(shared)).isFalse();
+    SharedResponse different = new SharedResponse();
+    ResumableRead producer = createRead(SPOOL_BYTES, LONG_INTERVAL, /* largeRequest= */ null);
+    producer.shareAs(different);
+    byte[] sent = client.toByteArray();
+    var _ = resumeRead(producer, "", "0008ACK\n" + OTHER_PACK);
+    assertThat(different.isComplete()).isTrue();
+    assertThat(read.awaitSharedResponse(different)).isFalse();
+    different.closeContent();
+
+    assertThat(new String(sent, ISO_8859_1) + resumeRead(read, PREAMBLE, OTHER_RESPONSE))
+        .matches(PREAMBLE + "(?:" + KEEPALIVE + "){800,}" + OTHER_PACK);
   }
 
   @Test
@@ -225,11 +268,24 @@ final class ResumableReadTest {
   private ResponseSpool createSpool(
       OutputStream output, long spoolBytes, Duration keepaliveInterval) {
     MemoryAccount memory = new MemoryBudget(0).getAccount(MemoryPool.HTTP_BODIES, "ns-1", "web");
-    Supplier<Spool> spoolSupplier =
-        () ->
-            new Spool(
+    ResponseBuffer.Space space =
+        new ResponseBuffer.Space() {
+          @Override
+          public boolean tryReserveMemory(long sizeBytes) {
+            return sizeBytes <= memoryBytes;
+          }
+
+          @Override
+          public Spool createSpool() {
+            return new Spool(
                 directory, memory, new SharedLimit(spoolBytes).createUsage(List.of()), _ -> true);
-    return new ResponseSpool(output, spoolSupplier, /* bufferBytes= */ 1, keepaliveInterval);
+          }
+        };
+    return new ResponseSpool(
+        output,
+        () -> new ResponseBuffer(space, blockBytes),
+        /* isRefListing= */ false,
+        keepaliveInterval);
   }
 
   private static InputStream createFailingStream(String content, RpcException.Status status) {

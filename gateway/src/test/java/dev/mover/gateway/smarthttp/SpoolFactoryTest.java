@@ -87,6 +87,7 @@ final class SpoolFactoryTest {
               spools.createResponseSpool(
                   ResourceRoute.newBuilder().setId(resourceId).build(),
                   createClaims(resourceId),
+                  /* isRefListing= */ false,
                   OutputStream.nullOutputStream()));
       response.write(ResponseProgress.KEEPALIVE.toByteArray());
       response.write(new byte[responseBytes]);

@@ -13,6 +13,8 @@ import java.util.Arrays;
 public enum MemoryPool {
   HTTP_CONNECTIONS(0, 40, "HTTP connections and the heads of their requests"),
   HTTP_BODIES(1, 25, "request bodies of git and API clients"),
+  /** Nothing waits for it: a response that does not fit goes to the disk. */
+  GIT_RESPONSES(0, 12, "packs and ref listings that a gateway withholds or caches"),
   NBD_CONNECTIONS(0, 25, "stream buffers of NBD connections"),
   /** With a heap of 512 MiB, the longest request fits beside one unavailable namespace. */
   NBD_PAYLOADS(1, 32, "payloads of NBD requests and replies"),

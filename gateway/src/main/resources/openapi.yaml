@@ -92,6 +92,82 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/Resource'}}}
         default: {$ref: '#/components/responses/Error'}
+  /repositories/policy:
+    get:
+      operationId: showRepositoryPolicy
+      summary: Show a repository's policy
+      x-scope: read
+      parameters:
+      - {name: name, in: query, required: true, schema: {type: string}}
+      - {name: id, in: query, schema: {type: string}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Policy'}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      operationId: updateRepositoryPolicy
+      summary: Change the rules that the fields name, in the order of the fields
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties:
+                name: {type: string}
+                id: {type: string, description: The status is 404 unless the name has this id}
+                clear: {type: boolean}
+                unprotect: {type: array, items: {type: string}}
+                unhide: {type: array, items: {type: string}}
+                protect: {type: array, items: {type: string}}
+                hide: {type: array, items: {type: string}}
+                maxBlobBytes: {type: integer, format: int64, description: 0 removes the limit}
+                readOnly: {type: boolean}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Policy'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /repositories/reflog:
+    get:
+      operationId: listRepositoryReflog
+      summary: List a repository's ref updates, newest first
+      description: A cursor is the position after the page's first entry. Hidden refs need an admin token.
+      x-scope: read
+      parameters:
+      - {name: name, in: query, required: true, schema: {type: string}}
+      - {name: id, in: query, schema: {type: string}}
+      - {name: limit, in: query, schema: {type: integer, format: int64}}
+      - {name: cursor, in: query, schema: {type: string}}
+      - {name: afterVersion, in: query, schema: {type: integer, format: int64}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/ReflogPage'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /repositories/reflog/restore:
+    post:
+      operationId: restoreRepositoryReflog
+      summary: Append exported entries, oldest first, to a reflog that has exactly `position` entries
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, position, entries]
+              properties:
+                name: {type: string}
+                id: {type: string}
+                position: {type: integer, format: int64}
+                entries: {type: array, items: {$ref: '#/components/schemas/ReflogEntry'}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Identifier'}}}
+        default: {$ref: '#/components/responses/Error'}
   /repositories/rename:
     post:
       operationId: renameRepository
@@ -1318,6 +1394,36 @@ components:
         copiedAtMillis: {oneOf: [{type: integer, format: int64}, {type: 'null'}]}
         ageMillis: {oneOf: [{type: integer, format: int64}, {type: 'null'}]}
         detail: {type: string}
+    Policy:
+      type: object
+      required: [id, name, protectedRefs, hiddenRefs, maxBlobBytes, readOnly]
+      properties:
+        id: {type: string}
+        name: {type: string}
+        protectedRefs: {type: array, items: {type: string}}
+        hiddenRefs: {type: array, items: {type: string}}
+        maxBlobBytes: {oneOf: [{type: integer, format: int64}, {type: 'null'}]}
+        readOnly: {type: boolean}
+    ReflogPage:
+      type: object
+      required: [id, items, nextCursor]
+      properties:
+        id: {type: string}
+        items: {type: array, items: {$ref: '#/components/schemas/ReflogEntry'}}
+        nextCursor: {oneOf: [{type: string}, {type: 'null'}]}
+    ReflogEntry:
+      type: object
+      required: [version, timeMillis, subject, ref, oldId, newId, position, origin, refBase64]
+      properties:
+        version: {type: integer, format: int64}
+        timeMillis: {type: integer, format: int64}
+        subject: {type: string}
+        ref: {type: string}
+        oldId: {type: string}
+        newId: {type: string}
+        position: {type: integer, format: int64, description: The number of earlier entries}
+        origin: {type: string, enum: [CLIENT, IMPORT, RESTORE]}
+        refBase64: {oneOf: [{type: string}, {type: 'null'}], description: Set if the name is not UTF-8}
     FeedPage:
       type: object
       required: [items, cursor, hasMore, nextPageCursor, resyncReason, unavailableNamespaces]

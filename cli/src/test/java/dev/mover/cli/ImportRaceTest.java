@@ -117,19 +117,30 @@ final class ImportRaceTest extends ImportTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class, value = "no import preceded the deletion")
+  
   void adoptionUndoesNoDeletionThatPrecedesTheFirstImport() throws Exception {
     runner.runJson("repo create " + name + "-pushed");
     String pushedUrl = formatAuthorizedUrl(name + "-pushed");
     runScript(work, "git push %s trunk left; git push %s :left".formatted(pushedUrl, pushedUrl));
 
-    runner.runCommand(command + "-pushed --adopt");
+    runner.assertFailure(command + "-pushed --adopt", 1, "deleted or rewound refs/heads/left");
 
     assertThat(runGit(work, "ls-remote " + pushedUrl)).doesNotContain("left");
   }
 
   @Test
-  void mirrorsARefThatAPushMadeEqualBetweenItsReads() throws Exception {
+  void adoptionAcceptsRefsThatClientsHaveOnlyAdvanced() throws Exception {
+    runner.runJson("repo create " + name + "-pushed");
+    String push = "git push " + formatAuthorizedUrl(name + "-pushed");
+    runScript(work, "%s trunk; git commit --allow-empty -m a; %s trunk".formatted(push, push));
+    commitRandomFile(work, "second", 10);
+
+    runner.runJson(command + "-pushed --adopt");
+
+    assertReplicaMatches(name + "-pushed", work);
+  }
+
+  @Test void mirrorsARefThatAPushMadeEqualBetweenItsReads() throws Exception {
     commitRandomFile(work, "second", 10);
     try (ImportProxy proxy = new ImportProxy(getGatewayUrl())) {
       proxy.runBeforeResponses(
@@ -146,9 +157,7 @@ final class ImportRaceTest extends ImportTestBase {
 
   @Test
   void tellsChangedRefsFromOthersAfterManyPushes() throws Exception {
-    runScript(
-        work,
-        "for i in $(seq %d); do git tag t$i; done".formatted(3 * ClientChangedRefs.MAX_NAME_COUNT));
+runScript(work, "seq 2000 | sed 's|.*|create refs/tags/t& HEAD|' | git update-ref --stdin");
     runGit(work, "push --tags " + url);
     runScript(
         work,

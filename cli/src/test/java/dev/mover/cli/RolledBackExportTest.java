@@ -206,9 +206,7 @@ final class RolledBackExportTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "repeated-restore-false-conflict",
-      withExceptions = FalseConflictException.class)
+  
   void repeatedRestoreKeepsLaterPushesAfterAMove() throws Exception {
     String command = importOwnExport();
     runScript(work, "git commit --allow-empty -m second; git push " + url + " trunk");
@@ -216,14 +214,7 @@ final class RolledBackExportTest {
     runScript(work, "git commit --allow-empty -m third; git push " + url + " trunk");
     runner.runJson("move start " + name + " --to ns-2 --wait");
 
-    if (runner.runCommand(command).exitStatus() != 0) {
-      throw new FalseConflictException();
-    }
-  }
-
-  /** Unlike an AssertionError, no set-up step throws it. */
-  static final class FalseConflictException extends RuntimeException {
-    private static final long serialVersionUID = 1;
+    assertThat(runner.runJson(command).toString()).contains("changed in mover and kept");
   }
 
   /** Stores a baseline for the repository's export, and returns the import command. */

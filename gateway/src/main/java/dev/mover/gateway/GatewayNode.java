@@ -1,5 +1,6 @@
 package dev.mover.gateway;
 
+import dev.mover.gateway.auth.Authors;
 import com.google.common.io.Closer;
 import dev.mover.directory.DirectoryCache;
 import dev.mover.directory.DirectoryClient;
@@ -105,6 +106,7 @@ public final class GatewayNode implements Closeable {
     Tokens tokens = new Tokens(secret);
     Authenticator authenticator = new Authenticator(tokens, catalog, clock);
     Authorizer authorizer = new Authorizer(catalog);
+Authors authors = new Authors(topology.getOlderNodes()::isEmpty);
     WriteCredentials credentials = new WriteCredentials(secret);
     Router router =
         new Router(
@@ -151,9 +153,7 @@ public final class GatewayNode implements Closeable {
             audit,
             cache,
             topology,
-            router,
-            authorizer,
-            tokens,
+            router, authorizer, authors, tokens,
             new NbdEndpoint(nbdServer.getAddress(), tlsContext != null),
             clock);
     TlsWarmup warmup =
@@ -161,7 +161,7 @@ public final class GatewayNode implements Closeable {
     List<HttpService> services =
         List.of(
             metrics.instrumentService(
-                "git", createGitService(authenticator, authorizer, router, spools)),
+                "git", createGitService(authenticator, authorizer, authors, router, spools)),
             new ConsoleService(),
             new HealthService(() -> !stopping && cache.isLoaded() && warmup.hasEnded()),
             metrics.instrumentService(
@@ -209,11 +209,10 @@ public final class GatewayNode implements Closeable {
   }
 
   private GitService createGitService(
-      Authenticator authenticator, Authorizer authorizer, Router router, SpoolFactory spools) {
+      Authenticator authenticator, Authorizer authorizer, Authors authors, Router router, SpoolFactory spools) {
     PushHandler pushes =
         components.register(
-            new PushHandler(
-                router, authorizer, spools, settings.get(Settings.GATEWAY_MAX_PUSH_SIZE)));
+new PushHandler(router, authorizer, authors, spools, settings.get(Settings.GATEWAY_MAX_PUSH_SIZE)));
     GitService service =
         new GitService(
             authenticator,

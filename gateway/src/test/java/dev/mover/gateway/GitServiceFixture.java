@@ -7,6 +7,7 @@ import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import dev.mover.gateway.auth.Authenticator;
 import dev.mover.gateway.auth.Authorizer;
+import dev.mover.gateway.auth.Authors;
 import dev.mover.gateway.auth.Tokens;
 import dev.mover.gateway.http.HttpListener;
 import dev.mover.gateway.routing.Router;
@@ -38,6 +39,7 @@ import org.junit.jupiter.api.BeforeEach;
 /** A real listener and router in front of scripted storage. */
 abstract class GitServiceFixture {
   static final int MAX_PUSH_BYTES = 4 << 20;
+  static final Authors AUTHORS = new Authors(() -> true);
   static final String ADVERTISEMENT = "/info/refs?service=git-upload-pack";
 
   final Closer closer = Closer.create();
@@ -73,7 +75,7 @@ abstract class GitServiceFixture {
             router,
             spools,
             closer.register(
-                new PushHandler(router, new Authorizer(cluster), spools, MAX_PUSH_BYTES)),
+                new PushHandler(router, new Authorizer(cluster), AUTHORS, spools, MAX_PUSH_BYTES)),
             maxRequestCount);
     port =
         closer

@@ -140,8 +140,11 @@ class GitServiceTest extends GitServiceFixture {
   void replaysPlainChunkedAndGzipBodiesUnchanged(long memoryBytes, int sizeBytes) throws Exception {
     startListener(memoryBytes, MAX_PUSH_BYTES, Duration.ofSeconds(60), 100);
     byte[] body = createPushBody(sizeBytes);
+    Claims claims =
+        Claims.create(Scope.WRITE, RESOURCE_ID, Claims.NO_EXPIRY).withSubject("s".repeat(255));
     ByteString.Output expected = ByteString.newOutput();
-    GitRequests.encodePush(output -> output.write(body)).writeTo(expected);
+    GitRequests.encodePush(AUTHORS.createAuthor(claims), output -> output.write(body))
+        .writeTo(expected);
 
     for (HttpRequest.Builder request :
         List.of(
@@ -150,6 +153,7 @@ class GitServiceTest extends GitServiceFixture {
             createPush(compressBody(body)).header("Content-Encoding", "gzip"))) {
       cluster.source.setReplies(
           replyWith(AccessResponse.Status.RETRY, 1), replyWith(AccessResponse.Status.OK, 2));
+      request.setHeader("Authorization", "Bearer " + tokens.encodeToken(claims));
       assertThat(sendRequest(request).body()).contains("ok refs/heads/main");
     }
 

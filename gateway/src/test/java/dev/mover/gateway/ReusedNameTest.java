@@ -80,6 +80,7 @@ class ReusedNameTest extends GitServiceFixture {
                 cluster,
                 null,
                 new Authorizer(cluster),
+                AUTHORS,
                 cluster.createRouter(Duration.ofSeconds(60)),
                 tokens,
                 new NbdEndpoint(new InetSocketAddress(1), false))

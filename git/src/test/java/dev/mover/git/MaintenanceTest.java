@@ -113,7 +113,13 @@ class MaintenanceTest extends RepositoryFixture {
     repository.store.runMaintenance(false);
     repository.verifyFiles();
     assertThat(repository.listPackFiles()).hasSizeLessThanOrEqualTo(10);
-    assertThat(new GitClient(repository.directory).listObjects()).hasLineCount(3 * 1201);
+    // Only the segments of the reflog have about 2 KiB.
+    assertThat(
+            new GitClient(repository.directory)
+                .listObjects()
+                .lines()
+                .filter(line -> !line.matches(".* blob 2[01][0-9][0-9]")))
+        .hasSize(3 * 1201);
   }
 
   @Test

@@ -69,7 +69,9 @@ final class ProtocolDetailsTest extends RepositoryFixture {
   private void prepareSetHead(String branch) throws IOException {
     repository
         .store
-        .prepareWrite(TestRepository.openBody(GitRequests.encodeSetHead(branch, false)), repository)
+        .prepareWrite(
+            TestRepository.openBody(GitRequests.encodeSetHead(TestRepository.USER, branch, false)),
+            repository)
         .close();
   }
 

@@ -7,11 +7,16 @@ import com.google.common.io.CountingOutputStream;
 import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.mover.git.proto.Author;
+import dev.mover.git.proto.MetadataQuery;
+import dev.mover.git.proto.MetadataResponse;
 import dev.mover.git.store.GitResourceStore;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.git.wire.PushReport;
 import dev.mover.git.wire.PushRequest;
 import dev.mover.protocol.Change;
+import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.ImportCondition;
 import dev.mover.protocol.Payload;
 import dev.mover.protocol.Receipt;
 import dev.mover.protocol.ResourceKind;
@@ -45,12 +50,15 @@ final class TestRepository implements PayloadFiles, AutoCloseable {
   static final ResourceSpec SPEC =
       ResourceSpec.newBuilder().setKind(ResourceKind.REPOSITORY).build();
   static final GitResourceStore RESOURCE_STORE = new GitResourceStore();
+  static final Author USER = Author.newBuilder().setSubject("user").setStartsReflog(true).build();
+  static final Author ADMIN = USER.toBuilder().setSubject("admin").setIsAdmin(true).build();
 
   final Path directory;
   final Path payloadDirectory;
   final List<Change> changes = new ArrayList<>();
   final String url;
   volatile CopyStore store;
+  volatile Author author = USER;
   volatile ReadFallback fallback = ReadFallback.NONE;
   private final HttpServer server;
 
@@ -78,8 +86,18 @@ final class TestRepository implements PayloadFiles, AutoCloseable {
   }
 
   PreparedWrite preparePush(byte[] request) throws IOException {
-    return store.prepareWrite(
-        openBody(GitRequests.encodePush(output -> output.write(request))), this);
+    return prepareWrite(GitRequests.encodePush(author, output -> output.write(request)));
+  }
+
+  PreparedWrite prepareWrite(RequestBody body) throws IOException {
+    PreparedWrite write = store.prepareWrite(openBody(body), this);
+    write.setContext(FeatureLevel.CURRENT, ImportCondition.getDefaultInstance());
+    return write;
+  }
+
+  MetadataResponse readMetadata(MetadataQuery.Builder query) throws IOException {
+    return MetadataResponse.parseFrom(
+        readResponse(GitRequests.encodeMetadataQuery(query.build(), author.getIsAdmin())));
   }
 
   ByteString commitPush(byte[] request) throws IOException {
@@ -87,7 +105,7 @@ final class TestRepository implements PayloadFiles, AutoCloseable {
   }
 
   void setHead(String branch) throws IOException {
-    commitWrite(store.prepareWrite(openBody(GitRequests.encodeSetHead(branch, true)), this));
+    commitWrite(prepareWrite(GitRequests.encodeSetHead(author, branch, true)));
   }
 
   byte[] readResponse(RequestBody body) throws IOException {
@@ -157,7 +175,7 @@ final class TestRepository implements PayloadFiles, AutoCloseable {
     store.close();
   }
 
-  private synchronized ByteString commitWrite(PreparedWrite write) throws IOException {
+  synchronized ByteString commitWrite(PreparedWrite write) throws IOException {
     try (write) {
       WriteDecision decision = store.decideWrites(List.of(write)).getFirst();
       Preconditions.checkState(decision.body().size() <= write.getMaxBodyBytes());
@@ -191,11 +209,14 @@ final class TestRepository implements PayloadFiles, AutoCloseable {
       exchange.sendResponseHeaders(200, 0);
       OutputStream response = exchange.getResponseBody();
       if (push && advertisement) {
-        store.read(openBody(GitRequests.encodeReceivePackAdvertisement()), response);
+        store.read(
+            openBody(GitRequests.encodeReceivePackAdvertisement(author.getIsAdmin())), response);
       } else if (push) {
         servePush(request, response);
       } else if (advertisement) {
-        store.read(openBody(GitRequests.encodeUploadPackAdvertisement(version)), response);
+        store.read(
+            openBody(GitRequests.encodeUploadPackAdvertisement(version, author.getIsAdmin())),
+            response);
       } else {
         serveUploadPack(version, request, response);
       }
@@ -208,7 +229,8 @@ final class TestRepository implements PayloadFiles, AutoCloseable {
   /** Falls back like a storage node: with the whole request if no byte has been written. */
   private void serveUploadPack(int version, byte[] request, OutputStream response)
       throws IOException {
-    RequestBody body = GitRequests.encodeUploadPack(version, output -> output.write(request));
+    RequestBody body =
+        GitRequests.encodeUploadPack(version, author.getIsAdmin(), output -> output.write(request));
     CountingOutputStream counted = new CountingOutputStream(response);
     try {
       store.read(openBody(body), counted, fallback);

@@ -147,10 +147,14 @@ class WalkResultsTest extends RepositoryFixture {
     Change first = repository.changes.getFirst();
     RepositoryChange.Builder body = RepositoryChange.parseFrom(first.getBody()).toBuilder();
     edit.accept(body.clearValidatedCrc32C());
+    ByteString encoded = body.build().toByteString();
     if (isValidated) {
-      body.setValidatedCrc32C(Hashing.crc32c().hashBytes(body.build().toByteArray()).asInt());
+      int checksum = Hashing.crc32c().hashBytes(encoded.toByteArray()).asInt();
+      encoded =
+          encoded.concat(
+              RepositoryChange.newBuilder().setValidatedCrc32C(checksum).build().toByteString());
     }
-    repository.changes.set(0, first.toBuilder().setBody(body.build().toByteString()).build());
+    repository.changes.set(0, first.toBuilder().setBody(encoded).build());
     repository.restartStore();
   }
 

@@ -1,5 +1,9 @@
 package dev.mover.cli.command;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import com.google.common.collect.ImmutableMap;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -46,7 +50,11 @@ final class RepositoryChangesCommand extends BaseCommand {
   @Option(names = "--follow", description = "Keep printing changes, also through outages.")
   private boolean follow;
 
+  @Option(names = "--reflog", description = "Also print each ref update, with its old and new value and its subject.")
+  private boolean printsUpdates;
+
   private String cursor = "";
+  private @Nullable ReflogFeed reflogFeed;
 
   @Override
   protected void execute() throws IOException {
@@ -57,16 +65,14 @@ final class RepositoryChangesCommand extends BaseCommand {
     if (!Files.isDirectory(parent)) {
       throw new NotDirectoryException(parent.toString());
     }
-    cursor = Files.notExists(cursorFile) ? "" : Files.readString(cursorFile).strip();
+    loadCursor();
     ApiClient client = connect();
     if (follow) {
       followChanges(client);
     }
     String pageCursor = cursor;
-    ChangePage page;
-    do {
-      page = ChangePage.read(client, pageCursor, Duration.ZERO);
-      deliverPage(page);
+    long startMillis = System.currentTimeMillis();
+ChangePage page; do { page = readPage(client, pageCursor, Duration.ZERO); deliverPage(page, startMillis);
       pageCursor = page.getNextPageCursor();
     } while (page.hasMore());
     if (!page.describeUnavailableNamespaces().isEmpty()) {
@@ -77,9 +83,8 @@ final class RepositoryChangesCommand extends BaseCommand {
   /** Returns only by throwing. */
   private void followChanges(ApiClient client) throws IOException {
     while (true) {
-      ChangePage page;
-      try {
-        page = ChangePage.read(client, cursor, FOLLOW_WAIT);
+      long startMillis = System.currentTimeMillis();
+ChangePage page; try { page = readPage(client, cursor, FOLLOW_WAIT);
       } catch (IOException e) {
         if (!ApiException.isTransient(e)) {
           throw e;
@@ -88,8 +93,7 @@ final class RepositoryChangesCommand extends BaseCommand {
         Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
         continue;
       }
-      deliverPage(page);
-      page.describeUnavailableNamespaces()
+      deliverPage(page, startMillis); page.describeUnavailableNamespaces()
           .forEach(message -> getOutput().printNotice("warning: " + message));
       if (!page.hasMore()) {
         Uninterruptibles.sleepUninterruptibly(PAGE_INTERVAL);
@@ -97,7 +101,47 @@ final class RepositoryChangesCommand extends BaseCommand {
     }
   }
 
-  private void deliverPage(ChangePage page) throws IOException {
+  /** The file's first line is the cursor, and the others are the state of {@link ReflogFeed}. */
+  private void loadCursor() throws IOException {
+    List<String> lines = Files.notExists(cursorFile) ? List.of() : Files.readString(cursorFile).strip().lines().toList();
+    cursor = lines.isEmpty() ? "" : lines.getFirst();
+    if (printsUpdates && lines.size() <= 1) {
+      reflogFeed = new ReflogFeed(lines.isEmpty() ? 0 : Files.getLastModifiedTime(cursorFile).toMillis());
+    } else if (printsUpdates) {
+      reflogFeed =
+          ReflogFeed.parseState(lines.subList(1, lines.size()))
+              .orElseThrow(() -> new IOException(cursorFile + " is malformed; delete it to start with RESYNC"));
+    }
+  }
+
+  /** Prints the page's ref updates, and returns the page. */
+  private ChangePage readPage(ApiClient client, String pageCursor, Duration wait) throws IOException {
+    long startMillis = System.currentTimeMillis();
+    ChangePage page = ChangePage.read(client, pageCursor, wait);
+    if (reflogFeed != null) {
+      reflogFeed.deliverUpdates(client, page, startMillis, this::printUpdates);
+    }
+    return page;
+  }
+
+  private synchronized void printUpdates(JsonNode item, List<JsonNode> entries) throws IOException {
+    String id = item.path("id").asText();
+    String name = item.path("name").asText();
+    if (getOutput().isJson()) {
+      getOutput().printJson(ImmutableMap.of("id", id, "name", name, "updates", entries));
+      return;
+    }
+    for (JsonNode entry : entries) {
+      getOutput()
+          .printText(
+              Stream.of("version", "oldId", "newId", "ref", "subject")
+                  .map(field -> entry.path(field).asText())
+                  .collect(Collectors.joining(" ", "REF " + id + " " + name + " ", "")));
+    }
+  }
+
+  /** {@code startMillis} precedes the first page of the read. */
+  private void deliverPage(ChangePage page, long startMillis) throws IOException {
     Output output = getOutput();
     List<String> lines = new ArrayList<>();
     page.findResyncReason().ifPresent(reason -> lines.add("RESYNC " + reason));
@@ -113,9 +157,12 @@ final class RepositoryChangesCommand extends BaseCommand {
       output.printResult(page.json(), String.join("\n", lines));
     }
     output.checkWritten();
-    if (!page.getCursor().equals(cursor)) {
-      cursor = page.getCursor();
-      DurableFiles.replace(cursorFile.toAbsolutePath(), (cursor + "\n").getBytes(UTF_8));
+    if (reflogFeed != null && !page.hasMore() && page.describeUnavailableNamespaces().isEmpty()) {
+      reflogFeed.recordCompleteRead(startMillis);
+    }
+    if (!page.getCursor().equals(cursor)) { cursor = page.getCursor();
+    String state = reflogFeed == null ? "" : reflogFeed.formatState();
+    DurableFiles.replace(cursorFile.toAbsolutePath(), (cursor + "\n" + state).getBytes(UTF_8));
     }
   }
 }

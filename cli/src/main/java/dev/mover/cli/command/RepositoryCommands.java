@@ -1,5 +1,8 @@
 package dev.mover.cli.command;
 
+import java.util.concurrent.atomic.AtomicLong;
+import dev.mover.cli.api.ReflogClient;
+import dev.mover.cli.Converters.CountConverter;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.cli.api.RequestFields;
 import java.io.IOException;
@@ -15,6 +18,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       RepositoryImportCommand.class,
       RepositoryChangesCommand.class,
+RepositoryPolicyCommand.class,
       RepositoryExportCommands.ExportCommand.class,
       RepositoryExportCommands.UnbundleCommand.class
     },
@@ -76,8 +80,31 @@ final class RepositoryCommands extends ResourceCommands {
             "HEAD of " + name + " now points to " + branch + ".");
   }
 
-  @Command(
-      name = "delete",
+  @Command(name = "reflog", description = "List who changed each ref, newest first.")
+  void listReflog(
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(names = "--ref", paramLabel = "REF", description = "Only this branch or full ref name.") @Nullable String ref,
+      @Option(names = "--limit", paramLabel = "N", converter = CountConverter.class, description = "At most this many entries.")
+          @Nullable Integer limit)
+      throws IOException {
+    String refName = ref == null || ref.startsWith("refs/") ? ref : "refs/heads/" + ref;
+    AtomicLong remainingCount = new AtomicLong(limit == null ? Long.MAX_VALUE : limit);
+    getOutput()
+        .printList(
+            consumer ->
+                new ReflogClient(connect(), name, /* id= */ "")
+                    .visitNewestFirst(
+                        entry -> {
+                          if (refName != null && !refName.equals(entry.path("ref").asText())) {
+                            return true;
+                          }
+                          consumer.accept(entry);
+                          return remainingCount.decrementAndGet() > 0;
+                        }),
+            "version", "timeMillis", "subject", "ref", "oldId", "newId");
+  }
+
+  @Command( name = "delete",
       description = "Delete a repository. It can be restored until a sweep purges it.")
   void deleteRepository(@Parameters(paramLabel = "NAME") String name) throws IOException {
     applyAction(

@@ -113,7 +113,8 @@ record BundleChain(Path directory, TemporaryFiles temporaryFiles) implements Exp
         ExportMarker.getUpdateTimeFile(target.directory()),
         ExportMarker.readTimeMillis(getFile(bundleCount, "time")),
         target.temporaryFiles());
-    target.writeRefs(RefSnapshot.ABSENT, snapshot);
+    ExportedMetadata.copyFiles(directory, target.directory(), target.temporaryFiles());
+target.writeRefs(RefSnapshot.ABSENT, snapshot);
     return snapshot;
   }
 

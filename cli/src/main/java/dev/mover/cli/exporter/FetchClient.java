@@ -1,5 +1,7 @@
 package dev.mover.cli.exporter;
 
+import dev.mover.cli.api.ReflogClient;
+import dev.mover.git.wire.GitRequests;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import com.google.common.io.CountingInputStream;
@@ -24,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /** Reads one repository through a gateway with version 2 of git's protocol. Not thread-safe. */
 final class FetchClient {
   private static final String SYMBOLIC_TARGET_PREFIX = "symref-target:";
-  private static final String ERROR_PREFIX = "ERR ";
+  private static final String METADATA_ARGUMENT = "ref-prefix " + GitRequests.METADATA_PSEUDO_REF;
+private static final String ERROR_PREFIX = "ERR ";
   private static final String MISSING_OBJECT_PREFIX = ERROR_PREFIX + "upload-pack: not our ref ";
 
   /** A storage node sends keepalives while it prepares a pack. */
@@ -33,6 +36,7 @@ final class FetchClient {
   private final ApiClient client;
   private final RepositoryIdentity repository;
   private @Nullable CountingInputStream lastPack;
+private @Nullable String listedMetadataHash;
 
   FetchClient(ApiClient client, RepositoryIdentity repository) {
     this.client = client;
@@ -66,13 +70,16 @@ final class FetchClient {
   RefSnapshot listRefs() throws IOException {
     SortedMap<String, ObjectId> refs = new TreeMap<>();
     String headTarget = null;
-    try (InputStream response = sendCommand("ls-refs", List.of("symrefs", "unborn"))) {
+    List<String> arguments = List.of("symrefs", "unborn", "ref-prefix HEAD", "ref-prefix refs/", METADATA_ARGUMENT);
+listedMetadataHash = null;
+try (InputStream response = sendCommand("ls-refs", arguments)) {
       for (String line = readLine(response); line != null; line = readLine(response)) {
         List<String> fields = Splitter.on(' ').splitToList(line);
         if (fields.getLast().startsWith(SYMBOLIC_TARGET_PREFIX)) {
           headTarget = fields.getLast().substring(SYMBOLIC_TARGET_PREFIX.length());
-        } else {
-          refs.put(fields.getLast(), ObjectId.fromString(fields.getFirst()));
+        } else if (fields.getLast().equals(GitRequests.METADATA_PSEUDO_REF)) {
+ listedMetadataHash = fields.getFirst();
+ } else { refs.put(fields.getLast(), ObjectId.fromString(fields.getFirst()));
         }
       }
     }
@@ -128,6 +135,27 @@ final class FetchClient {
       response.transferTo(OutputStream.nullOutputStream());
       return true;
     }
+  }
+
+  /** Returns the hash of the policy and the reflog at {@link #listRefs}; null before version 0.4.0. */
+  @Nullable String getListedMetadataHash() {
+    return listedMetadataHash;
+  }
+
+  String readMetadataHash() throws IOException {
+    try (InputStream response = sendCommand("ls-refs", List.of(METADATA_ARGUMENT))) {
+      String line = String.valueOf(readLine(response));
+      response.transferTo(OutputStream.nullOutputStream());
+      return Splitter.on(' ').splitToList(line).getFirst();
+    }
+  }
+
+  JsonNode readPolicy() throws IOException {
+    return client.get("/repositories/policy", Map.of("name", repository.name(), "id", repository.id()));
+  }
+
+  ReflogClient openReflog() {
+    return new ReflogClient(client, repository.name(), repository.id());
   }
 
   long getReceivedBytes() {

@@ -266,10 +266,10 @@ public final class RepositoryExporter {
     for (int attemptCount = 1; ; attemptCount++) {
       RefSnapshot previous = target.readSnapshot();
       try {
-        RefSnapshot next = rollbackGuard.applyUpdate(repository, directory, previous, source);
-        Status status = next.equals(previous) ? Status.UNCHANGED : Status.EXPORTED;
+        RollbackGuard.UpdateResult update = rollbackGuard.applyUpdate(repository, directory, previous, source);
+        Status status = update.isChanged() ? Status.EXPORTED : Status.UNCHANGED;
         return ExportResult.create(repository, output.getPath(repository), status)
-            .withCounts(next.refs().size(), source.getReceivedBytes());
+            .withCounts(update.snapshot().refs().size(), source.getReceivedBytes());
       } catch (IOException e) {
         if (attemptCount == MAX_ATTEMPT_COUNT) {
           // The packet parser's messages are written for a server.

@@ -33,18 +33,19 @@ public record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
 
   private static final long FIRST_EPOCH = 1;
 
+  /** The exported version, and whether the update changed the refs, the policy or the reflog. */
+  record UpdateResult(RefSnapshot snapshot, boolean isChanged) {}
+
   /**
    * Replaces {@code previous} in {@code directory} by the cluster's version, and returns that.
    * Sends one request if the two are equal. The history is written after the refs, so that an
    * interrupted update never attributes lost refs to the current history.
    */
-  RefSnapshot applyUpdate(
+  UpdateResult applyUpdate(
       RepositoryIdentity repository, Path directory, RefSnapshot previous, FetchClient source)
       throws IOException {
     RefSnapshot next = source.listRefs();
-    if (next.equals(previous)) {
-      return next;
-    }
+    if (next.equals(previous)) { return new UpdateResult(next, ExportedMetadata.updateFiles(directory, source, output.getTemporaryFiles())); }
     Path epochFile = directory.resolve(EPOCH_FILE_NAME);
     long exportedEpoch = readEpoch(epochFile);
     CopyHistory exported = readHistory(directory);
@@ -81,8 +82,9 @@ public record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
     if (!current.equals(exported)) {
       current.writeTo(pendingFile, output.getTemporaryFiles());
     }
-    if (!next.equals(previous)) {
-      output.openTarget(directory).updateSnapshot(previous, next, source);
+    // The policy goes first, so that no exported ref lacks the rule that hides it.
+boolean hasNewMetadata = ExportedMetadata.updateFiles(directory, source, output.getTemporaryFiles());
+if (!next.equals(previous)) { output.openTarget(directory).updateSnapshot(previous, next, source);
     }
     if (!current.equals(exported)) {
       current.writeTo(directory.resolve(HISTORY_FILE_NAME), output.getTemporaryFiles());
@@ -90,9 +92,7 @@ public record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
     Files.deleteIfExists(pendingFile);
     long epoch = shown.path("epoch").asLong();
     if (epoch > exportedEpoch) {
-      output.getTemporaryFiles().replaceFile(epochFile, Long.toString(epoch).getBytes(ISO_8859_1));
-    }
-    return next;
+      output.getTemporaryFiles().replaceFile(epochFile, Long.toString(epoch).getBytes(ISO_8859_1)); } return new UpdateResult(next, hasNewMetadata || !next.equals(previous));
   }
 
   /** Refs that are read from {@code directory} afterwards are of this history or a later one. */

@@ -1,5 +1,7 @@
 package dev.mover.cli.importer;
 
+import java.nio.file.Path;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.mover.git.proto.ImportHeader;
 import dev.mover.git.wire.ImportRequest;
@@ -33,13 +35,19 @@ final class ImportWriter implements Closeable {
     void sendTo(PushTarget stageTarget, PushTarget finalTarget) throws IOException;
   }
 
+  /** The resolved refs of one write travel in an HTTP header. */
+  private static final int MAX_RESOLVED_NAME_COUNT = 400;
+
   private final RemoteRepository remote;
   private final String resourceId;
   private final BaselineFile file;
   private @Nullable Baseline baseline;
   private String lastWriteId = "";
   private SourceIdentity identity;
-  private RefSet clientChangedRefs = RefSet.getDefaultInstance();
+  private ClientChangedRefs clientChangedRefs = new ClientChangedRefs(RefSet.getDefaultInstance());
+
+  /** The writes are exempt from the policy, which {@link #restoreMetadata} has set. */
+  private boolean isRestore;
 
   /** Takes ownership of {@code file}. */
   ImportWriter(RemoteRepository remote, String resourceId, BaselineFile file) {
@@ -55,7 +63,7 @@ final class ImportWriter implements Closeable {
     Baseline stored = file.getBaseline();
     baseline = stored == null ? null : stored.resolveWrite(destination).orElse(null);
     lastWriteId = destination.getWriteId();
-    clientChangedRefs = destination.getClientChangedRefs();
+    clientChangedRefs = new ClientChangedRefs(destination.getClientChangedRefs());
   }
 
   /** Like {@link #loadBaseline}, and ensures that no earlier write can still apply. */
@@ -128,12 +136,12 @@ final class ImportWriter implements Closeable {
 
   /** Adds the changes that clients have made since {@link #loadBaseline}. */
   void reloadClientChanges() throws IOException {
-    clientChangedRefs = remote.readImportRecord().getClientChangedRefs();
+    clientChangedRefs = new ClientChangedRefs(remote.readImportRecord().getClientChangedRefs());
   }
 
   /** Returns whether a client had changed the ref {@code name} at the last load. */
   boolean isChangedByClient(String name) {
-    return ClientChangedRefs.containsHash(clientChangedRefs, ImportRequest.hashRefName(name));
+    return clientChangedRefs.containsHash( ImportRequest.hashRefName(name));
   }
 
   /**
@@ -145,13 +153,13 @@ final class ImportWriter implements Closeable {
   boolean resolveClientChanges(
       Map<String, String> source, Map<String, String> destination, boolean adopt)
       throws IOException {
-    if (clientChangedRefs.equals(RefSet.getDefaultInstance()) || (baseline == null && !adopt)) {
+    if (clientChangedRefs.isEmpty() || (baseline == null && !adopt)) {
       return false;
     }
     Baseline base = baseline != null ? baseline : createBaseline(destination);
     boolean resolvesAll =
-        ClientChangedRefs.hasOverflowed(clientChangedRefs) && source.equals(destination);
-    RefSet.Builder resolved = RefSet.newBuilder();
+        clientChangedRefs.hasOverflowed() && source.equals(destination);
+    
     List<Update> baselineUpdates = new ArrayList<>();
     for (String name : Sets.union(source.keySet(), base.common().keySet())) {
       String value = source.getOrDefault(name, ImportPlanner.ABSENT);
@@ -160,21 +168,45 @@ final class ImportWriter implements Closeable {
           && (adopt || !value.equals(commonValue))
           && (resolvesAll
               ? isChangedByClient(name)
-              : clientChangedRefs.getNameHashesList().contains(ImportRequest.hashRefName(name)))) {
-        resolved.addNameHashes(ImportRequest.hashRefName(name));
+              : clientChangedRefs.listsHash(ImportRequest.hashRefName(name)))) {
+        
         baselineUpdates.add(new Update(name, commonValue, value));
       }
     }
     if (baselineUpdates.isEmpty()) {
       return false;
     }
-    Baseline pending = base.beginWrite(RandomIds.generateId(), baselineUpdates);
-    saveBaseline(pending);
-    sendEmptyWrite(
-        pending.pendingWriteId(), resolvesAll ? ClientChangedRefs.ALL_NAMES : resolved.build());
-    saveBaseline(pending.confirmWrite());
+    for (List<Update> part : Lists.partition(baselineUpdates, resolvesAll ? Integer.MAX_VALUE : MAX_RESOLVED_NAME_COUNT)) {
+      RefSet resolved =
+          resolvesAll
+              ? ClientChangedRefs.ALL_NAMES
+              : RefSet.newBuilder().addAllNameHashes(Lists.transform(part, update -> ImportRequest.hashRefName(update.name()))).build();
+      Baseline pending = base.beginWrite(RandomIds.generateId(), part);
+      saveBaseline(pending);
+      sendEmptyWrite(pending.pendingWriteId(), resolved);
+      base = pending.confirmWrite();
+      saveBaseline(base);
+    }
     reloadClientChanges();
     return true;
+  }
+
+  DestinationHistory openHistory() {
+    return remote.openHistory(resourceId);
+  }
+
+  /** Precedes a write from {@code directory}, which may be an export or a replica. */
+  void restoreMetadata(Path directory, boolean isDestinationEmpty) throws IOException {
+    MetadataRestore restore = remote.createMetadataRestore(resourceId);
+    isRestore = false;
+    if (isSourceOwnExport()) {
+      return;
+    }
+    if (isDestinationEmpty && !hasImportedRefs()) {
+      isRestore = restore.restoreAll(directory);
+    } else {
+      restore.restoreHiddenPatterns(directory);
+    }
   }
 
   Baseline createBaseline(Map<String, String> commonValues) {
@@ -229,6 +261,6 @@ final class ImportWriter implements Closeable {
             .setWriteId(writeId)
             .setResolvedRefs(resolvedRefs)
             .build();
-    return remote.createImportTarget(new ImportRequest(resourceId, condition, header));
+    return remote.createImportTarget(new ImportRequest(resourceId, condition, header), isRestore);
   }
 }

@@ -1,5 +1,7 @@
 package dev.mover.cli.importer;
 
+import dev.mover.git.wire.PushReport;
+import java.util.function.Consumer;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import dev.mover.git.wire.PacketLines;
@@ -32,9 +34,11 @@ final class PushSender {
   private final Repository source;
   private final PushTarget target;
   private final LongConsumer progress;
+private final Consumer<String> warnings;
 
-  /** {@code progress} receives the size of each block sent. */
-  PushSender(Repository source, PushTarget target, LongConsumer progress) {
+/** {@code progress} receives the size of each block sent. */
+  PushSender(Repository source, PushTarget target, LongConsumer progress, Consumer<String> warnings) {
+this.warnings = warnings;
     this.source = source;
     this.target = target;
     this.progress = progress;
@@ -98,7 +102,7 @@ final class PushSender {
         body);
   }
 
-  private static void verifyReport(List<String> report, int commandCount) throws IOException {
+  private void verifyReport(List<String> report, int commandCount) throws IOException {
     if (!report.contains("unpack ok")
         || report.stream().filter(line -> line.startsWith("ok ")).count() != commandCount) {
       // In an atomic push, most refs fail only because another one did.
@@ -108,8 +112,10 @@ final class PushSender {
                   .filter(line -> !line.equals("unpack ok") && !line.startsWith("ok "))
                   .min(Comparator.comparing((String line) -> line.contains("atomic")))
                   .map(PacketLines::decodeText)
-                  .orElse("the status report is incomplete"));
-    }
+                  .orElse("the status report is incomplete")); }
+    report.stream()
+        .filter(line -> line.startsWith(PushReport.WARNING_PREFIX))
+        .forEach(line -> warnings.accept(PacketLines.decodeText(line.substring(PushReport.WARNING_PREFIX.length()))));
   }
 
   private static final class ProgressOutputStream extends FilterOutputStream {

@@ -1,5 +1,6 @@
 package dev.mover.cli.importer;
 
+import dev.mover.cli.api.ReflogClient;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import dev.mover.cli.api.ApiClient;
@@ -81,6 +82,14 @@ final class RemoteRepository {
   boolean hasExportedHistory(CopyHistory exported) throws IOException {
     JsonNode existing = findResource("/repositories/show");
     return existing != null && RollbackGuard.hasCurrentHistory(exported, existing);
+  }
+
+  DestinationHistory openHistory(String resourceId) {
+    return new DestinationHistory(new ReflogClient(client, name, resourceId));
+  }
+
+  MetadataRestore createMetadataRestore(String resourceId) {
+    return new MetadataRestore(client, name, resourceId);
   }
 
   /** Returns the id of the repository. */
@@ -200,13 +209,14 @@ final class RemoteRepository {
   }
 
   /** Returns a target whose push applies only under the conditions of {@code conditions}. */
-  PushTarget createImportTarget(ImportRequest conditions) {
+  PushTarget createImportTarget(ImportRequest conditions, boolean isRestore) {
     return request -> {
       HttpURLConnection connection = openConnection(ImportRequest.PATH_SUFFIX);
       connection.setRequestProperty(ImportRequest.HEADER_NAME, conditions.formatHeaderValue());
       connection.setRequestProperty(
           ImportRequest.RESOLVED_REFS_HEADER_NAME, conditions.formatResolvedRefs());
-      return postPush(connection, request);
+      if (isRestore) { connection.setRequestProperty(ImportRequest.RESTORE_HEADER_NAME, "true"); }
+return postPush(connection, request);
     };
   }
 

@@ -1,5 +1,6 @@
 package dev.mover.cli.importer;
 
+import java.util.stream.Collectors;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.importer.ImportResult.Status;
 import dev.mover.git.proto.ImportHeader;
@@ -352,7 +353,8 @@ final class RepositoryImport {
               ? ImportHeader.getDefaultInstance()
               : ImportRequest.createHeader(
                   existing.refs().headTarget(), source.refs().headTarget());
-      RepositoryTransfer transfer = new RepositoryTransfer(source, options.stageBytes());
+      writer.restoreMetadata(source.repository().getDirectory().toPath(), existing.refs().values().isEmpty());
+RepositoryTransfer transfer = new RepositoryTransfer(source, options.stageBytes(), warnings);
       writer.writeUpdates(
           decision.baseline(),
           updates,
@@ -432,13 +434,10 @@ final class RepositoryImport {
                 ? baseline
                 : writer.createBaseline(findCommonValues(source, existing.refs())),
             writer::isChangedByClient);
-    if (!decision.conflictingNames().isEmpty()
-        && baseline != null
-        && !options.adopt()
-        && writer.isSourceOwnExport()
-        && remote.hasExportedHistory(source.exportHistory())) {
-      decision = resolveExportConflicts(source, decision);
+    if (baseline == null && options.adopt() && writer.getLastWriteId().isEmpty()) {
+      checkAdoptedHistory(source, decision, writer);
     }
+    if (!decision.conflictingNames().isEmpty() && baseline != null && !options.adopt() && writer.isSourceOwnExport()) { decision = resolveExportConflicts(source, decision, baseline, writer); }
     if (!decision.conflictingNames().isEmpty()) {
       throw new IOException(
           "repository %s already exists with different refs, and was not changed: %s changed in both the source and mover; give each the same value on both sides and repeat the command"
@@ -459,17 +458,31 @@ final class RepositoryImport {
     return decision;
   }
 
+  /** Before the first import, only the reflog tells a ref that is behind from a rewound one. */
+  private void checkAdoptedHistory(SourceRepository source, Decision decision, ImportWriter writer) throws IOException {
+    Set<String> names = decision.updates().stream().map(Update::name).collect(Collectors.toSet());
+    Set<String> rewoundNames = writer.openHistory().selectRewoundRefs(names, source);
+    if (!rewoundNames.isEmpty()) {
+      throw new IOException(
+          "cannot adopt repository %s, which was not changed: a client has deleted or rewound %s in mover; give each the same value on both sides and repeat the command"
+              .formatted(name, formatNames(rewoundNames.stream().sorted().toList())));
+    }
+  }
+
   /**
-   * {@code export} has earlier values of the destination, which has therefore changed alone. If it
-   * lacks such an object, it has lost writes, and the conflict remains.
+   * Keeps the refs for which {@code export} has an earlier value of the destination, which has
+   * therefore changed alone. The reflog shows that. So does the history of the exported copy, also
+   * for HEAD, unless the destination lacks the object and so has lost writes.
    */
-  private Decision resolveExportConflicts(SourceRepository export, Decision decision)
-      throws IOException {
+  private Decision resolveExportConflicts(SourceRepository export, Decision decision, Baseline baseline, ImportWriter writer) throws IOException {
+    Set<String> supersededNames =
+        writer.openHistory().selectSupersededRefs(Set.copyOf(decision.conflictingNames()), export.refs().toValueMap(), baseline.common());
+    boolean hasSameHistory = remote.hasExportedHistory(export.exportHistory());
     List<String> keptNames = new ArrayList<>(decision.keptNames());
     List<String> conflictingNames = new ArrayList<>();
     for (String refName : decision.conflictingNames()) {
       ObjectId id = export.refs().values().get(refName);
-      if (id == null || remote.hasAnyCommit(Set.of(id))) {
+      if (supersededNames.contains(refName) || (hasSameHistory && (id == null || remote.hasAnyCommit(Set.of(id))))) {
         keptNames.add(refName);
       } else {
         conflictingNames.add(refName);

@@ -119,15 +119,14 @@ final class RepositoryImporter {
           if (inspection.status() != Status.IMPORTABLE) {
             return inspection;
           }
-          try (SourceRepository repository = SourceRepository.open(Path.of(inspection.path()))) {
+          Set<String> warnings = new LinkedHashSet<>(inspection.warnings());
+try (SourceRepository repository = SourceRepository.open(Path.of(inspection.path()))) {
             if (client == null
                 || names == null
                 || new RepositoryImport(
                         inspection.toSource(), client, names, options, _ -> {}, _ -> {})
                     .checkPendingUpdates(repository)) {
-              new RepositoryTransfer(repository, options.stageBytes()).runDryRun();
-            }
-            return inspection;
+              new RepositoryTransfer(repository, options.stageBytes(), warnings::add).runDryRun(); } return inspection.withWarnings(warnings);
           } catch (IOException | RuntimeException e) {
             return inspection.withError(ErrorMessages.describe(e));
           }

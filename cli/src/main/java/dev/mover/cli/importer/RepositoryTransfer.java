@@ -1,5 +1,6 @@
 package dev.mover.cli.importer;
 
+import java.util.function.Consumer;
 import static dev.mover.git.wire.ImportRequest.CHECKPOINT_PREFIX;
 
 import dev.mover.protocol.plan.ImportPlanner;
@@ -43,8 +44,10 @@ final class RepositoryTransfer {
 
   private final SourceRepository source;
   private final long stageBytes;
+private final Consumer<String> warnings;
 
-  RepositoryTransfer(SourceRepository source, long stageBytes) {
+  RepositoryTransfer(SourceRepository source, long stageBytes, Consumer<String> warnings) {
+this.warnings = warnings;
     this.source = source;
     this.stageBytes = stageBytes;
   }
@@ -70,8 +73,8 @@ final class RepositoryTransfer {
                         parseId(update.oldValue()), parseId(update.newValue()), update.name()))
             .toList();
     pushCommands(
-        new PushSender(source.repository(), stageTarget, progress),
-        new PushSender(source.repository(), finalTarget, progress),
+        new PushSender(source.repository(), stageTarget, progress, warnings),
+        new PushSender(source.repository(), finalTarget, progress, warnings),
         commands,
         existing.refs().values().values(),
         existing.checkpoints());
@@ -80,7 +83,7 @@ final class RepositoryTransfer {
   /** Sends the whole source to a {@link ScratchRepository}, which throws what the cluster would. */
   void runDryRun() throws IOException {
     try (ScratchRepository scratch = new ScratchRepository()) {
-      PushSender sender = new PushSender(source.repository(), scratch, _ -> {});
+      PushSender sender = new PushSender(source.repository(), scratch, _ -> {}, warnings);
       pushCommands(
           sender,
           sender,

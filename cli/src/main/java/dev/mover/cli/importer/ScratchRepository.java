@@ -1,5 +1,7 @@
 package dev.mover.cli.importer;
 
+import dev.mover.git.proto.ImportHeader;
+import dev.mover.git.proto.Author;
 import com.google.common.hash.Hashing;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
@@ -50,7 +52,7 @@ final class ScratchRepository implements PushTarget, PayloadFiles, Closeable {
   public InputStream sendPush(RequestBody request) throws IOException {
     Path requestFile = directory.resolve("request");
     try (OutputStream output = Files.newOutputStream(requestFile)) {
-      GitRequests.encodePush(request).writeTo(output);
+      GitRequests.encodeImport(Author.newBuilder().setIsAdmin(true).build(), ImportHeader.getDefaultInstance(), request).writeTo(output);
     }
     ByteString outcome = applyWrite(requestFile);
     ByteString.Output report = ByteString.newOutput();

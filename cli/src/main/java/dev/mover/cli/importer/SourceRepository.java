@@ -123,7 +123,12 @@ record SourceRepository(
   /** Returns whether the ref {@code name} is at {@code id} or at a descendant of that commit. */
   boolean containsValue(String name, ObjectId id) throws IOException {
     ObjectId currentId = refs.values().get(name);
-    if (currentId == null || !repository.getObjectDatabase().has(id)) {
+    return currentId != null && isAncestor(id, currentId);
+  }
+
+  /** Returns whether the source has {@code id}, and {@code currentId} equals it or descends from it. */
+  boolean isAncestor(ObjectId id, ObjectId currentId) throws IOException {
+  if (!repository.getObjectDatabase().has(id)) {
       return false;
     }
     try (ObjectReader walkReader = new CanonicalObjectReader(repository.newObjectReader());

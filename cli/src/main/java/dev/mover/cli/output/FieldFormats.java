@@ -54,7 +54,7 @@ final class FieldFormats {
 
   private static String formatNumber(String field, JsonNode value) {
     long number = value.asLong();
-    if (field.endsWith("AtMillis")) {
+    if (field.endsWith("AtMillis") || field.equals("timeMillis")) {
       return number == 0
           ? ""
           : Instant.ofEpochMilli(number).truncatedTo(ChronoUnit.SECONDS).toString();

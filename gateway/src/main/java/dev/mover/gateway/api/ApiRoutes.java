@@ -18,12 +18,14 @@ import dev.mover.gateway.api.request.ApiRoute;
 import dev.mover.gateway.api.resource.CreateRoutes;
 import dev.mover.gateway.api.resource.FeedRoutes;
 import dev.mover.gateway.api.resource.ListingRoutes;
+import dev.mover.gateway.api.resource.MetadataRoutes;
 import dev.mover.gateway.api.resource.NbdEndpoint;
 import dev.mover.gateway.api.resource.RepositoryRenamer;
 import dev.mover.gateway.api.resource.ResourceCreator;
 import dev.mover.gateway.api.resource.ResourceWriteRoutes;
 import dev.mover.gateway.api.sweep.SweepRoutes;
 import dev.mover.gateway.auth.Authorizer;
+import dev.mover.gateway.auth.Authors;
 import dev.mover.gateway.auth.Tokens;
 import dev.mover.gateway.metrics.GatewayMetrics;
 import dev.mover.gateway.routing.Router;
@@ -42,6 +44,7 @@ public record ApiRoutes(
     Topology topology,
     Router router,
     Authorizer authorizer,
+    Authors authors,
     Tokens tokens,
     NbdEndpoint nbdEndpoint,
     InstantSource clock) {
@@ -54,9 +57,10 @@ public record ApiRoutes(
             new CreateRoutes(new ResourceCreator(directory, topology), router).getRoutes(),
             new ListingRoutes(directory, topology).getRoutes(),
             new ResourceWriteRoutes(
-                    directory, topology, recorder, authorizer, router, tokens, nbdEndpoint)
+                    directory, topology, recorder, authorizer, authors, router, tokens, nbdEndpoint)
                 .getRoutes(),
             new RepositoryRenamer(directory, topology, router).getRoutes(),
+            new MetadataRoutes(topology, recorder, authorizer, authors, router).getRoutes(),
             new FeedRoutes(directory, topology).getRoutes(),
             new MoveRoutes(directory, topology, coordinators).getRoutes(),
             new DrainRoutes(directory, cache, coordinators, drains).getRoutes(),

@@ -16,6 +16,12 @@ import java.util.Optional;
  * a prefix covers the current names only, since storage refuses a request for a former name.
  */
 public final class Authorizer {
+  /** A call to storage for one resource. */
+  @FunctionalInterface
+  public interface ResourceCall<T> {
+    T runCall(ResourceRoute resource) throws IOException;
+  }
+
   private final Catalog catalog;
 
   public Authorizer(Catalog catalog) {
@@ -48,6 +54,20 @@ public final class Authorizer {
                             Ascii.toLowerCase(kind.name()),
                             name,
                             claims.coversName(name) ? "" : ", or the token does not cover it")));
+  }
+
+  /** Storage refuses a former owner of the name, which the cache may still hold. */
+  public <T> T callByName(Claims claims, ResourceKind kind, String name, ResourceCall<T> call)
+      throws IOException {
+    ResourceRoute cached = resolveName(claims, kind, name);
+    try {
+      return call.runCall(cached);
+    } catch (AccessException e) {
+      if (!mayHaveStaleName(claims, e) || !isNameReassigned(cached)) {
+        throw e;
+      }
+      return call.runCall(resolveName(claims, kind, name));
+    }
   }
 
   /** Returns what {@link #resolveName} would, or empty if that would block or throw. */

@@ -5,16 +5,21 @@ import dev.mover.gateway.auth.Claims;
 import dev.mover.gateway.http.Exchange;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.routing.Router;
+import dev.mover.git.proto.Author;
+import dev.mover.git.proto.MetadataQuery;
+import dev.mover.git.proto.MetadataResponse;
 import dev.mover.git.proto.PushOutcome;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.git.wire.ImportRequest;
 import dev.mover.git.wire.PushReport;
 import dev.mover.git.wire.PushRequest;
 import dev.mover.protocol.Attributes;
+import dev.mover.protocol.RefSet;
 import dev.mover.protocol.ResourceRoute;
 import dev.mover.protocol.routing.FailureReason;
 import dev.mover.storage.spi.AccessException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.Optional;
 
 /**
@@ -25,11 +30,25 @@ record ImportHandler(Router router, SpoolFactory spools, PushHandler pushes) {
   void serveRecord(Exchange exchange, ResourceRoute repository) throws IOException {
     exchange.setContentType("application/x-protobuf");
     Attributes attributes = router.readAttributes(repository, GitRequests.encodeGetHead());
+    RefSet.Builder changedRefs = attributes.getClientChangedRefs().toBuilder();
+    if (attributes.hasLastImport() && pushes.getAuthors().isUpgraded().getAsBoolean()) {
+      changedRefs.mergeFrom(readClientChanges(repository));
+    }
     exchange.finishResponse(
         attributes.getLastImport().toBuilder()
-            .setClientChangedRefs(attributes.getClientChangedRefs())
+            .setClientChangedRefs(changedRefs)
             .build()
             .toByteArray());
+  }
+
+  /** Returns the encoded {@link RefSet} of the changes that the reflog records. */
+  private ByteString readClientChanges(ResourceRoute repository) throws IOException {
+    MetadataQuery query = MetadataQuery.newBuilder().setListsClientChanges(true).build();
+    try (InputStream response =
+        router.readRepository(
+            repository, GitRequests.encodeMetadataQuery(query, /* showsHiddenRefs= */ false))) {
+      return MetadataResponse.parseFrom(response).getClientChangedRefs();
+    }
   }
 
   void serveWrite(Exchange exchange, ResourceRoute repository, Claims claims) throws IOException {
@@ -47,7 +66,11 @@ record ImportHandler(Router router, SpoolFactory spools, PushHandler pushes) {
             "the name %s now belongs to another repository".formatted(repository.getName()));
       }
       PushRequest push = PushRequest.parse(spool::openForParsing);
-      ByteString outcome = commitWrite(repository, request, spool);
+      boolean isRestore =
+          claims.isAdmin() && exchange.getHeader(ImportRequest.RESTORE_HEADER_NAME) != null;
+      Author author =
+          pushes.getAuthors().createAuthor(claims).toBuilder().setSkipsPolicy(isRestore).build();
+      ByteString outcome = commitWrite(repository, author, request, spool);
       for (PushOutcome.Rejection rejection : PushOutcome.parseFrom(outcome).getRejectionsList()) {
         if (rejection.getCommandRangesCount() == 0) {
           throw HttpError.refused(rejection.getReason());
@@ -60,13 +83,14 @@ record ImportHandler(Router router, SpoolFactory spools, PushHandler pushes) {
     }
   }
 
-  private ByteString commitWrite(ResourceRoute repository, ImportRequest request, Spool spool)
+  private ByteString commitWrite(
+      ResourceRoute repository, Author author, ImportRequest request, Spool spool)
       throws IOException {
     try {
       return router.writeImport(
           repository,
           request.condition(),
-          GitRequests.encodeImport(request.header(), spool),
+          GitRequests.encodeImport(author, request.header(), spool),
           PushHandler.computeTransferAllowance(spool.getSizeBytes()));
     } catch (AccessException e) {
       if (e.getReason() == FailureReason.FENCED) {

@@ -5,6 +5,7 @@ import com.google.common.io.ByteStreams;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
 import dev.mover.gateway.auth.Authorizer;
+import dev.mover.gateway.auth.Authors;
 import dev.mover.gateway.auth.Claims;
 import dev.mover.gateway.http.Exchange;
 import dev.mover.gateway.http.HttpError;
@@ -44,7 +45,8 @@ public final class PushHandler implements Closeable {
   static final String RESULT_TYPE = "application/x-git-receive-pack-result";
 
   /** Leaves space for the header that {@link GitRequests#encodePush} adds. */
-  private static final int MAX_MULTIPLEXED_PUSH_BYTES = RpcClient.MAX_MULTIPLEXED_BODY_BYTES - 64;
+  private static final int MAX_MULTIPLEXED_PUSH_BYTES =
+      RpcClient.MAX_MULTIPLEXED_BODY_BYTES - Authors.MAX_BYTES - 64;
 
   private static final long LARGE_PUSH_BYTES = 8 << 20;
   private static final long MIN_TRANSFER_BYTES_PER_SECOND = 256 << 10;
@@ -57,12 +59,19 @@ public final class PushHandler implements Closeable {
 
   private final Router router;
   private final Authorizer authorizer;
+  private final Authors authors;
   private final SpoolFactory spools;
   private final long maxPushBytes;
   private final PushKeepalives keepalives = new PushKeepalives(KEEPALIVE_INTERVAL);
 
-  public PushHandler(Router router, Authorizer authorizer, SpoolFactory spools, long maxPushBytes) {
+  public PushHandler(
+      Router router,
+      Authorizer authorizer,
+      Authors authors,
+      SpoolFactory spools,
+      long maxPushBytes) {
     this.authorizer = authorizer;
+    this.authors = authors;
     this.router = router;
     this.spools = spools;
     this.maxPushBytes = maxPushBytes;
@@ -100,6 +109,10 @@ public final class PushHandler implements Closeable {
         .thenCompose(body -> forwardBufferedPush(exchange, repository, claims, body))
         .whenComplete((_, _) -> memory.close())
         .thenApply(Optional::of);
+  }
+
+  Authors getAuthors() {
+    return authors;
   }
 
   @Override
@@ -149,7 +162,10 @@ public final class PushHandler implements Closeable {
     PushWriter writer =
         () ->
             CompletableFuture.completedFuture(
-                router.writeWithAllowance(repository, GitRequests.encodePush(spool), allowance));
+                router.writeWithAllowance(
+                    repository,
+                    GitRequests.encodePush(authors.createAuthor(claims), spool),
+                    allowance));
     try {
       forwardPush(
               exchange,
@@ -167,7 +183,10 @@ public final class PushHandler implements Closeable {
 
   private CompletableFuture<ByteString> forwardBufferedPush(
       Exchange exchange, ResourceRoute repository, Claims claims, ByteString body) {
-    PushWriter writer = () -> router.writeAsync(repository, GitRequests.encodeBufferedPush(body));
+    PushWriter writer =
+        () ->
+            router.writeAsync(
+                repository, GitRequests.encodeBufferedPush(authors.createAuthor(claims), body));
     ByteString.Output report = ByteString.newOutput();
     try {
       return forwardPush(

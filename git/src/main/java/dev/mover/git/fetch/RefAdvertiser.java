@@ -5,6 +5,7 @@ import dev.mover.git.refs.Ref;
 import dev.mover.git.refs.RefRange;
 import dev.mover.git.refs.RefState;
 import dev.mover.git.refs.TagPeeler;
+import dev.mover.git.wire.GitRequests;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -100,6 +101,10 @@ final class RefAdvertiser {
     }
     if (prefixes.stream().anyMatch(Constants.HEAD::startsWith)) {
       listHead(options);
+    }
+    if (prefixes.contains(GitRequests.METADATA_PSEUDO_REF)) {
+      byte[] digest = state.getMetadataDigest().toBytes().toByteArray();
+      output.writeRefLine(ObjectId.fromRaw(digest, 1), GitRequests.METADATA_PSEUDO_REF, "");
     }
     for (String prefix : distinctPrefixes) {
       writeRefs(prefix, "", options.contains("peel") ? Peeling.ATTRIBUTE : Peeling.NONE);

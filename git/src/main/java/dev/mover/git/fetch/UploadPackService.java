@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.google.protobuf.ByteString;
 import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.WorkingMemory;
+import dev.mover.git.proto.MetadataQuery;
 import dev.mover.git.proto.ReadHeader;
 import dev.mover.git.refs.RefState;
 import dev.mover.git.refs.TagPeeler;
@@ -29,7 +30,9 @@ public final class UploadPackService {
         throw new IOException("the target of " + id.name() + " is not memoized");
       };
 
-  private final RefState state;
+  /** Loses the hidden refs once the request's header is read. */
+  private RefState state;
+
   private final ObjectReader reader;
   private final PeerContinuation peers;
 
@@ -55,6 +58,7 @@ public final class UploadPackService {
   private void dispatchRead(InputStream request, OutputStream response) throws IOException {
     InputStream input = new BufferedInputStream(request, 1024);
     ReadHeader header = GitRequests.parseHeader(input, ReadHeader.parser());
+    state = state.selectVisible(header.getShowsHiddenRefs());
     boolean version2 = header.getProtocolVersion() == 2;
     PacketOutput output = new PacketOutput(response, requestMemory);
     RefAdvertiser advertiser = new RefAdvertiser(state, reader::peelTags, output);
@@ -68,6 +72,9 @@ public final class UploadPackService {
       case SEND_PACK_ENTRIES ->
           peers.serveEntries(
               header.getOffsetDeltas(), new RequestLines(input, requestMemory), reader, response);
+      case READ_METADATA ->
+          new MetadataResponder(state, reader, header.getShowsHiddenRefs())
+              .sendResponse(MetadataQuery.parseFrom(input), response);
       case OPERATION_UNSPECIFIED, UNRECOGNIZED ->
           throw new InvalidRequestException("unknown read operation " + header.getOperationValue());
     }
@@ -87,7 +94,10 @@ public final class UploadPackService {
       }
       ByteString.Output response = ByteString.newOutput(0);
       PacketOutput output = new PacketOutput(response, null);
-      writeAdvertisement(header, new RefAdvertiser(state, FAILING_PEELER, output));
+      writeAdvertisement(
+          header,
+          new RefAdvertiser(
+              state.selectVisible(header.getShowsHiddenRefs()), FAILING_PEELER, output));
       output.drainBuffer();
       return Optional.of(response.toByteString());
     } catch (IOException e) {

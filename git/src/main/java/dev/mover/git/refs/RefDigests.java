@@ -2,6 +2,7 @@ package dev.mover.git.refs;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.protobuf.ByteString;
 import dev.mover.protocol.Digest;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -9,7 +10,7 @@ import java.util.Arrays;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 
-/** The elements of a repository's {@link Digest}: one for each ref and one for HEAD. */
+/** The elements of a repository's {@link Digest}: each ref, HEAD, the reflog and the policy. */
 public final class RefDigests {
   private static final ThreadLocal<MessageDigest> SHA_256 =
       ThreadLocal.withInitial(RefDigests::createSha256);
@@ -31,6 +32,13 @@ public final class RefDigests {
   /** Hashes "HEAD", NUL and the name of the target. */
   public static Digest hashHead(String target) {
     return hashElement(("HEAD\0" + target).getBytes(ISO_8859_1));
+  }
+
+  /** Hashes {@code label}, NUL and {@code content}. Empty content contributes nothing. */
+  static Digest hashMetadata(String label, ByteString content) {
+    return content.isEmpty()
+        ? Digest.EMPTY
+        : hashElement(ByteString.copyFromUtf8(label + '\0').concat(content).toByteArray());
   }
 
   private static MessageDigest createSha256() {

@@ -1,18 +1,47 @@
 package dev.mover.git.refs;
 
+import dev.mover.protocol.Digest;
+
 /**
- * A repository's refs and HEAD.
+ * A repository's versioned state, apart from its objects.
  *
  * @param headExplicit HEAD was set by an operator, so pushes no longer choose it
  */
-public record RefState(RefTable refs, String headTarget, boolean headExplicit) {
-  public static final RefState EMPTY = new RefState(RefTable.EMPTY, RefNames.DEFAULT_BRANCH, false);
+public record RefState(
+    RefTable refs,
+    String headTarget,
+    boolean headExplicit,
+    RepositoryPolicy policy,
+    Reflog reflog) {
+  public static final RefState EMPTY =
+      new RefState(
+          RefTable.EMPTY, RefNames.DEFAULT_BRANCH, false, RepositoryPolicy.EMPTY, Reflog.EMPTY);
 
   public RefState withRefs(RefTable newRefs) {
-    return new RefState(newRefs, headTarget, headExplicit);
+    return new RefState(newRefs, headTarget, headExplicit, policy, reflog);
   }
 
   public RefState withHead(String target, boolean explicit) {
-    return new RefState(refs, target, explicit);
+    return new RefState(refs, target, explicit, policy, reflog);
+  }
+
+  public RefState withPolicy(RepositoryPolicy newPolicy) {
+    return new RefState(refs, headTarget, headExplicit, newPolicy, reflog);
+  }
+
+  public RefState withReflog(Reflog newReflog) {
+    return new RefState(refs, headTarget, headExplicit, policy, newReflog);
+  }
+
+  /** Returns the state that a client sees. It serves only reads. */
+  public RefState selectVisible(boolean showsHiddenRefs) {
+    return showsHiddenRefs || policy.getHiddenRefs().isEmpty()
+        ? this
+        : withRefs(refs.withoutRefs(policy.getHiddenRefs()));
+  }
+
+  /** Returns the part of the digest that covers the policy and the reflog. */
+  public Digest getMetadataDigest() {
+    return policy.getDigest().plus(reflog.getDigest());
   }
 }

@@ -1,6 +1,8 @@
 package dev.mover.git.refs;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.background.ProcessorMeter;
 import java.io.IOException;
@@ -83,10 +85,27 @@ public final class RefTable implements Iterable<Ref> {
   private final RefNode root;
 
   private final @Nullable RefPageFile pageFile;
+  private final RefPatterns hiddenRefs;
+
+  /** The names of one block from {@code startName} up to {@code endName}. */
+  private record BlockPart(RefBlock block, String startName, String endName) {}
 
   private RefTable(RefNode root, @Nullable RefPageFile pageFile) {
+    this(root, pageFile, RefPatterns.NONE);
+  }
+
+  private RefTable(RefNode root, @Nullable RefPageFile pageFile, RefPatterns hiddenRefs) {
     this.root = root;
     this.pageFile = pageFile;
+    this.hiddenRefs = hiddenRefs;
+  }
+
+  /**
+   * Returns a view for lookups and listings, whose time does not depend on the number of refs that
+   * it lacks. It shares this table's pages, and must not be updated.
+   */
+  RefTable withoutRefs(RefPatterns patterns) {
+    return new RefTable(root, pageFile, patterns);
   }
 
   /** Returns the heap that the refs would take if none were in a page. */
@@ -137,7 +156,9 @@ public final class RefTable implements Iterable<Ref> {
   }
 
   public int getRefCount() {
-    return root.getRefCount();
+    return hiddenRefs.isEmpty()
+        ? root.getRefCount()
+        : selectPrefix("").stream().mapToInt(RefRange::getRefCount).sum();
   }
 
   public @Nullable Ref findRef(String name) {
@@ -147,7 +168,7 @@ public final class RefTable implements Iterable<Ref> {
 
   /** Returns the ref's value, or the zero id if it is absent. */
   public ObjectId getValue(String name) {
-    return root.getValue(name);
+    return hiddenRefs.matches(name) ? ObjectId.zeroId() : root.getValue(name);
   }
 
   /** Returns a table in which {@code name} has the value {@code id}; the zero id removes it. */
@@ -200,13 +221,22 @@ public final class RefTable implements Iterable<Ref> {
    * a view that reads a page whenever its range is accessed.
    */
   public List<RefRange> selectPrefix(String prefix) {
-    List<RefBlock> blocks = selectBlocks(prefix);
-    String endName = prefix + Character.MAX_VALUE;
-    // Every block but the first starts with the prefix.
-    if (!blocks.isEmpty() && selectRange(blocks.getFirst(), prefix, endName).getRefCount() == 0) {
-      blocks.removeFirst();
+    List<BlockPart> parts = new ArrayList<>();
+    for (Range<String> names : hiddenRefs.selectOtherNames(prefix)) {
+      String startName = names.lowerEndpoint();
+      String endName = names.upperEndpoint();
+      List<RefBlock> blocks = new ArrayList<>();
+      root.collectBlocks(startName, endName, blocks);
+      for (int index = 0; index < blocks.size(); index++) {
+        RefBlock block = blocks.get(index);
+        // Every block but the first starts inside the range, or at its end.
+        if (block.compareFirstName(endName) < 0
+            && (index > 0 || selectRange(block, startName, endName).getRefCount() > 0)) {
+          parts.add(new BlockPart(block, startName, endName));
+        }
+      }
     }
-    return Lists.transform(blocks, block -> selectRange(block, prefix, endName));
+    return Lists.transform(parts, part -> selectRange(part.block, part.startName, part.endName));
   }
 
   /** Memoizes the target of every ref, so that no listing or fetch has to read their objects. */
@@ -224,7 +254,9 @@ public final class RefTable implements Iterable<Ref> {
 
   @Override
   public Iterator<Ref> iterator() {
-    return root.iterator();
+    return hiddenRefs.isEmpty()
+        ? root.iterator()
+        : Iterators.filter(root.iterator(), ref -> !hiddenRefs.matches(ref.getName()));
   }
 
   @Nullable RefPageFile getPageFile() {

@@ -11,6 +11,7 @@ import dev.mover.git.refs.RefDigests;
 import dev.mover.git.refs.RefState;
 import dev.mover.git.refs.RefTable;
 import dev.mover.git.refs.RefUpdate;
+import dev.mover.git.refs.ReflogReader;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.Digest;
 import dev.mover.runtime.memory.MemoryAccount;
@@ -31,6 +32,10 @@ import org.jspecify.annotations.Nullable;
 final class AppliedState {
   /** A state whose packs and ref pages stay readable until it is closed. */
   record View(RepositoryState state, ObjectReader reader) implements AutoCloseable {
+    ReflogReader openReflog() throws IOException {
+      return new ReflogReader(state.refState().reflog(), id -> reader.readObject(id).content());
+    }
+
     @Override
     public void close() {
       reader.close();
@@ -107,11 +112,9 @@ final class AppliedState {
   List<WriteDecision> decideWrites(List<PreparedWrite> writes) throws IOException {
     List<WriteDecision> decisions = new ArrayList<>(writes.size());
     synchronized (refsLock) {
-      RefState refState = state.refState();
+      DecisionBatch batch = new DecisionBatch(this, System.currentTimeMillis());
       for (PreparedWrite write : writes) {
-        RepositoryWrite.Result result = ((RepositoryWrite) write).decide(refState);
-        decisions.add(result.decision());
-        refState = result.refState();
+        decisions.add(((RepositoryWrite) write).decide(batch));
       }
     }
     return decisions;
@@ -168,7 +171,10 @@ final class AppliedState {
               .minus(RefDigests.hashRef(update.name(), update.oldId()))
               .plus(RefDigests.hashRef(update.name(), update.newId()));
     }
-    RefState next = decoded.applyHead(previous.withRefs(refs));
+    List<Pack> inlinePacks = decoded.listInlinePacks();
+    RefState next =
+        decoded.applyMetadata(decoded.applyHead(previous.withRefs(refs)), updates, inlinePacks);
+    digest = digest.minus(previous.getMetadataDigest()).plus(next.getMetadataDigest());
     if (!next.headTarget().equals(previous.headTarget())) {
       digest =
           digest
@@ -182,10 +188,10 @@ final class AppliedState {
     }
     VersionedDigest versionedDigest = new VersionedDigest(version, digest);
     if (change.getPayloadsCount() == 0) {
-      publishChange(decoded, updates, versionedDigest, next);
+      publishChange(decoded, updates, inlinePacks, versionedDigest, next);
     } else {
       synchronized (linkLock) {
-        publishChange(decoded, updates, versionedDigest, next);
+        publishChange(decoded, updates, inlinePacks, versionedDigest, next);
       }
     }
   }
@@ -245,7 +251,11 @@ final class AppliedState {
   }
 
   private synchronized void publishChange(
-      DecodedChange change, List<RefUpdate> updates, VersionedDigest digest, RefState refState)
+      DecodedChange change,
+      List<RefUpdate> updates,
+      List<Pack> inlinePacks,
+      VersionedDigest digest,
+      RefState refState)
       throws IOException {
     List<StoredPack> packs = state.packs();
     boolean isValidated = change.isValidated();
@@ -256,8 +266,7 @@ final class AppliedState {
       packs = ImmutableList.<StoredPack>builder().addAll(packs).add(linkedPack).build();
     }
     List<MemoryPacks.View> views = new ArrayList<>(state.memoryPacks());
-    Pack inlinePack = change.getInlinePack();
-    if (inlinePack != null) {
+    for (Pack inlinePack : inlinePacks) {
       if (activeMemoryPacks == null) {
         activeMemoryPacks = new MemoryPacks();
       } else {

@@ -1,26 +1,39 @@
 package dev.mover.git.store;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.CodedInputStream;
 import dev.mover.git.pack.Pack;
+import dev.mover.git.pack.PackData;
+import dev.mover.git.pack.object.GitObject;
+import dev.mover.git.pack.write.PackEncoder;
 import dev.mover.git.proto.Head;
+import dev.mover.git.proto.ReflogRecord;
 import dev.mover.git.proto.RepositoryChange;
 import dev.mover.git.refs.RefState;
 import dev.mover.git.refs.RefUpdate;
+import dev.mover.git.refs.Reflog;
+import dev.mover.git.refs.RepositoryPolicy;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.Payload;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.PayloadFiles;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.transport.PackedObjectInfo;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of a change's body, wherever they are stored. */
@@ -90,10 +103,50 @@ final class DecodedChange {
         : state;
   }
 
-  @Nullable Pack getInlinePack() {
-    return body.getPack().isEmpty()
-        ? null
-        : Pack.withCompactIndex(body.getPack().toByteArray(), body.getCompactIndex().toByteArray());
+  /** Returns {@code state} with the change's policy and reflog, whose blobs go to {@code packs}. */
+  RefState applyMetadata(RefState state, List<RefUpdate> updates, List<Pack> packs)
+      throws IOException {
+    Reflog.BlobWriter blobs = (id, content) -> packs.add(createBlobPack(id, content));
+    Reflog reflog = state.reflog();
+    for (ReflogRecord record : body.getRestoredRecordsList()) {
+      reflog =
+          reflog.withRecord(
+              setVersion(record), RefUpdate.readAll(record.getRefUpdates().newInput()), blobs);
+    }
+    if (body.hasReflogRecord()) {
+      reflog = reflog.withRecord(setVersion(body.getReflogRecord()), updates, blobs);
+    }
+    RefState next = state.withReflog(reflog);
+    return body.hasPolicy() ? next.withPolicy(RepositoryPolicy.fromBytes(body.getPolicy())) : next;
+  }
+
+  private ReflogRecord setVersion(ReflogRecord record) {
+    return record.toBuilder().setVersion(change.getReceipt().getVersion()).build();
+  }
+
+  private static Pack createBlobPack(ObjectId id, byte[] content) throws IOException {
+    ByteArrayOutputStream data = new ByteArrayOutputStream(content.length);
+    try (PackEncoder encoder = new PackEncoder(data, 0)) {
+      encoder.write(PackEncoder.encodePackHeader(1));
+      encoder.writeWholeObject(new GitObject(OBJ_BLOB, content));
+    }
+    data.write(Constants.newMessageDigest().digest(data.toByteArray()));
+
+    PackedObjectInfo entry = new PackedObjectInfo(id);
+    entry.setOffset(PackData.HEADER_BYTES);
+    return Pack.withCompactIndex(
+        data.toByteArray(), PackEncoder.encodeCompactIndex(Arrays.asList(entry)));
+  }
+
+  /** Returns a new list with the pushed pack, if the body has it. */
+  List<Pack> listInlinePacks() {
+    List<Pack> packs = new ArrayList<>(1);
+    if (!body.getPack().isEmpty()) {
+      packs.add(
+          Pack.withCompactIndex(
+              body.getPack().toByteArray(), body.getCompactIndex().toByteArray()));
+    }
+    return packs;
   }
 
   @Nullable StoredPack linkPayloadPack(PackDirectory directory) throws IOException {

@@ -78,9 +78,16 @@ record DivergedRepository(Path directory) implements DivergedReplica {
           .filter(id -> !refValues.contains(id))
           .forEach(id -> refs.put("dangling/" + id, id));
     }
+    Manifest manifest =
+        Objects.requireNonNullElse(
+            new RepositoryFiles(directory).readManifest(), Manifest.getDefaultInstance());
+    ByteString metadataDigest =
+        RepositoryState.decodeMetadata(manifest).getMetadataDigest().toBytes();
     for (Map.Entry<String, String> ref : refs.entrySet()) {
       consumer.acceptEntry(
           DivergedEntry.newBuilder()
+              .setMetadataDigest(
+                  ref.getKey().equals(Constants.HEAD) ? metadataDigest : ByteString.EMPTY)
               .setRefName(ByteString.copyFrom(ref.getKey(), ISO_8859_1))
               .setRefValue(ref.getValue())
               .build());
@@ -113,7 +120,9 @@ record DivergedRepository(Path directory) implements DivergedReplica {
     AppliedState.View view = new AppliedState.View(state, state.openReader());
     Optional<RefTable> sealedRefs = Optional.empty();
     try {
-      sealedRefs = new SealedRefSearch(refFiles, state, sealed.digest()).findSealedRefs();
+      sealedRefs =
+          new SealedRefSearch(refFiles, state, RepositoryState.computeRefDigest(manifest))
+              .findSealedRefs();
     } catch (UncheckedIOException e) {
       throw e.getCause();
     } finally {

@@ -330,6 +330,7 @@ final class Flusher {
               account.budget(),
               sizeBytes -> releaseIfBlocking(share, sizeBytes))
           .checkRoots(Iterables.transform(state.refState().refs(), Ref::getId));
+      state.verifyReflog(allPacks);
       return state.versionedDigest().version();
     } catch (UncheckedIOException e) {
       throw e.getCause();

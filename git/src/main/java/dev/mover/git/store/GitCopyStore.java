@@ -7,9 +7,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.mover.git.fetch.UploadPackService;
 import dev.mover.git.proto.Manifest;
-import dev.mover.git.proto.WriteHeader;
 import dev.mover.git.refs.Ref;
-import dev.mover.git.wire.GitRequests;
 import dev.mover.protocol.Change;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.background.ProcessorMeter;
@@ -23,7 +21,6 @@ import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.FlushException;
-import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.ProgressListener;
@@ -96,6 +93,7 @@ final class GitCopyStore implements BufferingCopyStore, RebuildableCopyStore {
     RepositoryState state = applied.getState();
     return OVERHEAD_BYTES
         + state.refState().refs().getHeapBytes()
+        + state.refState().reflog().toBytes().size()
         + state.packs().stream().mapToLong(pack -> pack.pack().getHeapBytes()).sum();
   }
 
@@ -133,17 +131,8 @@ final class GitCopyStore implements BufferingCopyStore, RebuildableCopyStore {
   @Override
   public PreparedWrite prepareWrite(
       InputStream body, PayloadFiles payloads, ProgressListener listener) throws IOException {
-    InputStream input = new BufferedInputStream(body, 512);
-    WriteHeader header = GitRequests.parseHeader(input, WriteHeader.parser());
     try (AppliedState.View view = openView()) {
-      return switch (header.getOperationCase()) {
-        case PUSH -> PreparedPush.receive(input, view, payloads, listener);
-        case IMPORT_PUSH ->
-            PreparedImport.combine(
-                header.getImportPush(), PreparedPush.receive(input, view, payloads, listener));
-        case HEAD_TARGET -> PreparedHeadUpdate.parse(header, view.state().refState().refs());
-        case OPERATION_NOT_SET -> throw new InvalidRequestException("unknown write operation");
-      };
+      return RepositoryWrite.receive(new BufferedInputStream(body, 512), view, payloads, listener);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

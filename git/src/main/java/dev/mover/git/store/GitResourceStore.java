@@ -3,6 +3,7 @@ package dev.mover.git.store;
 import com.google.protobuf.ByteString;
 import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.proto.Manifest;
+import dev.mover.git.proto.Policy;
 import dev.mover.git.proto.SnapshotRequest;
 import dev.mover.git.refs.RefTable;
 import dev.mover.protocol.ResourceKind;
@@ -37,6 +38,14 @@ public final class GitResourceStore implements ResourceStore {
   /** {@code budget} limits the working memory. Caches always belong to the process's budget. */
   public GitResourceStore(MemoryBudget budget) {
     this.budget = budget;
+  }
+
+  /**
+   * Returns the flushed policy of the replica in {@code directory}; it is empty if there is none.
+   */
+  public static Policy readPolicy(Path directory) throws IOException {
+    Manifest manifest = new RepositoryFiles(directory).readManifest();
+    return Policy.parseFrom(manifest == null ? ByteString.EMPTY : manifest.getPolicy());
   }
 
   @Override

@@ -1,23 +1,25 @@
 package dev.mover.git.store;
 
-import com.google.common.primitives.ImmutableLongArray;
+import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
+import dev.mover.git.pack.ObjectReader;
+import dev.mover.git.pack.receive.ObjectRules;
 import dev.mover.git.pack.receive.PackReceiver;
 import dev.mover.git.pack.receive.ReceivedPack;
 import dev.mover.git.proto.FileChecksums;
 import dev.mover.git.proto.RepositoryChange;
+import dev.mover.git.proto.WriteHeader;
 import dev.mover.git.refs.RefNames;
 import dev.mover.git.refs.RefState;
 import dev.mover.git.refs.RefTable;
 import dev.mover.git.refs.RefUpdate;
-import dev.mover.git.wire.ImportRequest;
+import dev.mover.git.refs.RepositoryPolicy;
 import dev.mover.git.wire.PushRequest;
 import dev.mover.protocol.Payload;
 import dev.mover.runtime.RandomIds;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.PayloadFiles;
-import dev.mover.storage.spi.ProgressListener;
-import dev.mover.storage.spi.WriteDecision;
+import dev.mover.storage.spi.RetryableException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -33,67 +35,100 @@ import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
-/** A push whose pack is valid and complete. Only the checks against the current refs remain. */
-final class PreparedPush implements RepositoryWrite {
+/**
+ * A push whose pack is valid and complete, or that the policy refuses. Only the checks against the
+ * current refs remain.
+ */
+final class PreparedPush implements RepositoryOperation {
   /** A string in the set that detects duplicates, without its characters. */
   private static final int BYTES_PER_NAME = 96;
 
   private final RefUpdateSize updateSize;
   private final boolean atomic;
-  private final ProgressListener progressListener;
+
+  /** The policy that the push was checked against. */
+  private final RepositoryPolicy policy;
 
   /** Empty if the updates are large, and wait in {@link #updatePayload} instead. */
   private final List<RefUpdate> listedUpdates;
 
   private final PayloadFiles files;
   private @Nullable Payload updatePayload;
+  private String warning = "";
   private final Map<String, BitSet> rejections = new HashMap<>();
   private final List<Payload> payloads = new ArrayList<>();
-  private final RepositoryChange.Builder template =
-      RepositoryChange.newBuilder().setFormatVersion(RepositoryState.FORMAT_VERSION);
+  private final RepositoryChange.Builder template = RepositoryChange.newBuilder();
 
   private PreparedPush(
-      RefUpdateSpool updates,
-      boolean atomic,
-      PayloadFiles files,
-      ProgressListener progressListener) {
+      RefUpdateSpool updates, boolean atomic, PayloadFiles files, RepositoryPolicy policy) {
     this.files = files;
     this.updateSize = updates.getSize();
     this.listedUpdates = updates.getListedUpdates();
     this.atomic = atomic;
-    this.progressListener = progressListener;
+    this.policy = policy;
   }
 
   /** Reads a receive-pack request to its end. The result holds no working memory. */
   static PreparedPush receive(
-      InputStream input,
-      AppliedState.View view,
-      PayloadFiles files,
-      ProgressListener progressListener)
+      WriteHeader header, InputStream input, AppliedState.View view, PayloadFiles files)
       throws IOException {
-    view.reader().setProgressListener(progressListener);
+    RefState state = view.state().refState();
+
     try (PackReceiver receiver = new PackReceiver(view.reader(), files)) {
       RefUpdateSpool updates = new RefUpdateSpool(receiver);
       PushRequest request;
       try (updates) {
-        RefTable refs = view.state().refState().refs();
         request =
             PushRequest.parse(
-                () -> input, (_, command) -> updates.addUpdate(convertCommand(command, refs)));
+                () -> input,
+                (_, command) -> updates.addUpdate(convertCommand(command, state.refs())));
       }
-      RefUpdateSize size = updates.getSize();
-      view.reader().getMemory().checkFits(size.estimateHeapBytes());
-      ReceivedPack pack =
-          receiver.receivePack(
-              input, (long) size.updateCount() * BYTES_PER_NAME + size.encodedBytes());
-      PreparedPush push = new PreparedPush(updates, request.isAtomic(), files, progressListener);
-      push.validateUpdates(updates, receiver);
-      push.addPack(pack);
+      view.reader().getMemory().checkFits(updates.getSize().estimateHeapBytes());
+      PreparedPush push = new PreparedPush(updates, request.isAtomic(), files, state.policy());
+      PolicyCheck check = new PolicyCheck(state.policy(), header.getAuthor(), updates);
+      check.checkCommands();
+      if (!check.isRefused()) {
+        ObjectRules rules = check.createObjectRules(header.hasImportPush());
+        push.receivePack(input, receiver, updates, rules, check, view.reader());
+        push.warning = check.getWarning();
+      }
+      if (check.isRefused()) {
+        ByteStreams.exhaust(input);
+        push.rejections.clear();
+        push.rejections.putAll(check.listRejections());
+      }
       if (updates.getFile() != null) {
         push.template.setRefUpdatesPayload(push.addPayload(updates.getFile()));
         push.updatePayload = push.payloads.getLast();
       }
       return push;
+    }
+  }
+
+  /** Keeps nothing of the pack if {@code check} refuses it. */
+  private void receivePack(
+      InputStream input,
+      PackReceiver receiver,
+      RefUpdateSpool updates,
+      ObjectRules rules,
+      PolicyCheck check,
+      ObjectReader repository)
+      throws IOException {
+    ReceivedPack pack;
+    try {
+      pack =
+          receiver.receivePack(
+              input,
+              rules,
+              (long) updateSize.updateCount() * BYTES_PER_NAME + updateSize.encodedBytes());
+    } catch (ObjectRules.ViolationException e) {
+      check.refusePush(String.valueOf(e.getMessage()));
+      return;
+    }
+    validateUpdates(updates, receiver);
+    check.checkAncestry(receiver, pack, repository);
+    if (!check.isRefused()) {
+      addPack(pack);
     }
   }
 
@@ -115,12 +150,12 @@ final class PreparedPush implements RepositoryWrite {
   }
 
   @Override
-  public int getMaxBodyBytes() {
+  public int getMaxContentBytes() {
     int updateBytes =
         updatePayload == null
             ? (int) updateSize.encodedBytes()
             : updateSize.updateCount() / Byte.SIZE;
-    return template.build().getSerializedSize() + updateBytes + MAX_OVERHEAD_BYTES;
+    return template.build().getSerializedSize() + updateBytes;
   }
 
   @Override
@@ -131,11 +166,6 @@ final class PreparedPush implements RepositoryWrite {
   @Override
   public RefUpdateSize getUpdateSize() {
     return updateSize;
-  }
-
-  @Override
-  public void reportProgress() throws IOException {
-    progressListener.reportProgress();
   }
 
   boolean isAtomic() {
@@ -152,6 +182,9 @@ final class PreparedPush implements RepositoryWrite {
    * push may delete any branch.
    */
   Result decideWithHead(RefState current, @Nullable String headTarget) throws IOException {
+    if (!current.policy().toBytes().equals(policy.toBytes())) {
+      throw new RetryableException("the policy changed during the push");
+    }
     List<RefUpdate> updates = readUpdates();
     RefTransaction transaction =
         new RefTransaction(
@@ -167,31 +200,21 @@ final class PreparedPush implements RepositoryWrite {
     BitSet skipped = transaction.getSkippedUpdates();
     if (skipped.cardinality() == updates.size()) {
       return headTarget != null && changesHead
-          ? new PreparedHeadUpdate(headTarget).decide(current)
-          : new Result(new WriteDecision(ByteString.EMPTY, outcome), current);
+          ? Result.ofChange(
+              RepositoryChange.newBuilder().setHead(RepositoryState.encodeHead(next)), next)
+          : Result.ofNoChange(outcome, current);
     }
+    List<RefUpdate> applied = removeSkipped(updates, skipped);
     RepositoryChange.Builder change = template.clone();
     if (change.getRefUpdatesPayload().isEmpty()) {
-      change.setRefUpdates(RefUpdate.encodeAll(removeSkipped(updates, skipped)));
+      change.setRefUpdates(RefUpdate.encodeAll(applied));
     } else {
       change.setSkippedUpdates(ByteString.copyFrom(skipped.toByteArray()));
     }
     if (changesHead) {
       change.setHead(RepositoryState.encodeHead(next));
     }
-    ImmutableLongArray.Builder nameHashes = ImmutableLongArray.builder();
-    for (RefUpdate update : removeSkipped(updates, skipped)) {
-      if (!update.name().startsWith(ImportRequest.CHECKPOINT_PREFIX)) {
-        nameHashes.add(ImportRequest.hashRefName(update.name()));
-      }
-    }
-    nameHashes.addAll(PreparedHeadUpdate.listChangedRefHashes(current, next));
-    return new Result(
-        new WriteDecision(
-            ConnectivityProof.encodeValidatedChange(change.build()),
-            outcome,
-            nameHashes.build().asList()),
-        next);
+    return new Result(change.build(), outcome, next, applied, warning);
   }
 
   private List<RefUpdate> readUpdates() throws IOException {

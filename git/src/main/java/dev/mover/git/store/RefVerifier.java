@@ -37,7 +37,7 @@ final class RefVerifier {
 
   RefVerifier(RefFiles files, Manifest manifest) {
     this.files = files;
-    this.expectedDigest = Digest.fromBytes(manifest.getDigest());
+    this.expectedDigest = RepositoryState.computeRefDigest(manifest);
     this.expectedHeadTarget = manifest.getHead().getTarget().toString(ISO_8859_1);
   }
 

@@ -70,6 +70,7 @@ final class RepositoryRebase {
             Lists.transform(state.packs(), StoredPack::pack),
             Lists.transform(state.packs().subList(0, basePacks.size()), StoredPack::pack))
         .checkRoots(Iterables.transform(state.refState().refs(), Ref::getId));
+    state.verifyReflog(Lists.transform(state.packs(), StoredPack::pack));
     base.deleteMetadata();
     base.initialize(state, /* verifyRefs= */ true);
   }
@@ -97,7 +98,7 @@ final class RepositoryRebase {
   private RefTable recoverRefs(Manifest manifest) throws IOException {
     RefTable refs = loadRefs(damaged);
     Digest difference =
-        Digest.fromBytes(manifest.getDigest())
+        RepositoryState.computeRefDigest(manifest)
             .minus(RefDigests.hashHead(manifest.getHead().getTarget().toString(ISO_8859_1)));
     for (Ref ref : refs) {
       difference = difference.minus(RefDigests.hashRef(ref.getName(), ref.getId()));

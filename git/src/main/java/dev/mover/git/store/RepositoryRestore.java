@@ -234,6 +234,7 @@ final class RepositoryRestore {
             Lists.transform(state.packs(), pack -> inlinePacks.getOrDefault(pack, pack.pack())),
             List.of())
         .checkRoots(Iterables.transform(state.refState().refs(), Ref::getId));
+    state.verifyReflog(Lists.transform(state.packs(), StoredPack::pack));
   }
 
   private static List<StoredPack> selectPacks(

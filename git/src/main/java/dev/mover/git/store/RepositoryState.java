@@ -10,10 +10,16 @@ import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.Pack;
 import dev.mover.git.proto.Head;
 import dev.mover.git.proto.Manifest;
+import dev.mover.git.proto.RepositoryChangeOrBuilder;
 import dev.mover.git.refs.RefDigests;
 import dev.mover.git.refs.RefState;
 import dev.mover.git.refs.RefTable;
+import dev.mover.git.refs.Reflog;
+import dev.mover.git.refs.ReflogReader;
+import dev.mover.git.refs.RepositoryPolicy;
 import dev.mover.protocol.Digest;
+import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.background.ProcessorMeter;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.storage.spi.VersionedDigest;
 import java.io.IOException;
@@ -36,7 +42,11 @@ record RepositoryState(
     long unprovenVersion,
     WalkResults walkResults) {
   static final long PROVEN = -1;
-  static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 1;
+
+  /** Has a reflog or a policy. Version 0.3.0 refuses it, instead of dropping them. */
+  private static final int METADATA_FORMAT_VERSION = 2;
+
   static final RepositoryState EMPTY =
       new RepositoryState(
           new VersionedDigest(0, RefDigests.hashHead(RefState.EMPTY.headTarget())),
@@ -50,17 +60,44 @@ record RepositoryState(
     Head head = manifest.getHead();
     return new RepositoryState(
         new VersionedDigest(manifest.getVersion(), Digest.fromBytes(manifest.getDigest())),
-        new RefState(refs, head.getTarget().toString(ISO_8859_1), head.getExplicit()),
+        decodeMetadata(manifest)
+            .withRefs(refs)
+            .withHead(head.getTarget().toString(ISO_8859_1), head.getExplicit()),
         manifest.getPacksList().stream().map(directory::openPack).toList(),
         List.of(),
         ConnectivityProof.isProven(manifest) ? PROVEN : manifest.getVersion(),
         WalkResults.fromManifest(manifest));
   }
 
+  /** Returns the part of the manifest's digest that covers the refs and HEAD. */
+  static Digest computeRefDigest(Manifest manifest) {
+    return Digest.fromBytes(manifest.getDigest())
+        .minus(decodeMetadata(manifest).getMetadataDigest());
+  }
+
+  /** Returns a state that has only the policy and the reflog of {@code manifest}. */
+  static RefState decodeMetadata(Manifest manifest) {
+    return RefState.EMPTY
+        .withPolicy(RepositoryPolicy.fromBytes(manifest.getPolicy()))
+        .withReflog(Reflog.fromBytes(manifest.getReflog()));
+  }
+
+  static boolean hasMetadata(RepositoryChangeOrBuilder change) {
+    return change.hasReflogRecord() || change.hasPolicy() || change.getRestoredRecordsCount() > 0;
+  }
+
+  static int selectFormatVersion(boolean hasMetadata) {
+    return hasMetadata ? METADATA_FORMAT_VERSION : FORMAT_VERSION;
+  }
+
   static void checkFormatVersion(int formatVersion, Object origin) throws IOException {
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion != FORMAT_VERSION && formatVersion != METADATA_FORMAT_VERSION) {
       throw new IOException(
-          origin + " has format version " + formatVersion + "; expected " + FORMAT_VERSION);
+          origin
+              + " has format version "
+              + formatVersion
+              + "; expected at most "
+              + METADATA_FORMAT_VERSION);
     }
   }
 
@@ -75,7 +112,10 @@ record RepositoryState(
     Preconditions.checkState(memoryPacks.isEmpty(), "a manifest cannot list packs in memory");
     Manifest manifest =
         Manifest.newBuilder()
-            .setFormatVersion(FORMAT_VERSION)
+            .setFormatVersion(
+                selectFormatVersion(!refState.getMetadataDigest().equals(Digest.EMPTY)))
+            .setReflog(refState.reflog().toBytes())
+            .setPolicy(refState.policy().toBytes())
             .setVersion(versionedDigest.version())
             .setDigest(versionedDigest.digest().toBytes())
             .setHead(encodeHead(refState))
@@ -87,6 +127,19 @@ record RepositoryState(
             .setConnectivityProof(ConnectivityProof.hashManifest(manifest))
             .build()
         : manifest;
+  }
+
+  /** Throws unless {@code allPacks} hold every blob of the reflog, which no ref reaches. */
+  void verifyReflog(List<Pack> allPacks) throws IOException {
+    ProcessorMeter meter = BackgroundScheduler.PROCESS.createProcessorMeter();
+    try (ObjectReader reader = new ObjectReader(allPacks, List.of())) {
+      ReflogReader.listBlobIds(
+          refState.reflog(),
+          id -> {
+            meter.awaitSliceIfDue();
+            return reader.readObject(id).content();
+          });
+    }
   }
 
   List<Pack> listMemoryPacks() {

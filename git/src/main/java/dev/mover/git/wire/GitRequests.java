@@ -1,14 +1,19 @@
 package dev.mover.git.wire;
 
 import com.google.common.base.Splitter;
-import com.google.common.primitives.SignedBytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.mover.git.proto.Author;
 import dev.mover.git.proto.ImportHeader;
+import dev.mover.git.proto.MetadataQuery;
+import dev.mover.git.proto.PolicyUpdate;
 import dev.mover.git.proto.ReadHeader;
+import dev.mover.git.proto.ReflogRestore;
 import dev.mover.git.proto.WriteHeader;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.ResourceAccess.RequestBody;
@@ -21,9 +26,13 @@ import org.jspecify.annotations.Nullable;
  * upload-pack read is the complete smart HTTP response body, including any "# service" line.
  */
 public final class GitRequests {
-  private static final int MAX_HEADER_BYTES = 1 << 20;
-  private static final ByteString PUSH_HEADER =
-      encodeDelimited(WriteHeader.newBuilder().setPush(true).build());
+  private static final int MAX_HEADER_BYTES = 4 << 20;
+
+  /**
+   * If ls-refs has this prefix, it also lists this name, with a hash of the policy and the reflog
+   * as the value. Git never sends it, because no ref name has a colon.
+   */
+  public static final String METADATA_PSEUDO_REF = "mover:metadata";
 
   private GitRequests() {}
 
@@ -70,38 +79,62 @@ public final class GitRequests {
     return createHeader(ReadHeader.Operation.GET_HEAD, 0, /* showsHiddenRefs= */ false)::writeTo;
   }
 
+  /** Returns a read whose response is a {@link MetadataResponse}. */
+  public static RequestBody encodeMetadataQuery(MetadataQuery query, boolean showsHiddenRefs) {
+    return createHeader(ReadHeader.Operation.READ_METADATA, 0, showsHiddenRefs)
+            .concat(query.toByteString())
+        ::writeTo;
+  }
+
   /**
    * Returns the write for the whole decompressed body of a POST to git-receive-pack. {@link
    * PushReport} renders its outcome.
    */
-  public static RequestBody encodePush(RequestBody clientRequest) {
+  public static RequestBody encodePush(Author author, RequestBody clientRequest) {
     return output -> {
-      PUSH_HEADER.writeTo(output);
+      createPushHeader(author).writeTo(output);
       clientRequest.writeTo(output);
     };
   }
 
   /** Like {@link #encodePush}, for an import. Its outcome is empty only if all of it applied. */
-  public static RequestBody encodeImport(ImportHeader header, RequestBody clientRequest) {
+  public static RequestBody encodeImport(
+      Author author, ImportHeader header, RequestBody clientRequest) {
     return output -> {
-      WriteHeader.newBuilder().setImportPush(header).build().writeDelimitedTo(output);
+      encodeDelimited(WriteHeader.newBuilder().setAuthor(author).setImportPush(header).build())
+          .writeTo(output);
       clientRequest.writeTo(output);
     };
   }
 
   /** Like {@link #encodePush}, for a body in memory. */
-  public static ByteString encodeBufferedPush(ByteString clientRequest) {
-    return PUSH_HEADER.concat(clientRequest);
+  public static ByteString encodeBufferedPush(Author author, ByteString clientRequest) {
+    return createPushHeader(author).concat(clientRequest);
+  }
+
+  /** Returns a write whose outcome is empty, or a {@link PushOutcome} with the reason. */
+  public static RequestBody encodePolicyUpdate(Author author, PolicyUpdate update) {
+    return encodeDelimited(
+            WriteHeader.newBuilder().setAuthor(author).setPolicyUpdate(update).build())
+        ::writeTo;
+  }
+
+  /** Returns a write whose outcome is empty, or a {@link PushOutcome} with the reason. */
+  public static RequestBody encodeReflogRestore(Author author, ReflogRestore restore) {
+    return encodeDelimited(
+            WriteHeader.newBuilder().setAuthor(author).setReflogRestore(restore).build())
+        ::writeTo;
   }
 
   /**
    * Returns a write that points HEAD at {@code branch} ("main" or a full ref name). Its outcome is
-   * empty. A malformed name is refused as an invalid request, as is, without {@code allowUnborn}, a
-   * missing ref in a repository that has branches.
+   * empty unless the policy refuses it. A malformed name is refused as an invalid request, as is,
+   * without {@code allowUnborn}, a missing ref in a repository that has branches.
    */
-  public static RequestBody encodeSetHead(String branch, boolean allowUnborn) {
+  public static RequestBody encodeSetHead(Author author, String branch, boolean allowUnborn) {
     String target = branch.startsWith("refs/") ? branch : "refs/heads/" + branch;
     return WriteHeader.newBuilder()
+            .setAuthor(author)
             .setHeadTarget(ByteString.copyFromUtf8(target))
             .setAllowUnbornHead(allowUnborn)
             .build()
@@ -140,9 +173,18 @@ public final class GitRequests {
             .build());
   }
 
-  /** Requires a header whose length is a varint of one byte. */
+  private static ByteString createPushHeader(Author author) {
+    return encodeDelimited(WriteHeader.newBuilder().setPush(true).setAuthor(author).build());
+  }
+
+  /** {@link MessageLite#writeDelimitedTo} would allocate a buffer for each call. */
   private static ByteString encodeDelimited(MessageLite header) {
-    return ByteString.copyFrom(new byte[] {SignedBytes.checkedCast(header.getSerializedSize())})
-        .concat(header.toByteString());
+    byte[] bytes = new byte[CodedOutputStream.computeMessageSizeNoTag(header)];
+    try {
+      CodedOutputStream.newInstance(bytes).writeMessageNoTag(header);
+    } catch (IOException e) {
+      throw new IllegalStateException("the header does not fit its computed size", e);
+    }
+    return UnsafeByteOperations.unsafeWrap(bytes);
   }
 }

@@ -32,6 +32,9 @@ public record ImportRequest(String resourceId, ImportCondition condition, Import
   /** Has {@code ImportCondition.resolved_refs}. */
   public static final String RESOLVED_REFS_HEADER_NAME = "Mover-Import-Resolved-Refs";
 
+  /** With any value and an admin token, the write restores an export, which the policy permits. */
+  public static final String RESTORE_HEADER_NAME = "Mover-Import-Restore";
+
   /** The stages of a large import write refs with this prefix. */
   public static final String CHECKPOINT_PREFIX = "refs/import-checkpoints/";
 

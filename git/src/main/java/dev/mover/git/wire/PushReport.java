@@ -17,8 +17,13 @@ import org.eclipse.jgit.transport.SideBandOutputStream;
 
 /** Renders the response to a receive-pack request, in the format that the client asked for. */
 public final class PushReport {
+  /** Starts the last line of an import's report, if it has a warning. Git never receives one. */
+  public static final String WARNING_PREFIX = "warning ";
+
   private static final int MAX_REASON_LENGTH = 1000;
   private static final String UNPACK_OK = "ok";
+
+  private record Status(String unpack, RangeMap<Integer, String> reasons, String warning) {}
 
   private PushReport() {}
 
@@ -26,26 +31,27 @@ public final class PushReport {
   public static void writeOutcome(PushRequest request, ByteString outcome, OutputStream output)
       throws IOException {
     RangeMap<Integer, String> reasons = TreeRangeMap.create();
-    for (PushOutcome.Rejection rejection : PushOutcome.parseFrom(outcome).getRejectionsList()) {
+    PushOutcome parsed = PushOutcome.parseFrom(outcome);
+    for (PushOutcome.Rejection rejection : parsed.getRejectionsList()) {
       for (int index = 0; index < rejection.getCommandRangesCount(); index += 2) {
         int start = rejection.getCommandRanges(index);
         int end = start + rejection.getCommandRanges(index + 1);
         reasons.put(Range.closedOpen(start, end), encodeReason(rejection.getReason()));
       }
     }
-    writeReport(request, UNPACK_OK, reasons, output);
+    writeReport(request, new Status(UNPACK_OK, reasons, encodeReason(parsed.getWarning())), output);
   }
 
   /** Writes a complete response that rejects every command; git displays {@code message}. */
   public static void writeRefusal(PushRequest request, String message, OutputStream output)
       throws IOException {
-    writeReport(request, UNPACK_OK, repeatReason(message), output);
+    writeReport(request, new Status(UNPACK_OK, repeatReason(message), ""), output);
   }
 
   /** Like {@link #writeRefusal}, for a push whose pack was not accepted. */
   public static void writeUnpackError(PushRequest request, String message, OutputStream output)
       throws IOException {
-    writeReport(request, encodeReason(message), repeatReason(message), output);
+    writeReport(request, new Status(encodeReason(message), repeatReason(message), ""), output);
   }
 
   /** Writes and flushes a packet that git ignores, if the request allows one before the report. */
@@ -56,14 +62,10 @@ public final class PushReport {
     }
   }
 
-  private static void writeReport(
-      PushRequest request,
-      String unpackStatus,
-      RangeMap<Integer, String> reasons,
-      OutputStream output)
+  private static void writeReport(PushRequest request, Status status, OutputStream output)
       throws IOException {
     if (!request.usesSideband()) {
-      writeStatusLines(request, unpackStatus, reasons, output);
+      writeStatusLines(request, status, output);
       return;
     }
     // A flush of `output` would split a small HTTP response into chunks.
@@ -80,29 +82,28 @@ public final class PushReport {
     OutputStream band =
         new SideBandOutputStream(
             SideBandOutputStream.CH_DATA, SideBandOutputStream.SMALL_BUF, unflushed);
-    writeStatusLines(request, unpackStatus, reasons, band);
+    writeStatusLines(request, status, band);
     band.flush();
     PacketLines.writeFlush(output);
   }
 
-  private static void writeStatusLines(
-      PushRequest request,
-      String unpackStatus,
-      RangeMap<Integer, String> reasons,
-      OutputStream output)
+  private static void writeStatusLines(PushRequest request, Status status, OutputStream output)
       throws IOException {
     if (!request.expectsReport()) {
       return;
     }
-    PacketLines.writeLine(output, "unpack " + unpackStatus);
+    PacketLines.writeLine(output, "unpack " + status.unpack);
     PushRequest.parse(
         request.source(),
         (index, command) -> {
-          String reason = reasons.get(index);
+          String reason = status.reasons.get(index);
           String line =
               reason == null ? "ok " + command.refName() : "ng " + command.refName() + " " + reason;
           PacketLines.writeLine(output, Ascii.truncate(line, PacketLines.MAX_PACKET_BYTES - 5, ""));
         });
+    if (!status.warning.isEmpty()) {
+      PacketLines.writeLine(output, WARNING_PREFIX + status.warning);
+    }
     PacketLines.writeFlush(output);
   }
 

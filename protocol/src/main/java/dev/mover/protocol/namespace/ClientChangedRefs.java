@@ -1,82 +1,85 @@
 package dev.mover.protocol.namespace;
 
-import com.google.protobuf.ByteString;
 import dev.mover.protocol.Attributes;
 import dev.mover.protocol.ImportCondition;
 import dev.mover.protocol.RefSet;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Maintains {@code Attributes.client_changed_refs}. An import compares values, which do not show
- * that a client has changed a ref and changed it back.
+ * A {@link RefSet} of refs that no import may replace.
+ *
+ * <p>The reflog records which refs clients change. {@code Attributes.client_changed_refs} has only
+ * the changes that precede a repository's reflog: those under version 0.3.0, and during its
+ * upgrade.
  */
 public final class ClientChangedRefs {
-  /** Every copy's record is in memory, so further names go to a Bloom filter. */
+  /** Every copy's record is in memory, so with more names every ref counts as changed. */
   public static final int MAX_NAME_COUNT = 64;
-
-  /** With 500 names, about one in 1,600 others matches. */
-  private static final int FILTER_BITS = 8192;
-
-  private static final int BITS_PER_NAME = 7;
-
-  /** About 1,400 names set this many. The set then becomes {@link #ALL_NAMES}, which is small. */
-  private static final int MAX_SET_BIT_COUNT = FILTER_BITS * 7 / 10;
 
   public static final RefSet ALL_NAMES = RefSet.newBuilder().setHasAllNames(true).build();
 
-  private ClientChangedRefs() {}
+  private static final int FILTER_BITS = 8192;
+  private static final int BITS_PER_NAME = 7;
 
-  public static boolean containsHash(RefSet refs, long nameHash) {
-    ByteString filter = refs.getOverflowFilter();
-    return refs.getHasAllNames()
-        || refs.getNameHashesList().contains(nameHash)
-        || (!filter.isEmpty()
-            && listFilterBits(nameHash)
-                .allMatch(
-                    bit ->
-                        bit / Byte.SIZE < filter.size()
-                            && (filter.byteAt(bit / Byte.SIZE) & (1 << (bit % Byte.SIZE))) != 0));
+  private final boolean hasAllNames;
+  private final Set<Long> nameHashes;
+
+  /** The Bloom filter in which version 0.3.0 stored further names. Nothing adds to it. */
+  private final BitSet storedFilter;
+
+  public ClientChangedRefs(RefSet refs) {
+    hasAllNames = refs.getHasAllNames();
+    nameHashes = new HashSet<>(refs.getNameHashesList());
+    storedFilter = BitSet.valueOf(refs.getOverflowFilter().asReadOnlyByteBuffer());
   }
 
-  /** Returns whether {@code refs} has names that can be removed only all at once. */
-  public static boolean hasOverflowed(RefSet refs) {
-    return refs.getHasAllNames() || !refs.getOverflowFilter().isEmpty();
+  public boolean isEmpty() {
+    return nameHashes.isEmpty() && !hasOverflowed();
   }
 
-  private static IntStream listFilterBits(long nameHash) {
-    return IntStream.range(0, BITS_PER_NAME)
-        .map(index -> (int) Long.rotateRight(nameHash, 9 * index) & (FILTER_BITS - 1));
+  public boolean containsHash(long nameHash) {
+    return hasAllNames
+        || listsHash(nameHash)
+        || IntStream.range(0, BITS_PER_NAME)
+            .allMatch(
+                index ->
+                    storedFilter.get(
+                        (int) Long.rotateRight(nameHash, 9 * index) & (FILTER_BITS - 1)));
   }
 
-  /** Returns {@code attributes} after a client's write. Only an imported repository has a set. */
+  /** Returns whether the name is one that can be removed by itself. */
+  public boolean listsHash(long nameHash) {
+    return nameHashes.contains(nameHash);
+  }
+
+  /** Returns whether the set has names that can be removed only all at once. */
+  public boolean hasOverflowed() {
+    return hasAllNames || !storedFilter.isEmpty();
+  }
+
+  /** Returns {@code attributes} after a client's write that no reflog records. */
   public static Attributes recordClientWrite(Attributes attributes, Collection<Long> nameHashes) {
-    RefSet refs = attributes.getClientChangedRefs();
-    if (!attributes.hasLastImport()
-        || nameHashes.stream().allMatch(hash -> containsHash(refs, hash))) {
+    if (!attributes.hasLastImport() || nameHashes.isEmpty()) {
       return attributes;
     }
-    RefSet.Builder next = refs.toBuilder();
-    BitSet filter = BitSet.valueOf(refs.getOverflowFilter().asReadOnlyByteBuffer());
-    for (long hash : nameHashes) {
-      if (containsHash(refs, hash)) {
-        continue;
-      }
-      if (next.getNameHashesCount() < MAX_NAME_COUNT) {
-        next.addNameHashes(hash);
-      } else {
-        listFilterBits(hash).forEach(filter::set);
-      }
-      if (filter.cardinality() > MAX_SET_BIT_COUNT) {
-        return attributes.toBuilder().setClientChangedRefs(ALL_NAMES).build();
-      }
-    }
-    next.setOverflowFilter(ByteString.copyFrom(filter.toByteArray()));
-    return attributes.toBuilder().setClientChangedRefs(next).build();
+    RefSet refs = attributes.getClientChangedRefs();
+    ClientChangedRefs current = new ClientChangedRefs(refs);
+    RefSet next =
+        refs.toBuilder()
+            .addAllNameHashes(
+                nameHashes.stream()
+                    .filter(hash -> !current.containsHash(hash))
+                    .limit(MAX_NAME_COUNT + 1)
+                    .toList())
+            .build();
+    return attributes.toBuilder()
+        .setClientChangedRefs(next.getNameHashesCount() > MAX_NAME_COUNT ? ALL_NAMES : next)
+        .build();
   }
 
   /**
@@ -86,22 +89,25 @@ public final class ClientChangedRefs {
    */
   public static Optional<Attributes> admitImport(
       Attributes attributes, ImportCondition condition, Collection<Long> nameHashes) {
-    if (!attributes.hasClientChangedRefs()) {
-      return Optional.of(attributes);
+    ClientChangedRefs resolved =
+        new ClientChangedRefs(
+            condition.hasResolvedRefs()
+                ? condition.getResolvedRefs()
+                : RefSet.newBuilder().addAllNameHashes(nameHashes).build());
+    if (!attributes.hasClientChangedRefs() || resolved.hasAllNames) {
+      return Optional.of(attributes.toBuilder().clearClientChangedRefs().build());
     }
-    RefSet resolved = condition.getResolvedRefs();
-    RefSet.Builder refs = attributes.getClientChangedRefs().toBuilder();
-    Set<Long> keptHashes = new LinkedHashSet<>(refs.getNameHashesList());
-    keptHashes.removeIf(hash -> containsHash(resolved, hash));
-    if (!condition.hasResolvedRefs()) {
-      nameHashes.forEach(keptHashes::remove);
-    }
+    RefSet refs = attributes.getClientChangedRefs();
     RefSet remaining =
-        resolved.getHasAllNames()
-            ? RefSet.getDefaultInstance()
-            : refs.clearNameHashes().addAllNameHashes(keptHashes).build();
+        refs.toBuilder()
+            .clearNameHashes()
+            .addAllNameHashes(
+                refs.getNameHashesList().stream()
+                    .filter(hash -> !resolved.listsHash(hash))
+                    .toList())
+            .build();
     return condition.hasResolvedRefs()
-            && nameHashes.stream().anyMatch(hash -> containsHash(remaining, hash))
+            && nameHashes.stream().anyMatch(new ClientChangedRefs(remaining)::containsHash)
         ? Optional.empty()
         : Optional.of(attributes.toBuilder().setClientChangedRefs(remaining).build());
   }

@@ -2,46 +2,41 @@ package dev.mover.protocol.namespace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.mover.protocol.Attributes;
 import dev.mover.protocol.ImportCondition;
 import dev.mover.protocol.ImportRecord;
 import dev.mover.protocol.RefSet;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ClientChangedRefsTest {
   private final Random random = new Random(1);
 
   @Test
-  void keepsEveryNameAndMatchesFewOthers() {
-    List<Long> hashes = random.longs(500).boxed().toList();
+  void keepsEveryNameUpToItsLimitAndThenHasAll() {
+    List<Long> hashes = random.longs(ClientChangedRefs.MAX_NAME_COUNT + 1).boxed().toList();
 
-    RefSet refs = recordWrites(hashes);
-
-    assertThat(hashes).allMatch(hash -> ClientChangedRefs.containsHash(refs, hash));
-    assertThat(random.longs(100_000).filter(hash -> ClientChangedRefs.containsHash(refs, hash)))
-        .hasSizeLessThan(100);
-    assertThat(refs.getSerializedSize()).isLessThan(1600);
+    assertThat(recordWrites(hashes.subList(1, hashes.size())).getNameHashesList())
+        .isEqualTo(hashes.subList(1, hashes.size()));
+    assertThat(recordWrites(hashes)).isEqualTo(ClientChangedRefs.ALL_NAMES);
   }
 
   @Test
-  void saturatedFilterBecomesTheSetOfAllNames() {
-    assertThat(recordWrites(random.longs(2000).boxed().toList()))
-        .isEqualTo(ClientChangedRefs.ALL_NAMES);
-  }
+  void readsTheBloomFilterOfVersion030() {
+    BitSet filter = new BitSet();
+    IntStream.of(3567, 5606, 618, 3313, 5206, 2330, 7172).forEach(filter::set);
+    ClientChangedRefs refs =
+        new ClientChangedRefs(
+            RefSet.newBuilder()
+                .setOverflowFilter(ByteString.copyFrom(filter.toByteArray()))
+                .build());
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class, value = "import-reports-false-conflict")
-  void importOfAnUnchangedRefIsAdmittedAfterClientsHaveChangedManyOthers() {
-    RefSet changedRefs = recordWrites(random.longs(2000).boxed().toList());
-    Attributes attributes = Attributes.newBuilder().setClientChangedRefs(changedRefs).build();
-    ImportCondition condition =
-        ImportCondition.newBuilder().setResolvedRefs(RefSet.getDefaultInstance()).build();
-
-    assertThat(ClientChangedRefs.admitImport(attributes, condition, List.of(random.nextLong())))
-        .isPresent();
+    assertThat(refs.containsHash(0x0123456789abcdefL)).isTrue();
+    assertThat(random.longs(100_000).filter(refs::containsHash)).isEmpty();
   }
 
   @Test

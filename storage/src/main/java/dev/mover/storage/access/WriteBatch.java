@@ -38,7 +38,8 @@ final class WriteBatch {
   private final List<Submission> submissions;
   private final List<AcceptedWrite> acceptedWrites = new ArrayList<>();
   private final IdentityHashMap<Submission, Admission.Verdict> verdicts = new IdentityHashMap<>();
-  private final IdentityHashMap<Submission, List<Long>> changedRefHashes = new IdentityHashMap<>();
+  private final IdentityHashMap<Submission, WriteDecision> contentDecisions =
+      new IdentityHashMap<>();
 
   WriteBatch(Replica replica, List<Submission> submissions) {
     this.replica = replica;
@@ -152,14 +153,14 @@ final class WriteBatch {
           .setBody(decision.body())
           .getReceiptBuilder()
           .setOutcome(decision.outcome());
-      changedRefHashes.put(contentSubmissions.get(index), decision.changedRefHashes());
+      contentDecisions.put(contentSubmissions.get(index), decision);
       changes.get(index).addAllPayloads(contents.get(index).getPayloads());
       if (changes.get(index).hasAttributes()) {
         changes
             .get(index)
             .getAttributesBuilder()
             .getLastImportBuilder()
-            .setIsRejected(!decision.outcome().isEmpty());
+            .setIsRejected(decision.status() != WriteDecision.Status.ACCEPTED);
       }
     }
     return decisions.size() == contents.size();
@@ -171,7 +172,8 @@ final class WriteBatch {
     for (AcceptedWrite accepted : List.copyOf(acceptedWrites)) {
       Change.Builder change = accepted.change();
       WriteRequest request = accepted.submission().write().getRequest();
-      List<Long> nameHashes = changedRefHashes.getOrDefault(accepted.submission(), List.of());
+      WriteDecision decision = contentDecisions.get(accepted.submission());
+      List<Long> nameHashes = decision == null ? List.of() : decision.changedRefHashes();
       Attributes next = change.hasAttributes() ? change.getAttributes() : current;
       if (current.hasClientChangedRefs()) {
         next = next.toBuilder().setClientChangedRefs(current.getClientChangedRefs()).build();
@@ -181,7 +183,7 @@ final class WriteBatch {
               ? ClientChangedRefs.admitImport(next, request.getImportCondition(), nameHashes)
                   .orElse(null)
               : ClientChangedRefs.recordClientWrite(next, nameHashes);
-      if (next == null) {
+      if (next == null || (decision != null && decision.status() == WriteDecision.Status.FENCED)) {
         acceptedWrites.removeLast();
         verdicts.put(accepted.submission(), new Admission.Refused(AccessResponse.Status.FENCED));
       } else if (change.hasAttributes() || !next.equals(current)) {

@@ -5,6 +5,7 @@ import dev.mover.runtime.concurrent.WorkerThreads;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaUnavailableException;
+import dev.mover.storage.spi.RetryableException;
 import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -99,8 +100,10 @@ final class WriteQueue {
       state.requireSealCheck();
       new WriteBatch(replica, batch).commit(group, state.getRecords().getReceipts(replica.getId()));
     } catch (IOException | RuntimeException e) {
-      if (e instanceof ReplicaUnavailableException && batch.size() > 1) {
-        // Nothing was proposed. A damaged chunk must fail only the writes that need its data.
+      if ((e instanceof ReplicaUnavailableException || e instanceof RetryableException)
+          && batch.size() > 1) {
+        // Nothing was proposed. A damaged chunk or a new policy must fail only the writes that it
+        // affects.
         batch.forEach(submission -> commitSubmissions(List.of(submission)));
       } else {
         batch.forEach(submission -> submission.response().completeExceptionally(e));

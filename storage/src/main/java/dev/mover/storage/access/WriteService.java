@@ -216,6 +216,7 @@ public final class WriteService {
                     MemoryPool.PREPARED_WRITES, replica.getId().getResourceId()));
         PreparedWrite content =
             prepareContent(handle, memory.wrapBody(body), files, write.getDeadline())) {
+      content.setContext(group.getStatus().featureLevel(), write.getRequest().getImportCondition());
       memory.reserveForCommit(content.getMaxBodyBytes());
       return commitContent(replica, queue, write, content);
     } catch (InsufficientSpaceException _) {

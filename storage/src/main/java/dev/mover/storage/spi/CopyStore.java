@@ -60,6 +60,8 @@ public interface CopyStore extends Closeable {
   /**
    * Decides each write against the current state and the writes before it in the list, and returns
    * one decision for each. Nothing is modified: the decisions may never be committed.
+   *
+   * @throws RetryableException if a write must be prepared again, or decided alone
    */
   List<WriteDecision> decideWrites(List<PreparedWrite> writes) throws IOException;
 

@@ -1,5 +1,6 @@
 package dev.mover.storage.spi;
 
+import dev.mover.protocol.ImportCondition;
 import dev.mover.protocol.Payload;
 import java.util.List;
 
@@ -7,6 +8,13 @@ import java.util.List;
 public interface PreparedWrite extends AutoCloseable {
   /** The largest body of one change. Anything larger travels as a payload. */
   int MAX_BODY_BYTES = (4 << 20) + (256 << 10);
+
+  /**
+   * Supplies what the write's body does not tell, before any other method is called.
+   *
+   * @param importCondition the default instance unless the write is an import
+   */
+  default void setContext(int groupFeatureLevel, ImportCondition importCondition) {}
 
   /** Returns an upper bound on the size of the decision's body, at most {@link #MAX_BODY_BYTES}. */
   int getMaxBodyBytes();

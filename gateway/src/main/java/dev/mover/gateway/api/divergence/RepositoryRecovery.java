@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.routing.Router;
+import dev.mover.git.proto.Author;
 import dev.mover.git.proto.PushOutcome;
 import dev.mover.git.refs.RefDigests;
 import dev.mover.git.wire.GitRequests;
@@ -26,6 +27,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -49,6 +52,8 @@ import org.jspecify.annotations.Nullable;
 record RepositoryRecovery(
     DivergedCopy copy, Router router, String baseline, Map<String, String> baselineRefs)
     implements ReplicaRecovery {
+  private static final Author AUTHOR =
+      Author.newBuilder().setSubject("move resolve").setIsAdmin(true).setSkipsPolicy(true).build();
   private static final Duration TRANSFER_ALLOWANCE = Duration.ofHours(1);
   private static final Pattern ADVERTISED_REF = Pattern.compile("([0-9a-f]{40}) (refs/[^\0]+)");
 
@@ -136,8 +141,9 @@ record RepositoryRecovery(
       return null;
     }
     Map<String, String> refs;
+    List<Digest> metadataDigests = new ArrayList<>();
     try {
-      refs = readRefs(copy, replica, _ -> {});
+      refs = readRefs(copy, replica, _ -> {}, metadataDigests::add);
     } catch (RpcException e) {
       // The comparison of this replica reports the failure.
       return null;
@@ -146,7 +152,7 @@ record RepositoryRecovery(
     // them.
     refs.keySet()
         .removeIf(name -> !name.startsWith(Constants.R_REFS) && !name.equals(Constants.HEAD));
-    Digest digest = Digest.EMPTY;
+    Digest digest = Iterables.getOnlyElement(metadataDigests, Digest.EMPTY);
     for (Map.Entry<String, String> ref : refs.entrySet()) {
       digest =
           digest.plus(
@@ -164,7 +170,7 @@ record RepositoryRecovery(
   private ByteString sendPush(ResourceAccess.RequestBody body) throws IOException {
     try {
       return router.writeWithAllowance(
-          copy.move().getResourceId(), GitRequests.encodePush(body), TRANSFER_ALLOWANCE);
+          copy.move().getResourceId(), GitRequests.encodePush(AUTHOR, body), TRANSFER_ALLOWANCE);
     } catch (AccessException e) {
       throw switch (e.getReason()) {
         case NOT_FOUND ->
@@ -199,10 +205,22 @@ record RepositoryRecovery(
 
   private static Map<String, String> readRefs(
       DivergedCopy copy, ReplicaReport replica, Consumer<String> problems) throws IOException {
+    return readRefs(copy, replica, problems, _ -> {});
+  }
+
+  private static Map<String, String> readRefs(
+      DivergedCopy copy,
+      ReplicaReport replica,
+      Consumer<String> problems,
+      Consumer<Digest> metadataDigest)
+      throws IOException {
     Map<String, String> refs = new TreeMap<>();
     copy.listEntries(
         replica,
         entry -> {
+          if (!entry.getMetadataDigest().isEmpty()) {
+            metadataDigest.accept(Digest.fromBytes(entry.getMetadataDigest()));
+          }
           if (entry.getProblem().isEmpty()) {
             refs.put(entry.getRefName().toString(ISO_8859_1), entry.getRefValue());
           } else {

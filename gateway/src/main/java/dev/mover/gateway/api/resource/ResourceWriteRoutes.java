@@ -7,10 +7,12 @@ import dev.mover.gateway.api.client.DirectoryCalls;
 import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.api.request.ApiRoute;
 import dev.mover.gateway.auth.Authorizer;
+import dev.mover.gateway.auth.Authors;
 import dev.mover.gateway.auth.Scope;
 import dev.mover.gateway.auth.Tokens;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.routing.Router;
+import dev.mover.git.proto.Author;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.protocol.Attributes;
 import dev.mover.protocol.CopyIds;
@@ -50,6 +52,7 @@ public final class ResourceWriteRoutes {
   private final NamespaceLocator namespaces;
   private final AuditRecorder audit;
   private final Authorizer authorizer;
+  private final Authors authors;
   private final Router router;
   private final Tokens tokens;
   private final NbdEndpoint nbdEndpoint;
@@ -59,6 +62,7 @@ public final class ResourceWriteRoutes {
       NamespaceLocator namespaces,
       AuditRecorder audit,
       Authorizer authorizer,
+      Authors authors,
       Router router,
       Tokens tokens,
       NbdEndpoint nbdEndpoint) {
@@ -66,6 +70,7 @@ public final class ResourceWriteRoutes {
     this.namespaces = namespaces;
     this.audit = audit;
     this.authorizer = authorizer;
+    this.authors = authors;
     this.router = router;
     this.tokens = tokens;
     this.nbdEndpoint = nbdEndpoint;
@@ -109,20 +114,14 @@ public final class ResourceWriteRoutes {
         .withResourceScope(Scope.ADMIN);
   }
 
-  /** Storage refuses a former owner of the name, which the gateway's cache may still hold. */
   private ApiRoute.Handler createHandler(ResourceKind kind, ResourceOperation operation) {
     return request -> {
       ResourceWriteRoutes routes = beginHold();
-      ResourceRoute cached = resolveName(request, kind);
-      try {
-        return operation.runOperation(routes, request, cached);
-      } catch (AccessException e) {
-        if (!Authorizer.mayHaveStaleName(request.claims(), e)
-            || !authorizer.isNameReassigned(cached)) {
-          throw e;
-        }
-        return operation.runOperation(routes, request, resolveName(request, kind));
-      }
+      return authorizer.callByName(
+          request.claims(),
+          kind,
+          request.parameters().getString("name"),
+          resource -> operation.runOperation(routes, request, resource));
     };
   }
 
@@ -134,6 +133,7 @@ public final class ResourceWriteRoutes {
         namespaces,
         audit,
         authorizer,
+        authors,
         router.withDeadline(deadline),
         tokens,
         nbdEndpoint);
@@ -148,16 +148,18 @@ public final class ResourceWriteRoutes {
           FailureReason.NOT_FOUND,
           "another repository has taken the name " + repository.getName() + "; repeat the request");
     }
+    Author author = authors.createAuthor(request.claims());
     audit.runRecorded(
         request,
         AuditRecorder.createEvent("repository.set-head", repository.getName(), branch),
         repository.getRoute().getNamespace(),
         Durability.REQUIRED,
         () ->
-            router.write(
-                repository.getId(),
-                WriterFence.getDefaultInstance(),
-                GitRequests.encodeSetHead(branch, force)));
+            MetadataRoutes.checkOutcome(
+                router.write(
+                    repository.getId(),
+                    WriterFence.getDefaultInstance(),
+                    GitRequests.encodeSetHead(author, branch, force))));
     return ResourceView.from(resource);
   }
 

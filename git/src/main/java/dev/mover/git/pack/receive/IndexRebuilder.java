@@ -39,7 +39,8 @@ public final class IndexRebuilder {
                     .getMemory()
                     .expectBytes((long) objectCount * ReceivedObjects.BYTES_PER_OBJECT);
                 ReceivedObjects indexed = new ReceivedObjects(reader);
-                new PackIndexer(entries, reader, indexed, expander, MAX_EXPANDED_BYTES)
+                new PackIndexer(
+                        entries, reader, indexed, expander, MAX_EXPANDED_BYTES, ObjectRules.NONE)
                     .indexObjects(objectCount);
                 return indexed;
               });

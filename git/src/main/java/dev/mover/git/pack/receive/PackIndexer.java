@@ -49,6 +49,7 @@ final class PackIndexer implements PackData {
   private final ReceivedObjects objects;
   private final LargeDeltaExpander expander;
   private final long maxExpandedBytes;
+  private final ObjectRules rules;
   private final ByteCursor cursor;
   private final HashPipeline hashes;
   private final CheckedOutputStream entryChecksum =
@@ -64,8 +65,10 @@ final class PackIndexer implements PackData {
       ObjectReader repository,
       ReceivedObjects objects,
       LargeDeltaExpander expander,
-      long maxExpandedBytes) {
+      long maxExpandedBytes,
+      ObjectRules rules) {
     this.data = data;
+    this.rules = rules;
     this.repository = repository;
     this.objects = objects;
     this.expander = expander;
@@ -114,6 +117,7 @@ final class PackIndexer implements PackData {
     } else if (header.type() == OBJ_BLOB
         && header.sizeBytes() > HashPipeline.MAX_QUEUED_BLOB_BYTES) {
       ObjectId id = hashLargeBlob(header);
+      rules.checkBlob(id, header.sizeBytes(), repository);
       objects.addObject(id, OBJ_BLOB, header.offset(), computeEntryChecksum(header));
     } else {
       GitObject object =
@@ -124,6 +128,7 @@ final class PackIndexer implements PackData {
           id -> {
             objects.addObject(id, object.type(), header.offset(), checksum);
             objects.addLinks(id, object, TreeDifference.EMPTY_TREE);
+            rules.checkObject(id, object, repository);
           });
     }
   }
@@ -221,6 +226,7 @@ final class PackIndexer implements PackData {
         id -> {
           objects.addObject(id, object.type(), offset, next.delta().checksum());
           objects.addLinks(id, object, baseTree);
+          rules.checkObject(id, object, repository);
           if (findOffset(id, cursor) < 0) {
             checkAcyclic(offset);
           }
@@ -242,7 +248,10 @@ final class PackIndexer implements PackData {
           "size of a deltified %s exceeds the limit of %d bytes"
               .formatted(Constants.typeString(next.type()), PackLimits.MAX_DECODED_BYTES));
     }
+    long resultBytes =
+        new Delta(new EntryStream(repository, data, header, cursor), data).getResultBytes();
     ObjectId id = expander.expandDelta(this, header, baseOffset);
+    rules.checkBlob(id, resultBytes, repository);
     PackLimits.checkLimit(
         "decoded size in bytes", expander.getInflatedBaseBytes(), 4 * maxExpandedBytes);
     objects.addObject(id, OBJ_BLOB, offset, next.delta().checksum());

@@ -45,6 +45,7 @@ public final class PackReceiver implements TemporaryStorage, Closeable {
   private final ObjectReader repository;
   private final TemporaryStorage temporaryStorage;
   private final List<Path> temporaryFiles = new ArrayList<>();
+
   private ReceivedObjects objects;
 
   public PackReceiver(ObjectReader repository, TemporaryStorage temporaryStorage) {
@@ -58,8 +59,10 @@ public final class PackReceiver implements TemporaryStorage, Closeable {
    *
    * @param callerBytes the working memory to reserve for the caller, together with the pack's
    * @throws InvalidRequestException if the pack is malformed, incomplete or past a limit
+   * @throws ObjectRules.ViolationException if an object breaks a rule
    */
-  public ReceivedPack receivePack(InputStream input, long callerBytes) throws IOException {
+  public ReceivedPack receivePack(InputStream input, ObjectRules rules, long callerBytes)
+      throws IOException {
     byte[] header = input.readNBytes(PackData.HEADER_BYTES);
     if (header.length == 0) {
       return acceptNoObjects(callerBytes);
@@ -72,7 +75,7 @@ public final class PackReceiver implements TemporaryStorage, Closeable {
       if (objectCount == 0 && spool.getSizeBytes() == header.length) {
         return acceptNoObjects(callerBytes);
       }
-      return completePack(spool, objectCount, checksum, callerBytes);
+      return completePack(spool, objectCount, checksum, rules, callerBytes);
     }
   }
 
@@ -135,12 +138,17 @@ public final class PackReceiver implements TemporaryStorage, Closeable {
 
   /** Indexes the pack, and makes it self-contained and free of large deltas. */
   private ReceivedPack completePack(
-      PackSpool received, int objectCount, byte[] receivedChecksum, long callerBytes)
+      PackSpool received,
+      int objectCount,
+      byte[] receivedChecksum,
+      ObjectRules rules,
+      long callerBytes)
       throws IOException {
     ByteSource data = received.getContent();
     try (LargeDeltaExpander expander = new LargeDeltaExpander(data, repository, this)) {
       objects =
-          repository.runRestartable(() -> indexObjects(data, objectCount, expander, callerBytes));
+          repository.runRestartable(
+              () -> indexObjects(data, objectCount, expander, rules, callerBytes));
       PackSpool spool =
           expander.hasLargeDeltas() ? expander.finishOutput(objects.getPackedObjects()) : received;
       List<ReceivedObjects.Entry> bases = objects.getMissingBases();
@@ -164,7 +172,11 @@ public final class PackReceiver implements TemporaryStorage, Closeable {
   }
 
   private ReceivedObjects indexObjects(
-      ByteSource data, int objectCount, LargeDeltaExpander expander, long callerBytes)
+      ByteSource data,
+      int objectCount,
+      LargeDeltaExpander expander,
+      ObjectRules rules,
+      long callerBytes)
       throws IOException {
     long objectBytes =
         Math.min(objectCount, data.getSizeBytes() / MIN_ENTRY_BYTES)
@@ -181,7 +193,8 @@ public final class PackReceiver implements TemporaryStorage, Closeable {
               repository,
               indexed,
               expander,
-              PackLimits.getMaxExpandedBytes(data.getSizeBytes()))
+              PackLimits.getMaxExpandedBytes(data.getSizeBytes()),
+              rules)
           .indexObjects(objectCount);
     } finally {
       data.release();

@@ -32,6 +32,7 @@ public final class NamespaceStateMachine {
   private final ConcurrentSkipListMap<CopyId, CopyRecord> records =
       new ConcurrentSkipListMap<>(Copies.ID_ORDER);
   private final Map<CopyId, ReceiptLog> receiptLogs = new ConcurrentHashMap<>();
+  private final Map<ResourceKind, AtomicLong> receiptBytesByKind = new ConcurrentHashMap<>();
   private final BackupState backup = new BackupState();
   private final AtomicLong unnamedCopyCount = new AtomicLong();
   private volatile SealCheck sealCheck = SealCheck.getDefaultInstance();
@@ -43,7 +44,7 @@ public final class NamespaceStateMachine {
     for (CopyCheckpoint copy : copies) {
       state.putRecord(copy.getRecord());
       if (copy.hasReceipts()) {
-        state.receiptLogs.put(copy.getRecord().getId(), new ReceiptLog(copy.getReceipts()));
+        state.putReceipts(copy.getRecord(), copy.getReceipts());
       }
     }
     return state;
@@ -153,7 +154,7 @@ public final class NamespaceStateMachine {
 
   /** Returns the heap that the receipts of one kind of resource take. */
   public long estimateReceiptBytes(ResourceKind kind) {
-    return streamReceiptLogs(kind).mapToLong(ReceiptLog::estimateHeapBytes).sum();
+    return getReceiptTotal(kind).get();
   }
 
   /** Omits the empty logs, which nearly all copies have, before the costly lookup of the kind. */
@@ -199,19 +200,26 @@ public final class NamespaceStateMachine {
   private void updateReceipts(NamespaceCommand command, CopyRecord record) {
     CopyId id = record.getId();
     if (command.hasCreate() || command.hasVerify()) {
-      receiptLogs.put(id, new ReceiptLog(command.getVerify().getReceipts()));
+      putReceipts(record, command.getVerify().getReceipts());
     } else if (command.hasFastForward()) {
-      receiptLogs.put(
-          id,
-          new ReceiptLog(
-              ReceiptHistory.newBuilder().setEvictedVersion(record.getVersion()).build()));
+      putReceipts(record, ReceiptHistory.newBuilder().setEvictedVersion(record.getVersion()).build());
     } else if (command.hasWrite() || command.hasAppend()) {
       ReceiptLog receipts = getReceipts(id);
       Copies.getChanges(command).forEach(change -> receipts.addReceipt(change.getReceipt()));
     } else if (command.hasRetire()
         || command.hasSupersede()
         || record.getState() == CopyState.DELETED) {
-      receiptLogs.remove(id);
+      Optional.ofNullable(receiptLogs.remove(id)).ifPresent(ReceiptLog::removeFromTotal);
     }
+  }
+
+  private void putReceipts(CopyRecord record, ReceiptHistory history) {
+    ReceiptLog receipts = new ReceiptLog(history, getReceiptTotal(record.getSpec().getKind()));
+    Optional.ofNullable(receiptLogs.put(record.getId(), receipts))
+        .ifPresent(ReceiptLog::removeFromTotal);
+  }
+
+  private AtomicLong getReceiptTotal(ResourceKind kind) {
+    return receiptBytesByKind.computeIfAbsent(kind, _ -> new AtomicLong());
   }
 }

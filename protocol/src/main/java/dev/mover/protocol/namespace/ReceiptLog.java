@@ -5,6 +5,7 @@ import dev.mover.protocol.Receipt;
 import dev.mover.protocol.ReceiptHistory;
 import java.util.LinkedHashMap;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The receipts of a copy's recent writes, which make a replayed request apply at most once.
@@ -22,7 +23,15 @@ public final class ReceiptLog {
   private long versionAtLastEviction;
   private long sizeBytes;
 
+  /** The sum of {@link #estimateHeapBytes} over this log and others. */
+  private AtomicLong totalHeapBytes;
+
   ReceiptLog(ReceiptHistory history) {
+    this(history, new AtomicLong());
+  }
+
+  ReceiptLog(ReceiptHistory history, AtomicLong totalHeapBytes) {
+    this.totalHeapBytes = totalHeapBytes;
     evictedVersion = history.getEvictedVersion();
     history.getReceiptsList().forEach(this::addReceipt);
   }
@@ -52,12 +61,20 @@ public final class ReceiptLog {
     return sizeBytes + (long) receiptsByRequestId.size() * OBJECT_BYTES_PER_RECEIPT;
   }
 
+  /** Stops counting this log, which a concurrent eviction may still use. */
+  synchronized void removeFromTotal() {
+    totalHeapBytes.addAndGet(-estimateHeapBytes());
+    totalHeapBytes = new AtomicLong();
+  }
+
   synchronized void addReceipt(Receipt receipt) {
     while (sizeBytes > MAX_BYTES) {
       evictOldest();
     }
+    long previousBytes = estimateHeapBytes();
     receiptsByRequestId.put(receipt.getRequestId(), receipt);
     sizeBytes += receipt.getSerializedSize();
+    totalHeapBytes.addAndGet(estimateHeapBytes() - previousBytes);
     latestVersion = receipt.getVersion();
   }
 
@@ -80,5 +97,6 @@ public final class ReceiptLog {
     Receipt oldest = receiptsByRequestId.sequencedValues().removeFirst();
     evictedVersion = oldest.getVersion();
     sizeBytes -= oldest.getSerializedSize();
+    totalHeapBytes.addAndGet(-oldest.getSerializedSize() - OBJECT_BYTES_PER_RECEIPT);
   }
 }

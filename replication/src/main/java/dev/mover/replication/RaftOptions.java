@@ -6,6 +6,7 @@ import dev.mover.runtime.config.NodeConfig;
 import dev.mover.runtime.config.Settings;
 import dev.mover.runtime.failure.Fatal;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -18,6 +19,7 @@ import java.util.function.BiConsumer;
  * @param currentAddresses the addresses of the current members, if the configuration lists them
  * @param registry names the current members, if the directory records them
  * @param settings supplies the {@code log.*} keys
+ * @param deferralInterval for how long the leader collects what no follower waits for
  * @param haltHandler stops the process after a failure that the member must not survive
  */
 public record RaftOptions(
@@ -28,8 +30,10 @@ public record RaftOptions(
     List<String> currentAddresses,
     MemberRegistry registry,
     Settings settings,
+    Duration deferralInterval,
     BiConsumer<String, Throwable> haltHandler) {
   public static final int MAX_VOTER_COUNT = 3;
+  public static final Duration DEFERRAL_INTERVAL = Duration.ofMillis(40);
 
   public RaftOptions {
     Preconditions.checkArgument(
@@ -54,6 +58,7 @@ public record RaftOptions(
         config.namespace().isEmpty() ? config.directoryAddresses() : List.of(),
         registry,
         config.settings(),
+        DEFERRAL_INTERVAL,
         (message, cause) -> {
           throw Fatal.halt(message, cause);
         });

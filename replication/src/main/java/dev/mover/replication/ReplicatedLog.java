@@ -25,8 +25,8 @@ public interface ReplicatedLog<R> extends Closeable {
   R propose(ByteString command) throws IOException;
 
   /**
-   * Like {@link #propose}, and equally durable, but cheaper: the followers apply {@code command} a
-   * few milliseconds later, in a batch with others.
+   * Like {@link #propose}, and equally durable, but cheaper: the followers apply {@code command} up
+   * to 60 ms later, in a batch with others, unless they call {@link #requestCommits}.
    */
   R proposeDeferrable(ByteString command) throws IOException;
 
@@ -48,6 +48,12 @@ public interface ReplicatedLog<R> extends Closeable {
 
   /** Waits until this member has applied {@code index}. Works on any member. */
   void awaitApplied(long index, Duration timeout) throws IOException;
+
+  /**
+   * Makes a follower apply what is committed without the delay of {@link #proposeDeferrable}. Does
+   * not block. {@link #awaitApplied} calls it.
+   */
+  void requestCommits();
 
   /**
    * Passes the applied commands of the entries above {@code afterIndex} to {@code consumer}, in

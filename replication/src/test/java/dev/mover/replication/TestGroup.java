@@ -50,6 +50,9 @@ final class TestGroup implements Closeable {
   /** Applies to the nodes that start after an assignment. */
   GroupWitness witness = GroupWitness.NONE;
 
+  /** Applies to the nodes that start after an assignment. */
+  Duration deferralInterval = RaftOptions.DEFERRAL_INTERVAL;
+
   private final List<TestNode> nodes = new ArrayList<>();
   private final Map<List<TestNode>, TestLink> links = new HashMap<>();
   private final Set<List<TestNode>> cutLinks = ConcurrentHashMap.newKeySet();

@@ -75,6 +75,7 @@ final class TestNode {
         currentAddresses,
         group.registry,
         group.settings,
+        group.deferralInterval,
         (_, cause) -> haltCauses.add(cause));
   }
 

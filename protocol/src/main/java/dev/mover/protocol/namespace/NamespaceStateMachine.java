@@ -202,7 +202,8 @@ public final class NamespaceStateMachine {
     if (command.hasCreate() || command.hasVerify()) {
       putReceipts(record, command.getVerify().getReceipts());
     } else if (command.hasFastForward()) {
-      putReceipts(record, ReceiptHistory.newBuilder().setEvictedVersion(record.getVersion()).build());
+      putReceipts(
+          record, ReceiptHistory.newBuilder().setEvictedVersion(record.getVersion()).build());
     } else if (command.hasWrite() || command.hasAppend()) {
       ReceiptLog receipts = getReceipts(id);
       Copies.getChanges(command).forEach(change -> receipts.addReceipt(change.getReceipt()));

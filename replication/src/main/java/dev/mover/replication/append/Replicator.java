@@ -27,18 +27,18 @@ import org.jspecify.annotations.Nullable;
  * which reaches back much further than MicroRaft's log. Confined to the Raft thread.
  *
  * <p>The leader and one follower are a majority, so only the follower that acknowledged first gets
- * each entry at once. The other follower's entries, and commit indexes that accompany no entry, are
- * sent once per {@link #DEFERRAL_INTERVAL} or {@link #MAX_DEFERRED_BYTES}, unless an urgent entry
- * is among them. To Raft, a deferred request is a delayed message.
+ * each entry at once. The other follower's entries, and the permission to apply entries, are sent
+ * once per deferral interval or {@link #MAX_DEFERRED_BYTES}, so that a sync and a wake-up of the
+ * apply thread serve many entries. They are sent at once if an urgent entry is among them, if the
+ * follower waits for them, or if a commit is late. To Raft, a deferred request is a delayed
+ * message.
  */
 public final class Replicator {
-  private static final Duration DEFERRAL_INTERVAL = Duration.ofMillis(5);
-
   /**
    * A commit that completes this many bytes is announced at once, so that the followers' disk I/O
    * for them precedes the next entry's sync instead of delaying it.
    */
-  private static final long MAX_DEFERRED_BYTES = 64 << 10;
+  private static final long MAX_DEFERRED_BYTES = 256 << 10;
 
   /** The flow control of one follower in one term. */
   private static final class Flow {
@@ -53,6 +53,9 @@ public final class Replicator {
 
     /** The time at which the next such request is due. */
     long dueNanos = System.nanoTime();
+
+    /** No request is deferred until this index has been announced. */
+    long awaitedIndex;
   }
 
   private final LogStore store;
@@ -62,6 +65,7 @@ public final class Replicator {
   private final Map<Endpoint, Flow> flows = new HashMap<>();
   private final RaftExecutor executor;
   private final LongSupplier urgentIndex;
+  private final long deferralNanos;
   private int flowTerm;
   private @Nullable Endpoint fastestVoter;
   private long highestAcknowledgedIndex;
@@ -74,7 +78,9 @@ public final class Replicator {
       RaftExecutor executor,
       PeerTransport transport,
       LogRetention retention,
-      LongSupplier urgentIndex) {
+      LongSupplier urgentIndex,
+      Duration deferralInterval) {
+    deferralNanos = deferralInterval.toNanos();
     this.executor = executor;
     this.urgentIndex = urgentIndex;
     this.store = store;
@@ -87,7 +93,8 @@ public final class Replicator {
   public void sendRequest(Endpoint follower) {
     Flow flow = getFlow(follower);
     boolean due =
-        urgentIndex.getAsLong() > flow.announcedIndex
+        Math.max(urgentIndex.getAsLong(), flow.awaitedIndex) > flow.announcedIndex
+            || (flow.announcedIndex < flow.sentCommitIndex && canSendEntries(follower))
             || System.nanoTime() - flow.dueNanos >= 0
             || store.getSizeBytes(flow.sentCommitIndex, core.getCommitIndex())
                 >= MAX_DEFERRED_BYTES;
@@ -100,10 +107,35 @@ public final class Replicator {
     }
   }
 
+  /** Sends every committed entry to {@code follower}, and has it apply them. */
+  public void announceCommits(Endpoint follower) {
+    if (core.isLeaderOf(follower)) {
+      Flow flow = getFlow(follower);
+      flow.awaitedIndex = core.getCommitIndex();
+      if (flow.awaitedIndex > flow.announcedIndex) {
+        sendRequest(follower);
+      }
+    }
+  }
+
+  /** Sends the deferred entries while any is uncommitted, since a majority without them is slow. */
+  public void hedgeEntries() {
+    if (core.getCommitIndex() == store.getLastIndex()) {
+      return;
+    }
+    fastestVoter = null;
+    for (Endpoint follower : List.copyOf(flows.keySet())) {
+      if (core.isLeaderOf(follower) && canSendEntries(follower)) {
+        transmitRequest(follower, /* deferApply= */ true);
+      }
+    }
+  }
+
+  /** The timer is late on purpose: a new entry usually carries the request that is due. */
   private void scheduleTimer(long delayNanos) {
     if (!timerScheduled) {
       timerScheduled = true;
-      executor.schedule(this::sendDeferred, Duration.ofNanos(delayNanos));
+      executor.schedule(this::sendDeferred, Duration.ofNanos(delayNanos + deferralNanos / 2));
     }
   }
 
@@ -118,7 +150,7 @@ public final class Replicator {
       delayNanos = Math.min(delayNanos, getFlow(follower).dueNanos - nowNanos);
     }
     if (delayNanos <= 0) {
-      followers.forEach(follower -> transmitRequest(follower, false));
+      followers.forEach(follower -> transmitRequest(follower, /* deferApply= */ false));
     } else if (!followers.isEmpty()) {
       scheduleTimer(delayNanos);
     }
@@ -161,7 +193,7 @@ public final class Replicator {
       flow.announcedIndex =
           Math.min(core.getCommitIndex(), request.getPrevious().getIndex() + entries.size());
       flow.sentCommitIndex = core.getCommitIndex();
-      flow.dueNanos = nowNanos + DEFERRAL_INTERVAL.toNanos();
+      flow.dueNanos = nowNanos + deferralNanos;
     }
     transport.send(
         follower.member(),
@@ -193,6 +225,9 @@ public final class Replicator {
       boolean logIsShorter = response.getLastIndex() < response.getIndex() - 1;
       core.rewindFollower(
           follower, 1 + (logIsShorter ? response.getLastIndex() : response.getCommitIndex()));
+      if (core.getNextIndex(follower) < response.getIndex()) {
+        getFlow(follower).dueNanos = System.nanoTime();
+      }
     }
   }
 

@@ -16,6 +16,7 @@ import dev.mover.replication.LogStatus;
 import dev.mover.replication.RaftOptions;
 import dev.mover.replication.ReplicatedLog;
 import dev.mover.replication.ReplicatedStateMachine;
+import dev.mover.replication.append.HedgeDelay;
 import dev.mover.replication.append.LogRetention;
 import dev.mover.replication.apply.Applier;
 import dev.mover.replication.apply.Batches;
@@ -80,6 +81,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
   private final RecoveryBarrier recoveryBarrier;
   private final StatusTracker status;
   private final DataHandover handover;
+  private final HedgeDelay hedgeDelay = new HedgeDelay();
   private final IdleBackoff idleBackoff = new IdleBackoff();
   private final CountDownLatch startupFinished = new CountDownLatch(1);
   private volatile @Nullable Running running;
@@ -154,8 +156,15 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
       throw new RpcException(
           RpcException.Status.DISCONNECTED, "the member stopped during the proposal");
     }
-    return awaitWithChecks(
-        result, "the proposal", () -> checkLogSpace(RpcException.Status.DISCONNECTED));
+    long startNanos = System.nanoTime();
+    if (!Futures.awaitCompletion(result, hedgeDelay.getDelay())) {
+      member.hedgeEntries();
+    }
+    R commandResult =
+        awaitWithChecks(
+            result, "the proposal", () -> checkLogSpace(RpcException.Status.DISCONNECTED));
+    hedgeDelay.recordCommit(System.nanoTime() - startNanos);
+    return commandResult;
   }
 
   /** Waits for {@code result}, unless {@code check}, which runs periodically, throws. */
@@ -245,7 +254,18 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
 
   @Override
   public void awaitApplied(long index, Duration timeout) throws IOException {
+    if (applier.getAppliedIndex() < index) {
+      requestCommits();
+    }
     applier.awaitApplied(index, timeout);
+  }
+
+  @Override
+  public void requestCommits() {
+    Running current = running;
+    if (current != null) {
+      current.member().requestCommits();
+    }
   }
 
   @Override

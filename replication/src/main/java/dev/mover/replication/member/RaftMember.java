@@ -1,6 +1,7 @@
 package dev.mover.replication.member;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.replication.History;
 import dev.mover.replication.append.AppendReceiver;
 import dev.mover.replication.append.LeaderFlusher;
@@ -19,6 +20,7 @@ import dev.mover.replication.microraft.RaftExecutor;
 import dev.mover.replication.microraft.RaftModels;
 import dev.mover.replication.microraft.StoreAdapter;
 import dev.mover.replication.proto.AppendRequest;
+import dev.mover.replication.proto.CommitRequest;
 import dev.mover.replication.proto.ElectionRequest;
 import dev.mover.replication.proto.Envelope;
 import dev.mover.replication.proto.Member;
@@ -110,7 +112,8 @@ public final class RaftMember implements PeerTransport.Receiver, Closeable {
             executor,
             parts.transport(),
             parts.retention(),
-            parts.proposals()::getUrgentIndex);
+            parts.proposals()::getUrgentIndex,
+            context.options().deferralInterval());
     appendReceiver =
         new AppendReceiver(context.getNodeId(), store, core, executor, parts.applier());
     flusher = new LeaderFlusher(context, core, executor);
@@ -143,6 +146,29 @@ public final class RaftMember implements PeerTransport.Receiver, Closeable {
     }
   }
 
+  /** See {@link Replicator#hedgeEntries}. */
+  public void hedgeEntries() {
+    executor.runOrSubmit(replicator::hedgeEntries);
+  }
+
+  /** Asks the leader for the entries and the commit index that it defers. Does not block. */
+  public void requestCommits() {
+    RaftView view = parts.status().getView();
+    Endpoint leader = view.leader();
+    if (leader != null
+        && !view.leading()
+        && context.getFeatureLevel() >= FeatureLevel.RELEASE_0_4) {
+      parts
+          .transport()
+          .send(
+              leader.member(),
+              Envelope.newBuilder()
+                  .setTerm(view.term())
+                  .setCommitRequest(CommitRequest.getDefaultInstance()),
+              List.of());
+    }
+  }
+
   /** Runs {@code function} on the Raft executor and returns its result. */
   public <T> T callCore(Function<RaftCore, T> function) throws IOException {
     context.lifecycle().checkRunning();
@@ -157,7 +183,7 @@ public final class RaftMember implements PeerTransport.Receiver, Closeable {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     transferCount.incrementAndGet();
     try {
-      while (!callCore(_ -> isReadyForTransfer(new Endpoint(target)))) {
+      while (!callCore(_ -> prepareTransfer(new Endpoint(target)))) {
         if (System.nanoTime() - deadlineNanos > 0) {
           throw new RpcException(
               RpcException.Status.UNAVAILABLE,
@@ -257,7 +283,10 @@ public final class RaftMember implements PeerTransport.Receiver, Closeable {
     }
   }
 
-  private boolean isReadyForTransfer(Endpoint target) {
+  /** Returns whether {@code target} has every entry. */
+  private boolean prepareTransfer(Endpoint target) {
+    replicator.hedgeEntries();
+    replicator.announceCommits(target);
     return !core.isLeaderOf(target)
         || (core.getCommitIndex() == store.getLastIndex()
             && core.getNextIndex(target) > store.getLastIndex());
@@ -289,6 +318,7 @@ public final class RaftMember implements PeerTransport.Receiver, Closeable {
       case ELECTION_RESPONSE ->
           core.handleMessage(
               MessageCodec.decodeElectionResponse(sender, term, envelope.getElectionResponse()));
+      case COMMIT_REQUEST -> replicator.announceCommits(sender);
       case MESSAGE_NOT_SET -> throw new IOException("the envelope has no known message");
     }
   }

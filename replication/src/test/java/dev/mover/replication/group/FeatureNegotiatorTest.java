@@ -87,6 +87,7 @@ final class FeatureNegotiatorTest {
               List.of(),
               MemberRegistry.NONE,
               Settings.DEFAULTS,
+              RaftOptions.DEFERRAL_INTERVAL,
               (_, _) -> {});
       MemberContext context =
           new MemberContext(options, store, new Lifecycle(options.haltHandler()), client);

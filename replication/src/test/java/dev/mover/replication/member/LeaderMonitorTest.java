@@ -48,6 +48,7 @@ class LeaderMonitorTest {
             List.of(),
             MemberRegistry.NONE,
             Settings.parse(Map.of()),
+            RaftOptions.DEFERRAL_INTERVAL,
             (_, _) -> {});
     Lifecycle lifecycle = new Lifecycle(options.haltHandler());
     RpcServer server = RpcServer.start("127.0.0.1:0", secret);

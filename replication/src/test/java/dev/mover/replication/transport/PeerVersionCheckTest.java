@@ -44,6 +44,7 @@ final class PeerVersionCheckTest {
               List.of(),
               MemberRegistry.NONE,
               Settings.DEFAULTS,
+              RaftOptions.DEFERRAL_INTERVAL,
               (_, _) -> {});
       PeerVersionCheck check =
           new PeerVersionCheck(

@@ -15,4 +15,7 @@ public interface ChangeLog {
 
   /** Reads the whole log to find the changes of one copy. */
   void readChanges(CopyId id, ChangeConsumer consumer) throws IOException;
+
+  /** Makes a follower apply the committed changes without the usual delay. Does not block. */
+  default void requestCommits() {}
 }

@@ -79,7 +79,15 @@ final class ReplicaStateHolder {
     notifyAll();
   }
 
-  synchronized CopyRecord awaitRecord(Predicate<CopyRecord> condition, Duration timeout)
+  CopyRecord awaitRecord(Predicate<CopyRecord> condition, Duration timeout)
+      throws InterruptedException {
+    if (!condition.test(state.record())) {
+      context.log().requestCommits();
+    }
+    return awaitCondition(condition, timeout);
+  }
+
+  private synchronized CopyRecord awaitCondition(Predicate<CopyRecord> condition, Duration timeout)
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (!condition.test(state.record()) && deadlineNanos - System.nanoTime() > 0) {

@@ -43,6 +43,13 @@ public final class RetainedLog implements ChangeLog {
     group.getLog().readAppliedCommands(checkpointIndex, filter);
   }
 
+  @Override
+  public void requestCommits() {
+    if (group.isLogStarted()) {
+      group.getLog().requestCommits();
+    }
+  }
+
   private static final class ChangeFilter
       implements CheckpointFormat.CopyConsumer, ReplicatedLog.CommandConsumer {
     private final ChangeConsumer consumer;
